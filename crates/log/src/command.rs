@@ -1,0 +1,242 @@
+//! What can be asked of a shard, and what it answers.
+//!
+//! A [`Command`] is judged when it is applied, in log order, by every replica alike. So a refusal
+//! is as durable and as final as a success, and a deposed leader cannot give a wrong one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Mark, NodeId, Position, Seek, ShardId, Slice, Stamp, Tag};
+
+/// The lasting name of a writer, such as a task. Unique within its home shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+/// Whoever needs a tag's slices kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HolderId(pub u64);
+
+/// A change to a shard. All but a [`Command::Publish`] without serials are safe to repeat.
+///
+/// `B` holds payloads: owned on the wire, borrowed from the log entry when applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command<B = Bytes> {
+    /// Starts a writer's next instance and ends all earlier ones. Gives [`Answer::Fenced`].
+    Fence {
+        /// The writer.
+        writer: WriterId,
+        /// The right to the writer. A claim lower than one seen before is refused.
+        claim: u64,
+        /// Tells a repeat, which gets the same instance again, from a new attempt.
+        token: u64,
+    },
+    /// Saves a writer's next records. Gives [`Answer::Saved`].
+    Append(Append<B>),
+    /// Saves one record that has no writer, judging each slice alone. Gives [`Answer::Published`].
+    Publish(Vec<Item<B>>),
+    /// Asks the anchor of shared tags to let `guest` write them. Gives [`Answer::Admitted`].
+    Admit {
+        /// The shard that wants to write.
+        guest: ShardId,
+        /// Shared tags anchored on this shard.
+        tags: Vec<Tag>,
+    },
+    /// Tells a shard that it was admitted to these tags. Gives [`Answer::Done`].
+    Join {
+        /// Shared tags anchored elsewhere.
+        tags: Vec<Tag>,
+        /// The stamp of the admission. The shard stamps above it from now on.
+        above: Stamp,
+    },
+    /// Keeps each tag's slices above its stamp from being trimmed on this shard. A holder's stamps
+    /// only rise, so a late or repeated hold is harmless. Gives [`Answer::Done`].
+    Hold(Vec<(HolderId, Tag, Stamp)>),
+    /// Ends holds. Gives [`Answer::Done`].
+    Release(Vec<(HolderId, Tag)>),
+    /// Drops each tag's slices up to its stamp, or as far as holds allow. Gives [`Answer::Done`].
+    Trim(Vec<(Tag, Stamp)>),
+}
+
+/// A run of consecutive records of one writer. They get consecutive stamps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append<B> {
+    /// The writer.
+    pub writer: WriterId,
+    /// Taken only from the writer's current instance.
+    pub instance: u64,
+    /// The first record's number: 1 after a fence, and taken only if it is the next.
+    pub first: u64,
+    /// The writer knows the fate of all numbers below this, so their stamps can be forgotten.
+    pub settled: u64,
+    /// The highest stamp that the writer has seen. The records are stamped above it.
+    pub after: Stamp,
+    /// Whether the run may use the disk space that is kept back from ordinary appends.
+    pub reserved: bool,
+    /// The packed records.
+    pub run: B,
+}
+
+/// One slice of a [`Command::Publish`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item<B = Bytes> {
+    /// A local tag of this shard, at most once in a command.
+    pub tag: Tag,
+    /// How many offsets the slice takes. At least one.
+    pub count: u32,
+    /// The time that its source declares for it: see [`Mark::peak_ms`].
+    pub time_ms: u64,
+    /// Makes a retry safe.
+    pub serial: Option<Serial>,
+    /// The bytes.
+    pub data: B,
+}
+
+/// An item's place in its source's own numbering of one tag.
+///
+/// A source numbers items from 0 in each epoch, wrapping to 0 after `i32::MAX`. A repeat of one
+/// of its last five slices is answered with the first one's offset and is not stored again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serial {
+    /// Who sent it.
+    pub source: u64,
+    /// A higher epoch ends the lower ones.
+    pub epoch: u16,
+    /// The number of the slice's first item.
+    pub first: u32,
+}
+
+/// A question to a shard's leader. The answer reflects every command answered before it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Gives [`Answer::Tags`] for these tags, in order, whether or not they were ever written.
+    Describe(Vec<Tag>),
+    /// Gives [`Answer::Tags`] for every tag of which this shard has slices that are not trimmed.
+    List,
+    /// Gives [`Answer::Found`].
+    Seek(Tag, Seek),
+    /// Gives [`Answer::Last`].
+    Last(Tag),
+}
+
+/// Anything that a shard can be asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// A change.
+    Command(Command),
+    /// A question.
+    Query(Query),
+}
+
+impl From<Command> for Operation {
+    fn from(command: Command) -> Self {
+        Self::Command(command)
+    }
+}
+
+impl From<Query> for Operation {
+    fn from(query: Query) -> Self {
+        Self::Query(query)
+    }
+}
+
+/// What came of an [`Operation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It is committed.
+    Done,
+    /// The writer has a new instance.
+    Fenced(Fence),
+    /// The run is on a majority of disks. This is its first record's stamp.
+    Saved(Stamp),
+    /// Each item's fate, in order.
+    Published(Vec<Result<Published, Refusal>>),
+    /// The guest may write above this stamp.
+    Admitted(Stamp),
+    /// The state of tags.
+    Tags(Vec<TagInfo>),
+    /// The first retained slice that met the condition.
+    Found(Option<Mark>),
+    /// The tag's last slice on this shard, unless it has none or that one was trimmed.
+    Last(Option<Slice>),
+}
+
+/// The start of a writer's instance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// Counts from 1.
+    pub instance: u64,
+    /// Above every record of earlier instances, and below every record of this one.
+    pub position: Position,
+    /// The last record of the earlier instances, if they saved any.
+    pub last: Option<Position>,
+}
+
+/// Where an [`Item`] is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// Its first offset.
+    pub offset: u64,
+    /// When it was logged.
+    pub logged_ms: u64,
+}
+
+/// One tag on one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagInfo {
+    /// The tag.
+    pub tag: Tag,
+    /// Its last slice, even if that was trimmed since.
+    pub last: Option<Mark>,
+    /// The sum of the lengths of all its slices, trimmed ones too.
+    pub total_bytes: u64,
+    /// Slices at or below this stamp are gone.
+    pub trimmed: Stamp,
+    /// Who keeps slices above which stamp from being trimmed.
+    pub holds: Vec<(HolderId, Stamp)>,
+    /// On the anchor: the other shards that may write the tag.
+    pub guests: Vec<ShardId>,
+}
+
+impl TagInfo {
+    /// The offset that the next slice will get.
+    pub fn end_offset(&self) -> u64 {
+        self.last.map_or(0, |mark| mark.end_offset())
+    }
+}
+
+/// Why something certainly did not happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The node does not lead the shard. It may know who does.
+    #[error("the node does not lead the shard")]
+    NotLeader(Option<NodeId>),
+    /// The leader has too much waiting to be replicated.
+    #[error("the shard is overloaded; try again")]
+    Busy,
+    /// The leader's disk has too little room.
+    #[error("the shard's disk is full; free space or shorten retention")]
+    DiskFull,
+    /// A later instance, claim or epoch has taken over.
+    #[error("a newer instance has replaced this writer")]
+    Replaced,
+    /// The number is not the next one.
+    #[error("an earlier append of this writer is missing")]
+    OutOfOrder,
+    /// The tag is local to another shard, or shared but not joined.
+    #[error("tag {0} cannot be written on this shard")]
+    ForeignTag(Tag),
+    /// The shard has as many tags as it can keep track of.
+    #[error("the shard has too many tags; spread them over more shards")]
+    TooManyTags,
+}
+
+/// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// It did not happen and never will.
+    #[error("refused: {0}")]
+    Refused(#[from] Refusal),
+    /// It may have happened, or may yet.
+    #[error("no answer from the shard: the outcome is unknown")]
+    Unknown,
+}

@@ -1,0 +1,45 @@
+//! Which nodes exist and which shards they should hold.
+//!
+//! The log does not decide this. Its owner hands each node a [`Topology`]; nodes then create
+//! replicas, and leaders change their groups, until the cluster looks like it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ShardId};
+
+/// The wanted shape of a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// A higher version replaces a lower one.
+    pub version: u64,
+    /// Each node's `HOST:PORT`.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// Each shard's place.
+    pub shards: BTreeMap<ShardId, Placement>,
+}
+
+/// Where one shard lives.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The shard's first voters. Never changes: every replica replays membership from here.
+    pub founders: Vec<NodeId>,
+    /// The nodes that should be its voters. The first of them leads whenever it is able.
+    pub replicas: Vec<NodeId>,
+    /// Nodes that must keep their copy although they are no longer wanted, because the leader has
+    /// not yet reported that its voters are exactly `replicas`. Any other node deletes its copy.
+    pub leaving: Vec<NodeId>,
+}
+
+impl Placement {
+    /// A new shard on these nodes.
+    pub fn new(replicas: Vec<NodeId>) -> Self {
+        Self { founders: replicas.clone(), replicas, leaving: Vec::new() }
+    }
+
+    /// Every node that has or should have a copy.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().chain(&self.leaving).copied()
+    }
+}
