@@ -1,0 +1,121 @@
+//! The steps by which a catalog changes. They were judged before they were logged, so applying
+//! one cannot fail.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{NodeId, Placement, ShardId, Tag};
+
+use super::FIRST_SPACE;
+use crate::{Assignment, Catalog, Job, JobId, Node, Settings, Stream, TaskId, Worker, WorkerId};
+
+/// How many edits' tokens are remembered.
+const SERVED_TOKENS: usize = 4096;
+
+/// One step from a catalog to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Replaces the settings.
+    Settings(Settings),
+    /// Adds or updates a log node.
+    Node(NodeId, Arc<Node>),
+    /// Says where a shard should be.
+    Shard(ShardId, Placement),
+    /// Adds or updates a worker.
+    Worker(WorkerId, Arc<Worker>),
+    /// Forgets a worker that has no tasks.
+    WorkerGone(WorkerId),
+    /// Adds or updates a stream.
+    Stream(Arc<Stream>),
+    /// Deletes a stream.
+    StreamGone(String),
+    /// Names a tag of the raw log.
+    Tag(String, Tag),
+    /// Adds or updates a job. A stopped one loses its assignments.
+    Job(Arc<Job>),
+    /// Removes a job.
+    JobGone(JobId),
+    /// Gives a task to a worker under a new claim, with these standbys.
+    Assign(TaskId, WorkerId, Vec<WorkerId>),
+    /// Replaces a task's standbys, and leaves it running.
+    Standbys(TaskId, Vec<WorkerId>),
+    /// Notes that the edit with this token has been made.
+    Served(u64),
+}
+
+impl Catalog {
+    /// Moves on to the next version.
+    pub fn apply(&mut self, change: &Change) {
+        self.version += 1;
+        match change.clone() {
+            Change::Settings(settings) => self.settings = settings,
+            Change::Node(id, node) => {
+                let old = self.nodes.insert(id, node.clone());
+                if old.is_none_or(|old| old.address != node.address) {
+                    self.topology_version += 1;
+                }
+            }
+            Change::Shard(id, placement) => {
+                self.shards.insert(id, placement);
+                self.topology_version += 1;
+            }
+            Change::Worker(id, worker) => {
+                self.workers_used = self.workers_used.max(id.0 + 1 - WorkerId::FIRST.0);
+                self.workers.insert(id, worker);
+            }
+            Change::WorkerGone(id) => {
+                self.workers.remove(&id);
+            }
+            Change::Stream(stream) => {
+                self.use_spaces_below(stream.space + 1);
+                self.stream_spaces.insert(stream.space, stream.name.clone());
+                self.streams.insert(stream.name.clone(), stream);
+            }
+            Change::StreamGone(name) => {
+                if let Some(stream) = self.streams.remove(&name) {
+                    self.stream_spaces.remove(&stream.space);
+                }
+            }
+            Change::Tag(name, tag) => {
+                self.tags.insert(name, tag);
+            }
+            Change::Job(job) => {
+                self.jobs_used = self.jobs_used.max(job.id.0);
+                self.use_spaces_below(job.spaces().end);
+                if !job.running {
+                    self.unassign(&job);
+                }
+                self.jobs.insert(job.id, job);
+            }
+            Change::JobGone(id) => {
+                if let Some(job) = self.jobs.remove(&id) {
+                    self.unassign(&job);
+                }
+            }
+            Change::Assign(task, worker, standbys) => {
+                self.assignments.insert(task, Assignment { worker, claim: self.version, standbys });
+            }
+            Change::Standbys(task, standbys) => {
+                if let Some(assignment) = self.assignments.get_mut(&task) {
+                    assignment.standbys = standbys;
+                }
+            }
+            Change::Served(token) => {
+                self.served.push_back(token);
+                if self.served.len() > SERVED_TOKENS {
+                    self.served.pop_front();
+                }
+            }
+        }
+    }
+
+    fn use_spaces_below(&mut self, end: u32) {
+        self.spaces_used = self.spaces_used.max(end - FIRST_SPACE);
+    }
+
+    fn unassign(&mut self, job: &Job) {
+        for (task, _) in job.tasks() {
+            self.assignments.remove(&task);
+        }
+    }
+}

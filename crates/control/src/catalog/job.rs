@@ -1,0 +1,140 @@
+//! Jobs, as far as placing them needs: what a task computes is no concern of the catalog.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{HolderId, ShardId, Tag, WriterId};
+
+use crate::WorkerId;
+
+/// A job. Counts from 1, and is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub u32);
+
+impl JobId {
+    /// The job that a hold belongs to, if it was taken under a [`TaskId::holder`].
+    pub fn of_holder(holder: HolderId) -> Self {
+        Self((holder.0 >> 32) as u32)
+    }
+}
+
+/// One task of one job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    /// The job.
+    pub job: JobId,
+    /// Its place in [`Plan::tasks`].
+    pub index: u32,
+}
+
+impl TaskId {
+    /// The name under which the task writes.
+    pub fn writer(self) -> WriterId {
+        WriterId(u64::from(self.job.0) << 32 | u64::from(self.index))
+    }
+
+    /// The name under which the task keeps tags from being trimmed. Its holds are released when
+    /// the job is removed. An input partition on which the job has no hold yet is not trimmed.
+    pub fn holder(self) -> HolderId {
+        HolderId(self.writer().0)
+    }
+}
+
+/// What a job needs from the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Unique in the cluster.
+    pub name: String,
+    /// Names its code. Only workers that list this kind get its tasks.
+    pub kind: String,
+    /// Its parameters, as text.
+    pub params: BTreeMap<String, String>,
+    /// The streams that it reads and writes.
+    pub streams: Vec<StreamUse>,
+    /// How many spaces it needs for itself, for changelogs, shuffles and the like.
+    pub spaces: u32,
+    /// Its tasks.
+    pub tasks: Vec<TaskPlan>,
+    /// How many other workers should follow each task's state.
+    pub standbys: u32,
+    /// Whatever else the planner wants the workers to know.
+    pub layout: Vec<u8>,
+}
+
+/// A stream in a [`Plan`]. It is created if it does not exist, and must look like this if it does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamUse {
+    /// Its name.
+    pub name: String,
+    /// What the job does with it.
+    pub access: Access,
+    /// Each partition's shard: see [`Catalog::spread`](crate::Catalog::spread).
+    pub homes: Vec<ShardId>,
+}
+
+/// What a job does with a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// It is an input.
+    Read,
+    /// It is an output, which nobody else may write.
+    Write,
+}
+
+/// A task in a [`Plan`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskPlan {
+    /// Unique in its job.
+    pub name: String,
+    /// The shard that it writes to.
+    pub home: ShardId,
+    /// Its expected load, beside other tasks'. At least one.
+    pub weight: u32,
+}
+
+/// An accepted [`Plan`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// Its id.
+    pub id: JobId,
+    /// What it asked for.
+    pub plan: Plan,
+    /// The space of each of [`Plan::streams`].
+    pub stream_spaces: Vec<u32>,
+    /// The first of its own [`Plan::spaces`], which are consecutive.
+    pub first_space: u32,
+    /// A stopped job has no assignments, but keeps its state and its unread input.
+    pub running: bool,
+}
+
+impl Job {
+    /// Its own spaces. They are trimmed away when it is removed.
+    pub fn spaces(&self) -> Range<u32> {
+        self.first_space..self.first_space + self.plan.spaces
+    }
+
+    /// The tag of a partition of one of its streams.
+    pub fn tag(&self, stream: &str, partition: u32) -> Option<Tag> {
+        let at = self.plan.streams.iter().position(|it| it.name == stream)?;
+        let home = *self.plan.streams[at].homes.get(partition as usize)?;
+        Some(Tag::local(home, self.stream_spaces[at], partition))
+    }
+
+    /// Its tasks, in order.
+    pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &TaskPlan)> {
+        (0..).map(|index| TaskId { job: self.id, index }).zip(&self.plan.tasks)
+    }
+}
+
+/// Who runs a task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The worker that should run it.
+    pub worker: WorkerId,
+    /// The catalog version that gave it to that worker. The task fences with this, so a worker
+    /// that acts late on an older assignment is refused.
+    pub claim: u64,
+    /// Workers that follow its state, ready to take over.
+    pub standbys: Vec<WorkerId>,
+}

@@ -1,0 +1,61 @@
+//! The processes of a cluster: log nodes and workers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A log node, as it last described itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// The `HOST:PORT` at which nodes and workers reach it.
+    pub address: String,
+    /// The `HOST:PORT` that Kafka clients are told.
+    pub kafka_address: String,
+    /// Processes on one rack are expected to fail together.
+    pub rack: String,
+    /// Its process id.
+    pub pid: u32,
+    /// Its data folder.
+    pub dir: String,
+}
+
+impl Node {
+    /// A node of which only the address is known yet.
+    pub fn at(address: &str) -> Self {
+        Self { address: address.into(), kafka_address: address.into(), ..Self::default() }
+    }
+}
+
+/// A worker. Above every node's id, so that one number names any process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u32);
+
+impl WorkerId {
+    /// The lowest id of a worker.
+    pub const FIRST: Self = Self(10_001);
+}
+
+impl fmt::Display for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A worker, as it describes itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worker {
+    /// Unique in the cluster. A worker that restarts under its name keeps its id.
+    pub name: String,
+    /// Drawn at random when the process starts.
+    pub incarnation: u64,
+    /// Where it runs, for people to read: nobody connects to a worker.
+    pub address: String,
+    /// Processes on one rack are expected to fail together.
+    pub rack: String,
+    /// Its process id.
+    pub pid: u32,
+    /// Its folder, if it has one.
+    pub dir: String,
+    /// The kinds of job whose code it has.
+    pub kinds: Vec<String>,
+}

@@ -1,0 +1,173 @@
+//! The catalog: a pure state machine over [`Change`]s.
+//!
+//! Cloning it costs the same whatever its size, and a change copies only what it touches, so each
+//! version can be handed to any number of readers.
+
+mod change;
+mod job;
+mod member;
+mod stream;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use tagline_log::{NodeId, Placement, ShardId, Tag, Topology};
+
+pub use change::Change;
+pub use job::*;
+pub use member::*;
+pub use stream::*;
+
+/// The tag that holds the catalog.
+pub const CATALOG_TAG: Tag = Tag::local(ShardId::CONTROL, 0, 0);
+/// The space of the raw log's named tags.
+pub const NAMED_SPACE: u32 = 3;
+/// Spaces below this belong to the system. The catalog hands out the rest, each only once.
+pub const FIRST_SPACE: u32 = 64;
+
+/// Choices that hold for a whole cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whether a Kafka client that names an unknown topic creates it.
+    pub auto_create: bool,
+    /// The partitions of a stream whose creator gave no number.
+    pub default_partitions: u32,
+    /// How long a log node must be silent before its replicas are rebuilt on other nodes.
+    pub heal_after_ms: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { auto_create: false, default_partitions: 1, heal_after_ms: 30_000 }
+    }
+}
+
+/// One version of everything that a cluster knows about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// How many changes led here. Zero only before the first catalog has been read.
+    pub version: u64,
+    /// The cluster's name.
+    pub cluster: Arc<str>,
+    /// Cluster-wide choices.
+    pub settings: Settings,
+    /// Log nodes.
+    pub nodes: OrdMap<NodeId, Arc<Node>>,
+    /// Where each shard should be.
+    pub shards: OrdMap<ShardId, Placement>,
+    /// Workers, including those that went away a short while ago.
+    pub workers: OrdMap<WorkerId, Arc<Worker>>,
+    /// Streams by name.
+    pub streams: OrdMap<String, Arc<Stream>>,
+    /// The raw log's tags by name.
+    pub tags: OrdMap<String, Tag>,
+    /// Jobs, running or stopped.
+    pub jobs: OrdMap<JobId, Arc<Job>>,
+    /// Who runs each task. A task of a running job is missing until a worker can take it.
+    pub assignments: OrdMap<TaskId, Assignment>,
+    /// The name of the stream in each space.
+    stream_spaces: OrdMap<u32, String>,
+    topology_version: u64,
+    spaces_used: u32,
+    jobs_used: u32,
+    workers_used: u32,
+    /// The tokens of the latest edits, so that a retried one is not made twice.
+    served: Vector<u64>,
+}
+
+impl Catalog {
+    /// The first catalog of a cluster that was created with this shape.
+    pub fn founded(cluster: &str, topology: &Topology, settings: Settings) -> Self {
+        let node = |(&id, address): (_, &String)| (id, Arc::new(Node::at(address)));
+        Self {
+            version: 1,
+            cluster: cluster.into(),
+            settings,
+            nodes: topology.nodes.iter().map(node).collect(),
+            shards: topology.shards.clone().into_iter().collect(),
+            topology_version: topology.version,
+            ..Self::default()
+        }
+    }
+
+    /// The shape that the log should have.
+    pub fn topology(&self) -> Topology {
+        Topology {
+            version: self.topology_version,
+            nodes: self.nodes.iter().map(|(&id, node)| (id, node.address.clone())).collect(),
+            shards: self.shards.clone().into_iter().collect(),
+        }
+    }
+
+    /// The version of [`Catalog::topology`], without building it.
+    pub fn topology_version(&self) -> u64 {
+        self.topology_version
+    }
+
+    /// The shards that hold streams: all but the control shard, unless that is the only one.
+    pub fn data_shards(&self) -> Vec<ShardId> {
+        let only = self.shards.len() == 1;
+        self.shards.keys().copied().filter(|&shard| only || shard != ShardId::CONTROL).collect()
+    }
+
+    /// A home for each of so many partitions, dealt round the data shards. Streams that get their
+    /// homes here have partition `i` on the same shard.
+    pub fn spread(&self, partitions: u32) -> Vec<ShardId> {
+        self.data_shards().into_iter().cycle().take(partitions as usize).collect()
+    }
+
+    /// The stream of this name.
+    pub fn stream(&self, name: &str) -> Option<&Arc<Stream>> {
+        self.streams.get(name)
+    }
+
+    /// The stream whose partitions are the tags of this space.
+    pub fn stream_in(&self, space: u32) -> Option<&Arc<Stream>> {
+        self.streams.get(self.stream_spaces.get(&space)?)
+    }
+
+    /// The job of this name.
+    pub fn job(&self, name: &str) -> Option<&Arc<Job>> {
+        self.jobs.values().find(|job| job.plan.name == name)
+    }
+
+    /// The jobs, running or stopped, that use this stream, and how.
+    pub fn users(&self, stream: &Stream) -> impl Iterator<Item = (&Arc<Job>, Access)> {
+        self.jobs.values().flat_map(move |job| {
+            let uses = job.plan.streams.iter().zip(&job.stream_spaces);
+            uses.filter(|&(_, &space)| space == stream.space).map(move |(it, _)| (job, it.access))
+        })
+    }
+
+    /// Whether this space belonged to a stream or job that is gone. An old catalog may miss a
+    /// death, but never takes a newer space for dead.
+    pub fn is_dead_space(&self, space: u32) -> bool {
+        (FIRST_SPACE..self.next_space()).contains(&space)
+            && !self.stream_spaces.contains_key(&space)
+            && !self.jobs.values().any(|job| job.spaces().contains(&space))
+    }
+
+    /// Whether this job existed and was removed.
+    pub fn is_removed(&self, job: JobId) -> bool {
+        (1..=self.jobs_used).contains(&job.0) && !self.jobs.contains_key(&job)
+    }
+
+    /// Whether the edit with this token was made lately.
+    pub fn has_served(&self, token: u64) -> bool {
+        self.served.contains(&token)
+    }
+
+    pub(crate) fn next_space(&self) -> u32 {
+        FIRST_SPACE + self.spaces_used
+    }
+
+    pub(crate) fn next_job(&self) -> JobId {
+        JobId(self.jobs_used + 1)
+    }
+
+    /// The id that the next new worker gets.
+    pub fn next_worker(&self) -> WorkerId {
+        WorkerId(WorkerId::FIRST.0 + self.workers_used)
+    }
+}

@@ -1,0 +1,68 @@
+//! Streams: named sets of partitions, which Kafka clients see as topics.
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{ShardId, Tag};
+
+use crate::JobId;
+
+/// The most partitions that one stream can have.
+pub const MAX_PARTITIONS: u32 = 100_000;
+
+/// A stream. Partition `i` is the local tag with index `i` in the stream's space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    /// Its name.
+    pub name: String,
+    /// Never used again, so it also tells a stream from an earlier one of the same name.
+    pub space: u32,
+    /// Each partition's shard.
+    pub homes: Vec<ShardId>,
+    /// How much of it is kept.
+    pub retention: Retention,
+    /// The job whose output it is. Clients may read such a stream, but not write it.
+    pub owner: Option<JobId>,
+}
+
+impl Stream {
+    /// How many partitions it has.
+    pub fn partitions(&self) -> u32 {
+        self.homes.len() as u32
+    }
+
+    /// The tag of a partition, if there is such a one.
+    pub fn tag(&self, partition: u32) -> Option<Tag> {
+        self.homes.get(partition as usize).map(|&home| Tag::local(home, self.space, partition))
+    }
+
+    /// Every partition's tag, in order.
+    pub fn tags(&self) -> impl Iterator<Item = Tag> {
+        (0..self.partitions()).filter_map(|partition| self.tag(partition))
+    }
+}
+
+/// When a stream's old records may go: once any limit is passed, and no job still needs them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Their age by the log's clock: Kafka's `retention.ms`.
+    pub ms: Option<u64>,
+    /// The size of one partition: Kafka's `retention.bytes`.
+    pub partition_bytes: Option<u64>,
+    /// The size of all partitions together. The largest give way first.
+    pub stream_bytes: Option<u64>,
+}
+
+impl Retention {
+    /// Seven days, whatever the size, as in Kafka.
+    pub const DEFAULT: Self =
+        Self { ms: Some(7 * 24 * 3_600_000), partition_bytes: None, stream_bytes: None };
+    /// For an input that a job creates: what the job has read is only kept for the curious.
+    pub const JOB_INPUT: Self = Self { stream_bytes: Some(1 << 30), ..Self::DEFAULT };
+    /// For an output that a job creates.
+    pub const JOB_OUTPUT: Self = Self { stream_bytes: Some(4 << 30), ..Self::DEFAULT };
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}

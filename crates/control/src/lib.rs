@@ -1,0 +1,13 @@
+//! What a cluster knows about itself, and who decides it.
+//!
+//! The [`Catalog`] lists nodes, shards, streams, jobs and who runs which task. It is a tag on the
+//! control shard, written only by the controller, which runs on that shard's leader. Nothing here
+//! is on the data path: with the control shard down, nothing changes, and everything goes on.
+
+mod catalog;
+mod edit;
+mod report;
+
+pub use catalog::*;
+pub use edit::{Edit, Rejection};
+pub use report::*;
