@@ -1,0 +1,131 @@
+//! Making batches, one after another, in buffers that are kept.
+
+use crate::compression::Compressor;
+use crate::header::{MAGIC, at};
+use crate::{Compression, HEADER_BYTES, Header, Producer, varint};
+
+/// Collects records and writes them out as a batch, as often as wanted.
+///
+/// Keep [`BatchBuilder::size`] under [`MAX_UNPACKED_BYTES`](crate::MAX_UNPACKED_BYTES): nothing
+/// here reads a larger batch.
+pub struct BatchBuilder {
+    compression: Compression,
+    compressor: Compressor,
+    records: Vec<u8>,
+    count: u32,
+    base_timestamp_ms: i64,
+    max_timestamp_ms: i64,
+}
+
+impl Default for BatchBuilder {
+    fn default() -> Self {
+        Self::new(Compression::None)
+    }
+}
+
+impl BatchBuilder {
+    /// A builder with no records yet.
+    pub fn new(compression: Compression) -> Self {
+        Self {
+            compression,
+            compressor: Compressor::new(compression),
+            records: Vec::new(),
+            count: 0,
+            base_timestamp_ms: 0,
+            max_timestamp_ms: 0,
+        }
+    }
+
+    /// Adds a record.
+    #[inline]
+    pub fn push(&mut self, timestamp_ms: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
+        self.push_with_headers(timestamp_ms, key, value, &[]);
+    }
+
+    /// Adds a record that has headers.
+    #[inline]
+    pub fn push_with_headers(
+        &mut self,
+        timestamp_ms: i64,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: &[Header<'_>],
+    ) {
+        if self.count == 0 {
+            (self.base_timestamp_ms, self.max_timestamp_ms) = (timestamp_ms, timestamp_ms);
+        }
+        self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
+        let deltas = [timestamp_ms.wrapping_sub(self.base_timestamp_ms), self.count.into()];
+        let header_parts = headers.iter().flat_map(|&(name, value)| [Some(name.as_bytes()), value]);
+        let len = 1
+            + deltas.into_iter().map(varint::size).sum::<usize>()
+            + varint::bytes_size(key)
+            + varint::bytes_size(value)
+            + varint::size(headers.len() as i64)
+            + header_parts.clone().map(varint::bytes_size).sum::<usize>();
+
+        let out = &mut self.records;
+        varint::put(out, len as i64);
+        out.push(0);
+        deltas.into_iter().for_each(|delta| varint::put(out, delta));
+        varint::put_bytes(out, key);
+        varint::put_bytes(out, value);
+        varint::put(out, headers.len() as i64);
+        header_parts.for_each(|part| varint::put_bytes(out, part));
+        self.count += 1;
+    }
+
+    /// How many records it holds.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// Whether it holds no record.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The size of the batch so far, before compression.
+    pub fn size(&self) -> usize {
+        HEADER_BYTES + self.records.len()
+    }
+
+    /// Drops the records.
+    pub fn clear(&mut self) {
+        self.records.clear();
+        self.count = 0;
+    }
+
+    /// Adds the batch to the end of `out`, and starts afresh. With no records it adds nothing.
+    pub fn finish(&mut self, producer: Option<Producer>, out: &mut Vec<u8>) {
+        if self.is_empty() {
+            return;
+        }
+        let start = out.len();
+        out.reserve(self.size());
+        out.resize(start + HEADER_BYTES, 0);
+        self.compressor.compress(&self.records, out);
+
+        let batch = &mut out[start..];
+        let length = (batch.len() - at::LEADER_EPOCH) as u32;
+        let producer = producer.unwrap_or(Producer { id: -1, epoch: -1, sequence: -1 });
+        set(batch, at::LENGTH, length.to_be_bytes());
+        set(batch, at::LEADER_EPOCH, (-1_i32).to_be_bytes());
+        set(batch, at::MAGIC, [MAGIC]);
+        set(batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
+        set(batch, at::LAST_OFFSET_DELTA, (self.count - 1).to_be_bytes());
+        set(batch, at::BASE_TIMESTAMP, self.base_timestamp_ms.to_be_bytes());
+        set(batch, at::MAX_TIMESTAMP, self.max_timestamp_ms.to_be_bytes());
+        set(batch, at::PRODUCER_ID, producer.id.to_be_bytes());
+        set(batch, at::PRODUCER_EPOCH, producer.epoch.to_be_bytes());
+        set(batch, at::BASE_SEQUENCE, producer.sequence.to_be_bytes());
+        set(batch, at::COUNT, self.count.to_be_bytes());
+        let crc = crc_fast::crc32_iscsi(&batch[at::ATTRIBUTES..]);
+        set(batch, at::CRC, crc.to_be_bytes());
+        self.clear();
+    }
+}
+
+fn set<const N: usize>(batch: &mut [u8], start: usize, field: [u8; N]) {
+    batch[start..start + N].copy_from_slice(&field);
+}

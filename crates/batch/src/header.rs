@@ -1,0 +1,163 @@
+//! The fixed header of a batch, read in place. All its integers are big-endian.
+
+use crate::{BatchError, Compression};
+
+/// The size of a batch without its records.
+pub const HEADER_BYTES: usize = 61;
+
+/// Where each field starts. The length counts from the leader epoch, the CRC from the attributes.
+pub(crate) mod at {
+    pub const BASE_OFFSET: usize = 0;
+    pub const LENGTH: usize = 8;
+    pub const LEADER_EPOCH: usize = 12;
+    pub const MAGIC: usize = 16;
+    pub const CRC: usize = 17;
+    pub const ATTRIBUTES: usize = 21;
+    pub const LAST_OFFSET_DELTA: usize = 23;
+    pub const BASE_TIMESTAMP: usize = 27;
+    pub const MAX_TIMESTAMP: usize = 35;
+    pub const PRODUCER_ID: usize = 43;
+    pub const PRODUCER_EPOCH: usize = 51;
+    pub const BASE_SEQUENCE: usize = 53;
+    pub const COUNT: usize = 57;
+}
+
+pub(crate) const MAGIC: u8 = 2;
+
+const CODEC_MASK: u16 = 0b111;
+const LOG_APPEND_TIME: u16 = 1 << 3;
+const TRANSACTIONAL: u16 = 1 << 4;
+/// Control batches and delete horizons, which only a broker may write.
+const BROKER_ONLY: u16 = 0b11 << 5;
+
+/// An idempotent producer's numbering of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Producer {
+    /// Who sent it.
+    pub id: i64,
+    /// A higher epoch ends the lower ones.
+    pub epoch: i16,
+    /// The number of the batch's first record.
+    pub sequence: i32,
+}
+
+/// The bytes of exactly one batch. Only its framing has been checked.
+#[derive(Clone, Copy, Debug)]
+pub struct Batch<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    bytes: &'a [u8],
+}
+
+impl<'a> Batch<'a> {
+    /// Views `bytes`, which must be one batch and nothing else.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, BatchError> {
+        let batch = Self::first(bytes)?;
+        if batch.bytes.len() == bytes.len() { Ok(batch) } else { Err(BatchError::TrailingBytes) }
+    }
+
+    fn first(bytes: &'a [u8]) -> Result<Self, BatchError> {
+        if let Some(&magic) = bytes.get(at::MAGIC).filter(|&&magic| magic != MAGIC) {
+            return Err(BatchError::OldFormat(magic));
+        }
+        let header = bytes.first_chunk().ok_or(BatchError::Truncated)?;
+        let length = u32::from_be_bytes(Self { header, bytes }.field(at::LENGTH));
+        match bytes.get(..at::LEADER_EPOCH.saturating_add(length as usize)) {
+            Some(bytes) if bytes.len() >= HEADER_BYTES => Ok(Self { header, bytes }),
+            _ => Err(BatchError::Truncated),
+        }
+    }
+
+    /// The whole batch.
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// The first record's offset. It has a meaning only in the answer to a fetch.
+    pub fn base_offset(self) -> i64 {
+        i64::from_be_bytes(self.field(at::BASE_OFFSET))
+    }
+
+    /// How many records the header claims.
+    pub fn count(self) -> u32 {
+        u32::from_be_bytes(self.field(at::COUNT))
+    }
+
+    /// The greatest timestamp that the header claims.
+    pub fn max_timestamp_ms(self) -> i64 {
+        i64::from_be_bytes(self.field(at::MAX_TIMESTAMP))
+    }
+
+    /// How the records are compressed.
+    pub fn compression(self) -> Result<Compression, BatchError> {
+        Compression::from_code((self.attributes() & CODEC_MASK) as u8)
+    }
+
+    /// The producer's numbering, if it is idempotent.
+    pub fn producer(self) -> Option<Producer> {
+        let id = i64::from_be_bytes(self.field(at::PRODUCER_ID));
+        let epoch = i16::from_be_bytes(self.field(at::PRODUCER_EPOCH));
+        let sequence = i32::from_be_bytes(self.field(at::BASE_SEQUENCE));
+        (id >= 0).then_some(Producer { id, epoch, sequence })
+    }
+
+    /// Checks the CRC, and whatever else can be judged without reading the records.
+    pub(crate) fn check_header(self) -> Result<(), BatchError> {
+        let crc = u32::from_be_bytes(self.field(at::CRC));
+        let count = i32::from_be_bytes(self.field(at::COUNT));
+        let last_offset_delta = i32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
+        if crc != crc_fast::crc32_iscsi(&self.bytes[at::ATTRIBUTES..]) {
+            Err(BatchError::Checksum)
+        } else if self.attributes() & BROKER_ONLY != 0 {
+            Err(BatchError::Malformed("it has attributes that only a broker may set"))
+        } else if self.attributes() & TRANSACTIONAL != 0 {
+            Err(BatchError::Transactional)
+        } else if count < 1 || last_offset_delta != count - 1 {
+            Err(BatchError::Malformed("its count does not match its range of offsets"))
+        } else if self.producer().is_some_and(|it| it.epoch < 0 || it.sequence < 0) {
+            Err(BatchError::Malformed("it has a producer id but no epoch or sequence"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The time from which the records' timestamps count.
+    pub(crate) fn base_timestamp_ms(self) -> i64 {
+        i64::from_be_bytes(self.field(at::BASE_TIMESTAMP))
+    }
+
+    /// The timestamp that overrides those of all the records, if there is one.
+    pub(crate) fn common_timestamp_ms(self) -> Option<i64> {
+        (self.attributes() & LOG_APPEND_TIME != 0).then(|| self.max_timestamp_ms())
+    }
+
+    pub(crate) fn payload(self) -> &'a [u8] {
+        &self.bytes[HEADER_BYTES..]
+    }
+
+    fn attributes(self) -> u16 {
+        u16::from_be_bytes(self.field(at::ATTRIBUTES))
+    }
+
+    #[inline]
+    fn field<const N: usize>(self, start: usize) -> [u8; N] {
+        *self.header[start..].first_chunk().expect("fields lie inside the header")
+    }
+}
+
+/// The batches in the answer to a fetch. Brokers may cut the last one short; it is left out.
+pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = Batch<'_>> {
+    std::iter::from_fn(move || {
+        let batch = Batch::first(bytes).ok()?;
+        bytes = &bytes[batch.bytes.len()..];
+        Some(batch)
+    })
+}
+
+/// Gives the batch that starts `bytes` its offset, and says that its leader epoch is unknown.
+/// Neither is covered by the CRC. Bytes too few to be a batch are left alone.
+pub fn set_base_offset(bytes: &mut [u8], offset: i64) {
+    if let Some(header) = bytes.first_chunk_mut::<HEADER_BYTES>() {
+        header[at::BASE_OFFSET..at::LENGTH].copy_from_slice(&offset.to_be_bytes());
+        header[at::LEADER_EPOCH..at::MAGIC].copy_from_slice(&(-1_i32).to_be_bytes());
+    }
+}

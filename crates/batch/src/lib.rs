@@ -1,0 +1,38 @@
+//! Kafka record batches (format v2): the form in which every stream's records are stored.
+//!
+//! [`Batch`] views a batch's header, an [`Unpacker`] validates batches and reads their records,
+//! and a [`BatchBuilder`] makes new ones. The last two keep their buffers, so plain, lz4 and snappy
+//! batches cost no allocation. What [`Unpacker::validate`] accepts, any Kafka client can read.
+//!
+//! ```
+//! use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
+//!
+//! let mut builder = BatchBuilder::new(Compression::Lz4);
+//! builder.push(1_000, Some(b"fruit"), Some(b"apple"));
+//! builder.push(1_001, None, Some(b"pear"));
+//! let mut bytes = Vec::new();
+//! builder.finish(None, &mut bytes);
+//!
+//! let mut unpacker = Unpacker::new();
+//! let batch = Batch::parse(&bytes)?;
+//! unpacker.validate(batch)?;
+//! let last = unpacker.records(batch)?.last().unwrap()?;
+//! assert_eq!((last.index, last.timestamp_ms, last.value), (1, 1_001, Some(&b"pear"[..])));
+//! # Ok::<(), tagline_batch::BatchError>(())
+//! ```
+
+mod builder;
+mod compression;
+mod error;
+mod header;
+mod lz4;
+mod record;
+mod unpacker;
+mod varint;
+
+pub use builder::BatchBuilder;
+pub use compression::Compression;
+pub use error::BatchError;
+pub use header::{Batch, HEADER_BYTES, Producer, batches, set_base_offset};
+pub use record::{Header, Headers, Record, Records};
+pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

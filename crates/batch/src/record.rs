@@ -1,0 +1,119 @@
+//! Records, read one at a time from a batch's uncompressed payload without copying.
+//!
+//! ```text
+//! record = length, attributes: u8, timestamp delta, offset delta, key, value, count, header*
+//! header = key, value
+//! ```
+
+use crate::varint::{take_bytes, take_i32, take_i64};
+use crate::{Batch, BatchError};
+
+/// One record of a batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    /// Its place in the batch, from 0. Its offset is the batch's plus this.
+    pub index: u32,
+    /// The producer's time for it, in milliseconds since the Unix epoch.
+    pub timestamp_ms: i64,
+    /// Its key, unless that is null.
+    pub key: Option<&'a [u8]>,
+    /// Its value, unless that is null.
+    pub value: Option<&'a [u8]>,
+    header_count: u32,
+    headers: &'a [u8],
+}
+
+/// A header's name, and its value unless that is null.
+pub type Header<'a> = (&'a str, Option<&'a [u8]>);
+
+impl<'a> Record<'a> {
+    /// Its headers, in order. They are parsed only if asked for.
+    pub fn headers(&self) -> Headers<'a> {
+        Headers(self.headers)
+    }
+
+    pub(crate) fn has_sound_headers(&self) -> bool {
+        let mut rest = self.headers;
+        (0..self.header_count).all(|_| take_header(&mut rest).is_some()) && rest.is_empty()
+    }
+}
+
+/// The headers of one record.
+#[derive(Clone, Debug)]
+pub struct Headers<'a>(&'a [u8]);
+
+impl<'a> Iterator for Headers<'a> {
+    type Item = Header<'a>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        take_header(&mut self.0)
+    }
+}
+
+fn take_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
+    Some((str::from_utf8(take_bytes(input)??).ok()?, take_bytes(input)?))
+}
+
+/// The records of one batch. It ends after the first error; a validated batch has none.
+#[derive(Clone, Debug)]
+pub struct Records<'a> {
+    rest: &'a [u8],
+    index: u32,
+    count: u32,
+    base_timestamp_ms: i64,
+    common_timestamp_ms: Option<i64>,
+}
+
+impl<'a> Records<'a> {
+    pub(crate) fn new(batch: Batch<'_>, payload: &'a [u8]) -> Self {
+        Self {
+            rest: payload,
+            index: 0,
+            count: batch.count(),
+            base_timestamp_ms: batch.base_timestamp_ms(),
+            common_timestamp_ms: batch.common_timestamp_ms(),
+        }
+    }
+
+    #[inline]
+    fn take_record(&mut self) -> Option<Record<'a>> {
+        let mut body = take_bytes(&mut self.rest)??;
+        let _attributes = body.split_off_first()?;
+        let own_timestamp_ms = self.base_timestamp_ms.wrapping_add(take_i64(&mut body)?);
+        Some(Record {
+            timestamp_ms: self.common_timestamp_ms.unwrap_or(own_timestamp_ms),
+            index: take_i32(&mut body)?.try_into().ok()?,
+            key: take_bytes(&mut body)?,
+            value: take_bytes(&mut body)?,
+            header_count: take_i32(&mut body)?.try_into().ok()?,
+            headers: body,
+        })
+    }
+
+    #[cold]
+    fn fail(&mut self, reason: &'static str) -> Option<Result<Record<'a>, BatchError>> {
+        (self.rest, self.index) = (&[], self.count);
+        Some(Err(BatchError::Malformed(reason)))
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Result<Record<'a>, BatchError>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        match (self.index == self.count, self.rest.is_empty()) {
+            (true, true) => None,
+            (true, false) => self.fail("it holds more records than its count"),
+            (false, true) => self.fail("it holds fewer records than its count"),
+            (false, false) => match self.take_record() {
+                Some(record) if record.index == self.index => {
+                    self.index += 1;
+                    Some(Ok(record))
+                }
+                Some(_) => self.fail("its records' offsets are not consecutive"),
+                None => self.fail("a record's lengths do not add up"),
+            },
+        }
+    }
+}

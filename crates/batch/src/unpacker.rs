@@ -1,0 +1,51 @@
+//! Opening batches: decompression into one reused buffer, and full validation.
+
+use crate::compression::Decompressor;
+use crate::{Batch, BatchError, Compression, Records, lz4};
+
+/// The most that one batch's records may take once decompressed.
+pub const MAX_UNPACKED_BYTES: usize = 32 << 20;
+
+/// Reads and validates batches. Keep one for each thread: its buffer grows to the largest batch
+/// that it has seen, and is never cleared or zeroed again.
+#[derive(Default)]
+pub struct Unpacker {
+    decompressor: Decompressor,
+}
+
+/// What validation learned from a batch's records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Validated {
+    /// The greatest timestamp. Some producers leave the header's field for it unset.
+    pub max_timestamp_ms: i64,
+}
+
+impl Unpacker {
+    /// An unpacker with no buffer yet.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The batch's records. The CRC is not checked.
+    pub fn records<'a>(&'a mut self, batch: Batch<'a>) -> Result<Records<'a>, BatchError> {
+        let payload = self.decompressor.decompress(batch.compression()?, batch.payload())?;
+        Ok(Records::new(batch, payload))
+    }
+
+    /// Checks everything that any reader relies on.
+    pub fn validate(&mut self, batch: Batch<'_>) -> Result<Validated, BatchError> {
+        batch.check_header()?;
+        let mut max_timestamp_ms = i64::MIN;
+        for record in self.records(batch)? {
+            let record = record?;
+            if !record.has_sound_headers() {
+                return Err(BatchError::Malformed("a record's headers cannot be read"));
+            }
+            max_timestamp_ms = max_timestamp_ms.max(record.timestamp_ms);
+        }
+        if batch.compression()? == Compression::Lz4 {
+            lz4::check_block_endings(batch.payload())?;
+        }
+        Ok(Validated { max_timestamp_ms })
+    }
+}
