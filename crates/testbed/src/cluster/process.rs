@@ -1,0 +1,122 @@
+//! Signals to a process on this machine, and what `/proc` says it has used.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::param::{clock_ticks_per_second, page_size};
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A process on this machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Process {
+    pid: u32,
+}
+
+/// The resources a process has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system time since it started, over all its threads.
+    pub cpu: Duration,
+    /// Its resident memory now.
+    pub resident_bytes: u64,
+}
+
+impl Process {
+    /// The process with this id.
+    pub fn new(pid: u32) -> Self {
+        Self { pid }
+    }
+
+    /// The calling process.
+    pub fn this() -> Self {
+        Self::new(std::process::id())
+    }
+
+    /// Its id.
+    pub fn pid(self) -> u32 {
+        self.pid
+    }
+
+    /// Ends it at once, as a crash would.
+    pub fn kill(self) -> Result<()> {
+        self.signal(Signal::KILL)
+    }
+
+    /// Freezes it with its sockets open, as a long stall would.
+    pub fn pause(self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    /// Wakes it from [`pause`](Self::pause).
+    pub fn resume(self) -> Result<()> {
+        self.signal(Signal::CONT)
+    }
+
+    /// Whether all its threads have ended, so that its files and ports are free.
+    pub fn has_ended(self) -> bool {
+        self.stat().is_none_or(|stat| stat[STATE] == "Z" && stat[THREADS] == "1")
+    }
+
+    /// What it has used, or `None` if it is gone.
+    pub fn usage(self) -> Option<Usage> {
+        let stat = self.stat()?;
+        let number = |field: usize| stat[field].parse::<u64>().ok();
+        let ticks = number(USER_TICKS)? + number(SYSTEM_TICKS)?;
+        Some(Usage {
+            cpu: Duration::from_secs_f64(ticks as f64 / clock_ticks_per_second() as f64),
+            resident_bytes: number(RESIDENT_PAGES)? * page_size() as u64,
+        })
+    }
+
+    /// Its program and arguments.
+    pub fn command_line(self) -> Result<Vec<String>> {
+        let words = fs::read_to_string(format!("/proc/{}/cmdline", self.pid))
+            .with_context(|| format!("reading the command line of process {}", self.pid))?;
+        Ok(words.split_terminator('\0').map(String::from).collect())
+    }
+
+    fn signal(self, signal: Signal) -> Result<()> {
+        let pid = Pid::from_raw(self.pid.try_into()?).context("the process id is not known")?;
+        kill_process(pid, signal).with_context(|| format!("signalling process {}", self.pid))
+    }
+
+    /// The fields of `/proc/PID/stat` that follow the program's name, which may hold spaces.
+    fn stat(self) -> Option<Vec<String>> {
+        let line = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        let fields: Vec<_> = line.rsplit_once(") ")?.1.split(' ').map(String::from).collect();
+        (fields.len() > RESIDENT_PAGES).then_some(fields)
+    }
+}
+
+const STATE: usize = 0;
+const USER_TICKS: usize = 11;
+const SYSTEM_TICKS: usize = 12;
+const THREADS: usize = 17;
+const RESIDENT_PAGES: usize = 21;
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_process_is_measured_until_it_is_killed() {
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+        let process = Process::new(child.id());
+        assert!(!process.has_ended());
+        assert!(Process::this().usage().unwrap().resident_bytes > 0);
+
+        process.pause().unwrap();
+        process.kill().unwrap();
+        child.wait().unwrap();
+        assert!(process.has_ended());
+        assert!(process.usage().is_none());
+    }
+
+    #[test]
+    fn an_unknown_pid_never_signals_the_callers_own_group() {
+        assert!(Process::new(0).resume().is_err());
+    }
+}
