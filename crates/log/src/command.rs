@@ -55,7 +55,12 @@ pub enum Command<B = Bytes> {
     Release(Vec<(HolderId, Tag)>),
     /// Drops each tag's slices up to its stamp, or as far as holds allow. Gives [`Answer::Done`].
     Trim(Vec<(Tag, Stamp)>),
+    /// Raises the frontier to this stamp on every replica. Gives [`Answer::Done`].
+    Advance(Stamp),
 }
+
+/// How many runs a writer may have unanswered, and so how many a shard remembers for it.
+pub(crate) const RUNS_IN_FLIGHT: usize = 16;
 
 /// A run of consecutive records of one writer. They get consecutive stamps.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +71,6 @@ pub struct Append<B> {
     pub instance: u64,
     /// The first record's number: 1 after a fence, and taken only if it is the next.
     pub first: u64,
-    /// The writer knows the fate of all numbers below this, so their stamps can be forgotten.
-    pub settled: u64,
     /// The highest stamp that the writer has seen. The records are stamped above it.
     pub after: Stamp,
     /// Whether the run may use the disk space that is kept back from ordinary appends.

@@ -1,15 +1,31 @@
 //! A sharded, replicated, totally ordered log of tagged records.
+//!
+//! A [`Record`] has a [`Slice`] for each of its [`Tag`]s. It is stored once, on its writer's home
+//! shard, and gets a [`Position`] in one order that all readers agree on. Readers follow tags and
+//! get only their own slices. Start at [`Client`].
 
+mod client;
 mod command;
+mod net;
 mod position;
+pub mod protocol;
 mod record;
 mod slice;
+mod status;
 mod tag;
 mod topology;
 
+use std::time::Duration;
+
+pub use client::*;
 pub use command::*;
+pub use net::*;
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
 pub use slice::*;
+pub use status::*;
 pub use tag::*;
 pub use topology::*;
+
+/// How often a driver calls `handle_tick`. All timeouts are counted in these.
+pub const TICK: Duration = Duration::from_millis(10);

@@ -1,0 +1,134 @@
+//! Single operations: sent to the leader, and sent again until it is clear what became of them.
+
+use bytes::Bytes;
+
+use super::session::Work;
+use super::{CallId, Event, Session, WriterKey};
+use crate::protocol::{Inquiry, Request};
+use crate::{Answer, Command, Failure, NodeId, Operation, Refusal, ShardId, Tag};
+
+pub(super) struct Call {
+    shard: ShardId,
+    /// What to send again. None for a call that is tried only once.
+    operation: Option<Operation>,
+    purpose: Purpose,
+    /// An attempt went unanswered, so a later refusal does not prove that nothing happened.
+    doubtful: bool,
+}
+
+/// Who waits for a call.
+pub(super) enum Purpose {
+    User,
+    Fence(WriterKey),
+    Admit { guest: ShardId, tags: Vec<Tag> },
+    Join { tags: Vec<Tag> },
+    Nudge,
+}
+
+impl Session {
+    /// Has `shard`'s leader carry out `operation`, however long it takes to find one.
+    /// Ends with [`Event::Answered`]. Calls may take effect in any order.
+    pub fn call(&mut self, shard: ShardId, operation: impl Into<Operation>) -> CallId {
+        self.start_call(shard, operation.into(), Purpose::User)
+    }
+
+    /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.
+    /// Ends with [`Event::Answered`].
+    pub fn call_once(&mut self, node: NodeId, shard: ShardId, operation: Operation) -> CallId {
+        let id = CallId(self.next_key());
+        let call = Call { shard, operation: None, purpose: Purpose::User, doubtful: false };
+        self.calls.insert(id, call);
+        self.attempt(node, Work::Call(id), |attempt| Request::Call(attempt, shard, operation));
+        id
+    }
+
+    /// Puts a question to one node, once. Ends with [`Event::Told`].
+    pub fn inquire(&mut self, node: NodeId, inquiry: Inquiry) -> CallId {
+        let id = CallId(self.next_key());
+        self.attempt(node, Work::Inquiry(id), |attempt| Request::Inquire(attempt, inquiry));
+        id
+    }
+
+    /// Puts a question to the program that embeds `node`, once. Ends with [`Event::Told`].
+    pub fn ask(&mut self, node: NodeId, question: Bytes) -> CallId {
+        self.inquire(node, Inquiry::Owner(question))
+    }
+
+    /// Stops retrying a call. It may still take effect.
+    pub fn cancel(&mut self, call: CallId) {
+        self.calls.remove(&call);
+    }
+
+    pub(super) fn start_call(
+        &mut self,
+        shard: ShardId,
+        what: Operation,
+        purpose: Purpose,
+    ) -> CallId {
+        let id = CallId(self.next_key());
+        self.calls.insert(id, Call { shard, operation: Some(what), purpose, doubtful: false });
+        self.ready.push(Work::Call(id));
+        id
+    }
+
+    pub(super) fn send_call(&mut self, id: CallId) {
+        let Some(Call { shard, operation: Some(operation), purpose, .. }) = self.calls.get(&id)
+        else {
+            return;
+        };
+        // A fence for a writer that was closed would only harm the writer's successor.
+        if matches!(purpose, Purpose::Fence(writer) if !self.writers.contains_key(writer)) {
+            return self.cancel(id);
+        }
+        let (shard, operation) = (*shard, operation.clone());
+        match self.router.leader(shard) {
+            Some(node) => {
+                self.attempt(node, Work::Call(id), |at| Request::Call(at, shard, operation));
+            }
+            None => self.retry(Work::Call(id), false),
+        }
+    }
+
+    pub(super) fn handle_call_result(
+        &mut self,
+        id: CallId,
+        node: NodeId,
+        result: Result<Answer, Failure>,
+    ) {
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        if let Some(operation) = &call.operation {
+            let retry_at_once = match result {
+                Err(Failure::Refused(Refusal::NotLeader(hint))) => {
+                    Some(self.router.redirect(call.shard, node, hint))
+                }
+                Err(Failure::Refused(Refusal::Busy)) => Some(false),
+                Err(Failure::Unknown) if is_safe_to_repeat(operation) => {
+                    call.doubtful = true;
+                    Some(false)
+                }
+                _ => None,
+            };
+            if let Some(at_once) = retry_at_once {
+                return self.retry(Work::Call(id), at_once);
+            }
+        }
+        let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
+        match purpose {
+            Purpose::User => {
+                let result = result.map_err(|it| if doubtful { Failure::Unknown } else { it });
+                self.events.push_back(Event::Answered { call: id, result });
+            }
+            Purpose::Fence(writer) => self.handle_fence_result(writer, result),
+            Purpose::Admit { guest, tags } => self.handle_admission(guest, tags, result),
+            Purpose::Join { tags } => self.handle_joined(shard, tags),
+            Purpose::Nudge => {}
+        }
+    }
+}
+
+fn is_safe_to_repeat(operation: &Operation) -> bool {
+    match operation {
+        Operation::Command(Command::Publish(items)) => items.iter().all(|it| it.serial.is_some()),
+        _ => true,
+    }
+}

@@ -1,0 +1,257 @@
+//! One read: a subscription on each shard that writes its tags, merged for the reader.
+//!
+//! The read starts at its tags' anchors, which name the other shards. Every shard is asked for all
+//! of the read's shared tags, joined or not, so that one stamp per shard is a complete cursor.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
+use crate::{Cursor, NodeId, ShardId, Slice, Stamp, Tag};
+
+/// What to read, and how.
+#[derive(Clone, Debug)]
+pub struct ReadSpec {
+    /// The tags.
+    pub tags: Vec<Tag>,
+    /// How shards are merged.
+    pub order: Order,
+    /// Where to start.
+    pub from: Start,
+    /// The last stamp wanted. With none, the read follows the log for ever.
+    pub through: Option<Stamp>,
+    /// Which replica serves it.
+    pub source: Source,
+    /// How much each shard may send that has not been taken yet.
+    pub window_bytes: usize,
+}
+
+impl ReadSpec {
+    /// Follows `tags` in position order, from the oldest retained slice, on the leaders.
+    pub fn new(tags: impl IntoIterator<Item = Tag>) -> Self {
+        Self {
+            tags: tags.into_iter().collect(),
+            order: Order::Ordered,
+            from: Start::Earliest,
+            through: None,
+            source: Source::Leader,
+            window_bytes: 1 << 20,
+        }
+    }
+}
+
+/// How the slices of different shards are merged. One shard's always come in stamp order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// In position order, which means waiting for the slowest shard that writes the tags.
+    Ordered,
+    /// As they come, so a sick shard delays only its own writers.
+    Ahead,
+}
+
+/// Where a read starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the oldest slices that are retained.
+    Earliest,
+    /// Just after a cursor. If slices after it were trimmed, the read fails.
+    After(Cursor),
+}
+
+/// Which replica of each shard serves a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The first to know of a commit.
+    Leader,
+    /// Some tens of milliseconds behind and rate-limited, but out of the leader's way.
+    Follower,
+}
+
+/// The next slices of a read. A record's slices are never split between batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// The slices.
+    pub slices: Vec<Slice>,
+    /// With these, the read has given everything at or below this stamp, from every shard.
+    pub frontier: Stamp,
+    /// Whether the read has reached its `through`. It is closed then.
+    pub ended: bool,
+}
+
+/// Why a read cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// A read never skips.
+    #[error("slices of tag {0} were trimmed before they were read")]
+    Trimmed(Tag),
+}
+
+pub(super) struct Merge {
+    pub spec: ReadSpec,
+    pub inlets: BTreeMap<ShardId, Inlet>,
+    pub failure: Option<ReadError>,
+    /// The reader was told that there is something to take, and has not come for it yet.
+    pub announced: bool,
+}
+
+/// What has come from one shard.
+pub(super) struct Inlet {
+    tags: Vec<(Tag, Option<Stamp>)>,
+    queue: VecDeque<Slice>,
+    frontier: Stamp,
+    /// The highest stamp that the shard was asked to reach.
+    nudged: Stamp,
+    /// Credit that the node has not been given back. Negative if a subscription began with more
+    /// than a window queued.
+    owed_bytes: i64,
+    pub subscription: Option<(NodeId, RequestId)>,
+    /// How many subscriptions have failed, to try another replica each time.
+    pub failures: u64,
+}
+
+impl Merge {
+    pub fn new(mut spec: ReadSpec) -> Self {
+        spec.tags.sort_unstable();
+        spec.tags.dedup();
+        spec.through = spec.through.filter(|&stamp| stamp < Stamp::MAX);
+        spec.window_bytes = spec.window_bytes.clamp(1, MAX_WINDOW_BYTES);
+        let anchors: Vec<_> = spec.tags.iter().map(|tag| tag.anchor()).collect();
+        let mut merge = Self { spec, inlets: BTreeMap::new(), failure: None, announced: false };
+        anchors.into_iter().for_each(|shard| merge.add_inlet(shard));
+        merge
+    }
+
+    fn add_inlet(&mut self, shard: ShardId) {
+        let Self { spec, inlets, .. } = self;
+        inlets.entry(shard).or_insert_with(|| {
+            let after = match &spec.from {
+                Start::Earliest => None,
+                Start::After(cursor) => Some(cursor.on(shard)),
+            };
+            let tags = spec.tags.iter().filter(|tag| tag.is_shared() || tag.anchor() == shard);
+            Inlet {
+                tags: tags.map(|&tag| (tag, after)).collect(),
+                queue: VecDeque::new(),
+                // Not `after`: an anchor's frontier counts only once it has named its guests.
+                frontier: Stamp::ZERO,
+                nudged: Stamp::ZERO,
+                owed_bytes: 0,
+                subscription: None,
+                failures: 0,
+            }
+        });
+    }
+
+    /// A subscription that carries on where `shard`'s last one stopped, unless it has one.
+    pub fn resume(&mut self, shard: ShardId) -> Option<Subscription> {
+        let inlet = self.inlets.get_mut(&shard)?;
+        let queued: usize = inlet.queue.iter().map(Slice::weight).sum();
+        if inlet.subscription.is_some() || self.failure.is_some() {
+            return None;
+        }
+        inlet.nudged = Stamp::ZERO;
+        let window_bytes = self.spec.window_bytes.saturating_sub(queued);
+        inlet.owed_bytes = self.spec.window_bytes as i64 - (window_bytes + queued) as i64;
+        let resumed = |&(tag, after): &(Tag, Option<Stamp>)| {
+            (tag, after.map(|after| after.max(inlet.frontier)))
+        };
+        Some(Subscription {
+            shard,
+            tags: inlet.tags.iter().map(resumed).collect(),
+            through: self.spec.through.unwrap_or(Stamp::MAX),
+            leader_only: self.spec.source == Source::Leader,
+            window_bytes: window_bytes as u32,
+        })
+    }
+
+    /// Takes in a delivery, and returns the shards that were not known before.
+    pub fn accept(&mut self, shard: ShardId, mut delivery: Delivery) -> Vec<ShardId> {
+        let inlet = self.inlets.get_mut(&shard).expect("deliveries come to inlets");
+        for (tag, start) in delivery.starts {
+            if let Ok(at) = inlet.tags.binary_search_by_key(&tag, |&(tag, _)| tag) {
+                inlet.tags[at].1 = Some(start);
+            }
+        }
+        if inlet.queue.is_empty() {
+            inlet.queue = delivery.slices.into();
+        } else {
+            inlet.queue.extend(delivery.slices);
+        }
+        inlet.frontier = inlet.frontier.max(delivery.frontier);
+        delivery.guests.retain(|guest| !self.inlets.contains_key(guest));
+        delivery.guests.iter().for_each(|&guest| self.add_inlet(guest));
+        delivery.guests
+    }
+
+    fn frontier(&self) -> Stamp {
+        self.inlets.values().map(|inlet| inlet.frontier).min().unwrap_or(Stamp::MAX)
+    }
+
+    /// The highest stamp that may be handed to the reader.
+    fn limit(&self) -> Stamp {
+        match self.spec.order {
+            Order::Ordered => self.frontier(),
+            Order::Ahead => Stamp::MAX,
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.spec.through.is_some_and(|through| self.frontier() >= through)
+    }
+
+    pub fn is_readable(&self) -> bool {
+        let limit = self.limit();
+        let mut heads = self.inlets.values().filter_map(|inlet| inlet.queue.front());
+        heads.any(|head| head.mark.stamp <= limit) || self.failure.is_some() || self.has_ended()
+    }
+
+    pub fn take(&mut self) -> Result<Option<Batch>, ReadError> {
+        self.announced = false;
+        let (limit, mut slices) = (self.limit(), Vec::new());
+        for inlet in self.inlets.values_mut().filter(|inlet| !inlet.queue.is_empty()) {
+            let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);
+            inlet.owed_bytes += inlet.queue.range(..ready).map(|s| s.weight() as i64).sum::<i64>();
+            if slices.is_empty() && ready == inlet.queue.len() {
+                slices = std::mem::take(&mut inlet.queue).into();
+            } else {
+                slices.extend(inlet.queue.drain(..ready));
+            }
+        }
+        if self.spec.order == Order::Ordered && self.inlets.len() > 1 {
+            slices.sort_by_key(Slice::position);
+        }
+        let ended = self.has_ended();
+        if slices.is_empty() && !ended {
+            return self.failure.map_or(Ok(None), Err);
+        }
+        Ok(Some(Batch { slices, frontier: self.frontier(), ended }))
+    }
+
+    /// Credit to give back, once there is enough to be worth a message.
+    pub fn credits(&mut self) -> impl Iterator<Item = (NodeId, RequestId, u32)> {
+        let worthwhile = self.spec.window_bytes.div_ceil(4) as i64;
+        self.inlets.values_mut().filter(move |it| it.owed_bytes >= worthwhile).filter_map(|inlet| {
+            let (node, id) = inlet.subscription?;
+            Some((node, id, std::mem::take(&mut inlet.owed_bytes) as u32))
+        })
+    }
+
+    /// The shards that hold the reader back, with the stamp that each should reach.
+    /// A shard is nudged again only once it has done what it was last asked.
+    pub fn nudges(&mut self) -> impl Iterator<Item = (ShardId, NodeId, RequestId, Stamp)> {
+        let tails = self.inlets.values().filter_map(|inlet| inlet.queue.back());
+        let wanted = match (self.spec.through, self.spec.order) {
+            (Some(through), _) => through,
+            (None, Order::Ordered) => tails.map(|tail| tail.mark.stamp).max().unwrap_or_default(),
+            (None, Order::Ahead) => Stamp::ZERO,
+        };
+        let inlets = self.inlets.iter_mut().take_while(move |_| wanted > Stamp::ZERO);
+        inlets.filter_map(move |(&shard, inlet)| {
+            let (node, id) = inlet.subscription?;
+            let is_due = inlet.nudged <= inlet.frontier && inlet.frontier < wanted;
+            is_due.then(|| {
+                inlet.nudged = wanted;
+                (shard, node, id, wanted)
+            })
+        })
+    }
+}

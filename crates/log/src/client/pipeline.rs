@@ -1,0 +1,178 @@
+//! One writer's records between `append` and their fate.
+//!
+//! Records are packed into runs. A run is resent unchanged until it is saved or finally refused,
+//! and the shard takes runs only in order, so what is saved is always a prefix of what was
+//! appended, with nothing doubled.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::command::RUNS_IN_FLIGHT;
+use crate::protocol::RequestId;
+use crate::{Append, Failure, Record, Refusal, ShardId, Stamp, Tag, WriterId};
+
+/// A run takes no more records once it is this large.
+const RUN_BYTES: usize = 512 << 10;
+
+/// Who is to write, and where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriterSpec {
+    /// The writer's lasting name.
+    pub id: WriterId,
+    /// The shard that stores its records.
+    pub home: ShardId,
+    /// Its right to the name: it replaces instances with this claim or a lower one.
+    pub claim: u64,
+    /// Whether it may use reserved disk space, and waits for room rather than being refused.
+    /// For writers whose appends lead to trimming.
+    pub reserved: bool,
+}
+
+pub(super) struct Pipeline {
+    pub spec: WriterSpec,
+    /// Known once the fence is committed.
+    pub instance: Option<u64>,
+    /// Sealed runs, oldest first. Those with an attempt are always a prefix.
+    runs: VecDeque<Run>,
+    /// The run that still takes records.
+    open: Draft,
+    /// A run has failed: nothing is sent until the runs before it are settled.
+    draining: bool,
+    pub unsaved_bytes: usize,
+}
+
+#[derive(Default)]
+struct Draft {
+    numbers: Range<u64>,
+    packed: Vec<u8>,
+    unjoined: Vec<Tag>,
+}
+
+struct Run {
+    numbers: Range<u64>,
+    packed: Bytes,
+    /// Shared tags that the home shard must join before the run is sent.
+    unjoined: Vec<Tag>,
+    attempt: Option<RequestId>,
+    /// An attempt went unanswered, so a later refusal does not prove that it was not saved.
+    doubtful: bool,
+}
+
+/// What a failed attempt means for the writer.
+pub(super) struct Setback {
+    /// Later attempts, whose answers no longer count.
+    pub void: Vec<RequestId>,
+    /// Why the writer is over, if it is, and which numbers may have been saved all the same.
+    pub end: Option<(Refusal, Range<u64>)>,
+}
+
+impl Pipeline {
+    pub fn new(spec: WriterSpec) -> Self {
+        let open = Draft { numbers: 1..1, ..Draft::default() };
+        Self {
+            spec,
+            instance: None,
+            runs: VecDeque::new(),
+            open,
+            draining: false,
+            unsaved_bytes: 0,
+        }
+    }
+
+    /// Queues a prepared record and returns its number.
+    pub fn push(&mut self, record: &Record, unjoined: &[Tag]) -> u64 {
+        if self.open.packed.len() + record.packed_len() > RUN_BYTES {
+            self.seal();
+        }
+        record.pack_into(&mut self.open.packed);
+        self.open.unjoined.extend(unjoined);
+        self.unsaved_bytes += record.packed_len();
+        self.open.numbers.end += 1;
+        self.open.numbers.end - 1
+    }
+
+    fn seal(&mut self) {
+        if !self.open.numbers.is_empty() {
+            let next = self.open.numbers.end;
+            let draft = Draft { numbers: next..next, ..Draft::default() };
+            let Draft { numbers, packed, unjoined } = std::mem::replace(&mut self.open, draft);
+            let packed = packed.into();
+            self.runs.push_back(Run { numbers, packed, unjoined, attempt: None, doubtful: false });
+        }
+    }
+
+    /// Sends every run that may go now.
+    pub fn send(
+        &mut self,
+        after: Stamp,
+        is_joined: impl Fn(Tag) -> bool,
+        mut send: impl FnMut(Append<Bytes>) -> RequestId,
+    ) {
+        let Some(instance) = self.instance else { return };
+        self.draining &= self.runs.front().is_some_and(|run| run.attempt.is_some());
+        if self.draining {
+            return;
+        }
+        if self.runs.len() < RUNS_IN_FLIGHT {
+            self.seal();
+        }
+        let WriterSpec { id: writer, reserved, .. } = self.spec;
+        for run in self.runs.iter_mut().take(RUNS_IN_FLIGHT).filter(|run| run.attempt.is_none()) {
+            run.unjoined.retain(|&tag| !is_joined(tag));
+            if !run.unjoined.is_empty() {
+                return;
+            }
+            let (first, packed) = (run.numbers.start, run.packed.clone());
+            let append = Append { writer, instance, first, after, reserved, run: packed };
+            run.attempt = Some(send(append));
+        }
+    }
+
+    pub fn attempts(&self) -> impl Iterator<Item = RequestId> {
+        self.runs.iter().map_while(|run| run.attempt)
+    }
+
+    /// Settles the oldest run, if `attempt` is its own, and returns its numbers.
+    pub fn saved(&mut self, attempt: RequestId) -> Option<Range<u64>> {
+        let run = self.runs.pop_front_if(|run| run.attempt == Some(attempt))?;
+        self.unsaved_bytes -= run.packed.len();
+        Some(run.numbers)
+    }
+
+    pub fn failed(&mut self, attempt: RequestId, failure: Failure) -> Setback {
+        let at = self.attempts().position(|id| id == attempt).expect("void attempts are dropped");
+        self.runs[at].attempt = None;
+        self.runs[at].doubtful |= failure == Failure::Unknown;
+        let mut void = Vec::new();
+        for run in self.runs.iter_mut().skip(at + 1) {
+            run.doubtful |= run.attempt.is_some();
+            void.extend(run.attempt.take());
+        }
+        self.draining = true;
+        let end = match failure {
+            Failure::Refused(refusal) if at == 0 && self.is_final(refusal) => {
+                Some((refusal, self.doubtful_numbers()))
+            }
+            _ => None,
+        };
+        Setback { void, end }
+    }
+
+    fn is_final(&self, refusal: Refusal) -> bool {
+        match refusal {
+            Refusal::NotLeader(_) | Refusal::Busy | Refusal::OutOfOrder => false,
+            // Only the shard's state can say what became of a doubtful run, so wait for room.
+            Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,
+            Refusal::Replaced | Refusal::ForeignTag(_) | Refusal::TooManyTags => true,
+        }
+    }
+
+    /// Nothing can have been saved behind a run that certainly was not.
+    fn doubtful_numbers(&self) -> Range<u64> {
+        let first = self.runs[0].numbers.start;
+        let last = self.runs.iter().take_while(|run| run.doubtful).last();
+        first..last.map_or(first, |run| run.numbers.end)
+    }
+}

@@ -1,0 +1,111 @@
+//! Reads: keeping each shard's subscription alive, fed with credit, and nudged.
+
+use super::calls::Purpose;
+use super::merge::Merge;
+use super::session::Work;
+use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
+use crate::protocol::{Delivery, End, Request};
+use crate::{Command, NodeId, ShardId};
+
+impl Session {
+    /// Starts a read. [`Event::Readable`] says when to [`take`](Session::take) from it.
+    pub fn read(&mut self, spec: ReadSpec) -> ReadKey {
+        let (key, merge) = (ReadKey(self.next_key()), Merge::new(spec));
+        self.ready.extend(merge.inlets.keys().map(|&shard| Work::Read(key, shard)));
+        self.reads.insert(key, merge);
+        self.review(key);
+        key
+    }
+
+    /// All that a read has ready. Taking lets the nodes send more; a read that is not taken from
+    /// holds about a window per shard and costs nothing else.
+    ///
+    /// An error, or a batch that has `ended`, closes the read. A closed read has nothing.
+    pub fn take(&mut self, read: ReadKey) -> Result<Option<Batch>, ReadError> {
+        let Some(merge) = self.reads.get_mut(&read) else { return Ok(None) };
+        let taken = merge.take();
+        if let Ok(Some(batch)) = &taken {
+            self.seen = batch.slices.iter().fold(self.seen, |seen, it| seen.max(it.mark.stamp));
+        }
+        if matches!(taken, Err(_) | Ok(Some(Batch { ended: true, .. }))) {
+            self.close_read(read);
+            return taken;
+        }
+        for (node, id, bytes) in merge.credits() {
+            self.router.send(node, Request::Credit(id, bytes));
+        }
+        if merge.failure.is_some() {
+            self.review(read);
+        }
+        taken
+    }
+
+    /// Ends a read.
+    pub fn close_read(&mut self, read: ReadKey) {
+        let Some(merge) = self.reads.remove(&read) else { return };
+        for (node, id) in merge.inlets.values().filter_map(|inlet| inlet.subscription) {
+            self.finish(id);
+            self.router.send(node, Request::Unsubscribe(id));
+        }
+    }
+
+    pub(super) fn subscribe(&mut self, read: ReadKey, shard: ShardId) {
+        let work = Work::Read(read, shard);
+        let Some(merge) = self.reads.get_mut(&read) else { return };
+        let node = match merge.spec.source {
+            Source::Leader => self.router.leader(shard),
+            Source::Follower => self.router.follower(shard, read.0, merge.inlets[&shard].failures),
+        };
+        let Some(node) = node else { return self.retry(work, false) };
+        let Some(subscription) = merge.resume(shard) else { return };
+        let id = self.router.open(node, |id| Request::Subscribe(id, subscription));
+        merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
+        self.attempts.insert(id, (node, work));
+    }
+
+    pub(super) fn handle_delivery(&mut self, read: ReadKey, shard: ShardId, delivery: Delivery) {
+        let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
+        let guests = merge.accept(shard, delivery);
+        self.ready.extend(guests.into_iter().map(|guest| Work::Read(read, guest)));
+        self.review(read);
+    }
+
+    pub(super) fn handle_end(&mut self, read: ReadKey, shard: ShardId, node: NodeId, end: End) {
+        let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
+        let at_once = match end {
+            End::Moved(_) if merge.spec.source == Source::Follower => false,
+            End::Moved(hint) => self.router.redirect(shard, node, hint),
+            End::Trimmed(tag) => {
+                merge.failure = Some(ReadError::Trimmed(tag));
+                false
+            }
+        };
+        self.resubscribe(read, shard, at_once);
+        self.review(read);
+    }
+
+    pub(super) fn resubscribe(&mut self, read: ReadKey, shard: ShardId, at_once: bool) {
+        let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
+        let inlet = merge.inlets.get_mut(&shard).expect("inlets are never removed");
+        inlet.subscription = None;
+        inlet.failures += 1;
+        self.retry(Work::Read(read, shard), at_once);
+    }
+
+    /// Wakes the reader if it can go on, and nudges the shards that hold it back.
+    fn review(&mut self, read: ReadKey) {
+        let merge = self.reads.get_mut(&read).expect("only open reads are reviewed");
+        if !merge.announced && merge.is_readable() {
+            merge.announced = true;
+            self.events.push_back(Event::Readable(read));
+        }
+        let source = merge.spec.source;
+        for (shard, node, id, stamp) in merge.nudges().collect::<Vec<_>>() {
+            self.router.send(node, Request::Nudge(id, stamp));
+            // A follower knows only the frontier that is in the log.
+            if source == Source::Follower {
+                self.start_call(shard, Command::Advance(stamp).into(), Purpose::Nudge);
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The client's state, and how input from the network finds the part that waits for it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use super::calls::Call;
+use super::merge::Merge;
+use super::pipeline::Pipeline;
+use super::router::Router;
+use super::writes::Joins;
+use super::{CallId, Event, ReadKey, Transmit, WriterKey};
+use crate::protocol::{Inquiry, Reply, Request, RequestId, Response};
+use crate::{Failure, NodeId, Position, ShardId, Stamp, Topology};
+
+/// The least time between two requests for a newer topology.
+const REFRESH_TICKS: u64 = 20;
+
+/// A client of the log, without I/O or a clock.
+///
+/// Its user makes calls, appends and reads, and drains [`Session::poll_event`]. Its driver drains
+/// [`Session::poll_transmit`], reports what the network did, and calls [`Session::handle_tick`]
+/// every [`TICK`](crate::TICK). Equal input gives equal output.
+///
+/// Whatever is appended is stamped above everything that the session has read or saved.
+pub struct Session {
+    pub(super) router: Router,
+    pub(super) calls: BTreeMap<CallId, Call>,
+    pub(super) writers: FxHashMap<WriterKey, Pipeline>,
+    pub(super) reads: FxHashMap<ReadKey, Merge>,
+    pub(super) joins: Joins,
+    /// Requests and subscriptions that some node has yet to finish.
+    pub(super) attempts: FxHashMap<RequestId, (NodeId, Work)>,
+    /// Work to be sent before the next transmit, in the order in which it arose.
+    pub(super) ready: Vec<Work>,
+    /// Work that found no leader, to be tried again on the next tick.
+    pub(super) parked: BTreeSet<Work>,
+    pub(super) events: VecDeque<Event>,
+    pub(super) seen: Stamp,
+    pub(super) rng: SmallRng,
+    last_key: u64,
+    ticks: u64,
+    refreshed_tick: u64,
+}
+
+/// What a request is sent for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Work {
+    Call(CallId),
+    Inquiry(CallId),
+    Writer(WriterKey),
+    Read(ReadKey, ShardId),
+    Refresh,
+}
+
+impl Session {
+    /// A session that starts from `topology`, and asks the nodes for a newer one when it needs to.
+    /// Two sessions of one cluster must never have the same `seed`.
+    pub fn new(topology: Topology, seed: u64) -> Self {
+        Self {
+            router: Router::new(topology),
+            calls: BTreeMap::new(),
+            writers: FxHashMap::default(),
+            reads: FxHashMap::default(),
+            joins: Joins::default(),
+            attempts: FxHashMap::default(),
+            ready: Vec::new(),
+            parked: BTreeSet::new(),
+            events: VecDeque::new(),
+            seen: Stamp::ZERO,
+            rng: SmallRng::seed_from_u64(seed),
+            last_key: 0,
+            ticks: 0,
+            refreshed_tick: 0,
+        }
+    }
+
+    /// The newest topology that the session has seen.
+    pub fn topology(&self) -> &Topology {
+        self.router.topology()
+    }
+
+    /// Takes `topology` if it is newer.
+    pub fn learn(&mut self, topology: &Topology) {
+        self.router.learn(topology);
+    }
+
+    /// The node that calls to `shard` go to at present. A guess until one has been answered.
+    pub fn leader(&mut self, shard: ShardId) -> Option<NodeId> {
+        self.router.leader(shard)
+    }
+
+    /// Orders all later appends after a position that was learned outside this session.
+    pub fn observe(&mut self, position: Position) {
+        self.seen = self.seen.max(position.stamp);
+    }
+
+    /// The next thing that the user should know.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Whether [`Session::poll_event`] has something.
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// The next thing to do on the network. Appends made since the last call travel together.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        for work in std::mem::take(&mut self.ready) {
+            match work {
+                Work::Call(call) => self.send_call(call),
+                Work::Writer(writer) => self.send_runs(writer),
+                Work::Read(read, shard) => self.subscribe(read, shard),
+                Work::Inquiry(_) | Work::Refresh => unreachable!("inquiries are sent once"),
+            }
+        }
+        self.router.poll_transmit()
+    }
+
+    /// Takes in a message from `node`.
+    pub fn handle_response(&mut self, node: NodeId, response: Response) {
+        self.router.heard(node);
+        match response {
+            Response::Pong => {}
+            Response::Deliver(id, delivery) => {
+                if let Some(&(_, Work::Read(read, shard))) = self.attempts.get(&id) {
+                    self.handle_delivery(read, shard, delivery);
+                }
+            }
+            Response::Ended(id, end) => {
+                if let Some(Work::Read(read, shard)) = self.finish(id) {
+                    self.handle_end(read, shard, node, end);
+                }
+            }
+            Response::Answer(id, result) => match self.finish(id) {
+                Some(Work::Call(call)) => self.handle_call_result(call, node, result),
+                Some(Work::Writer(writer)) => self.handle_run_result(writer, id, node, result),
+                _ => {}
+            },
+            Response::Reply(id, reply) => {
+                if let Reply::Topology(topology) = &reply {
+                    self.router.learn(topology);
+                }
+                if let Some(Work::Inquiry(call)) = self.finish(id) {
+                    self.events.push_back(Event::Told { call, reply: Some(reply) });
+                }
+            }
+        }
+    }
+
+    /// Notes that the connection to `node` broke or could not be made.
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.router.lost(node);
+        let broken = self.attempts.iter().filter(|(_, (to, _))| *to == node);
+        let broken: BTreeSet<_> = broken.map(|(&id, _)| id).collect();
+        for id in broken {
+            match self.finish(id) {
+                Some(Work::Call(call)) => {
+                    self.handle_call_result(call, node, Err(Failure::Unknown))
+                }
+                Some(Work::Writer(key)) => {
+                    self.handle_run_result(key, id, node, Err(Failure::Unknown))
+                }
+                Some(Work::Read(read, shard)) => self.resubscribe(read, shard, false),
+                Some(Work::Inquiry(call)) => {
+                    self.events.push_back(Event::Told { call, reply: None })
+                }
+                Some(Work::Refresh) | None => {}
+            }
+        }
+    }
+
+    /// Lets one [`TICK`](crate::TICK) pass. Ticks that were missed should not be made up for.
+    pub fn handle_tick(&mut self) {
+        self.ticks += 1;
+        for node in self.router.tick() {
+            self.handle_disconnect(node);
+        }
+        if !self.parked.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
+            self.refreshed_tick = self.ticks;
+            if let Some(node) = self.router.any(self.ticks / REFRESH_TICKS) {
+                self.attempt(node, Work::Refresh, |id| Request::Inquire(id, Inquiry::Topology));
+            }
+        }
+        self.ready.extend(std::mem::take(&mut self.parked));
+    }
+
+    pub(super) fn next_key(&mut self) -> u64 {
+        self.last_key += 1;
+        self.last_key
+    }
+
+    pub(super) fn attempt(
+        &mut self,
+        node: NodeId,
+        work: Work,
+        request: impl FnOnce(RequestId) -> Request,
+    ) -> RequestId {
+        let id = self.router.open(node, request);
+        self.attempts.insert(id, (node, work));
+        id
+    }
+
+    /// Forgets an attempt, so that anything more that comes for it is ignored.
+    pub(super) fn finish(&mut self, id: RequestId) -> Option<Work> {
+        let (node, work) = self.attempts.remove(&id)?;
+        self.router.close(node);
+        Some(work)
+    }
+
+    pub(super) fn retry(&mut self, work: Work, at_once: bool) {
+        if at_once {
+            self.ready.push(work);
+        } else {
+            self.parked.insert(work);
+        }
+    }
+}

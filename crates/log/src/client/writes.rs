@@ -1,0 +1,181 @@
+//! Writers: the fence that opens one, the joins that its shared tags need, and its appends.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+
+use super::calls::Purpose;
+use super::pipeline::{Pipeline, Setback};
+use super::session::Work;
+use super::{AppendError, Event, Session, WriterKey, WriterSpec};
+use crate::protocol::{Request, RequestId};
+use crate::{Answer, Command, Failure, NodeId, Position, Record, Refusal, ShardId, Tag};
+
+/// The shared tags that this session has asked shards to join, and whether that is over.
+pub(super) type Joins = FxHashMap<(ShardId, Tag), bool>;
+
+impl Session {
+    /// Starts a new instance of a writer, which ends all earlier ones. Leads to [`Event::Opened`]
+    /// or [`Event::Ended`]. Records can be appended at once; they wait for the fence.
+    pub fn open_writer(&mut self, spec: WriterSpec) -> WriterKey {
+        let key = WriterKey(self.next_key());
+        let fence = Command::Fence { writer: spec.id, claim: spec.claim, token: self.rng.random() };
+        self.writers.insert(key, Pipeline::new(spec));
+        self.start_call(spec.home, fence.into(), Purpose::Fence(key));
+        key
+    }
+
+    /// Queues a record and returns its number, counted from 1. It is sent, and sent again, until
+    /// [`Event::Saved`] or [`Event::Ended`] tells its fate.
+    ///
+    /// The queue is the caller's to limit: see [`Session::unsaved_bytes`].
+    pub fn append(&mut self, writer: WriterKey, mut record: Record) -> Result<u64, AppendError> {
+        record.prepare()?;
+        let home = self.writers.get(&writer).ok_or(AppendError::Ended)?.spec.home;
+        let unjoined: Vec<_> =
+            record.tags().filter(|&tag| !is_joined(&self.joins, home, tag)).collect();
+        if !unjoined.is_empty() {
+            self.join(home, unjoined.iter().copied());
+        }
+        if self.ready.last() != Some(&Work::Writer(writer)) {
+            self.ready.push(Work::Writer(writer));
+        }
+        Ok(self.writers.get_mut(&writer).expect("found above").push(&record, &unjoined))
+    }
+
+    /// How much a writer has appended that is not yet known to be saved.
+    pub fn unsaved_bytes(&self, writer: WriterKey) -> usize {
+        self.writers.get(&writer).map_or(0, |pipeline| pipeline.unsaved_bytes)
+    }
+
+    /// Drops a writer. Some prefix of its unsaved records may still be saved.
+    pub fn close_writer(&mut self, writer: WriterKey) {
+        for attempt in self.writers.remove(&writer).iter().flat_map(Pipeline::attempts) {
+            self.finish(attempt);
+        }
+    }
+
+    /// Prepares shard `home` for writing shared tags. An append does this by itself, but then
+    /// waits for two commits more.
+    pub fn join(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) {
+        let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
+        for tag in tags.into_iter().filter(|&tag| needs_join(home, tag)) {
+            self.joins.entry((home, tag)).or_insert_with(|| {
+                by_anchor.entry(tag.anchor()).or_default().push(tag);
+                false
+            });
+        }
+        for (anchor, tags) in by_anchor {
+            let admit = Command::Admit { guest: home, tags: tags.clone() };
+            self.start_call(anchor, admit.into(), Purpose::Admit { guest: home, tags });
+        }
+    }
+
+    pub(super) fn handle_admission(
+        &mut self,
+        guest: ShardId,
+        tags: Vec<Tag>,
+        result: Result<Answer, Failure>,
+    ) {
+        if let Ok(Answer::Admitted(above)) = result {
+            let join = Command::Join { tags: tags.clone(), above };
+            self.start_call(guest, join.into(), Purpose::Join { tags });
+        } else {
+            self.handle_joined(guest, tags);
+        }
+    }
+
+    /// Releases the runs that waited. If the join failed, the shard will refuse them.
+    pub(super) fn handle_joined(&mut self, home: ShardId, tags: Vec<Tag>) {
+        self.joins.extend(tags.into_iter().map(|tag| ((home, tag), true)));
+        let waiting = self.writers.iter().filter(|(_, pipeline)| pipeline.spec.home == home);
+        self.ready.extend(waiting.map(|(&key, _)| Work::Writer(key)));
+    }
+
+    pub(super) fn handle_fence_result(
+        &mut self,
+        writer: WriterKey,
+        result: Result<Answer, Failure>,
+    ) {
+        let Some(pipeline) = self.writers.get_mut(&writer) else { return };
+        if let Ok(Answer::Fenced(fence)) = result {
+            pipeline.instance = Some(fence.instance);
+            self.observe(fence.position);
+            self.ready.push(Work::Writer(writer));
+            self.events.push_back(Event::Opened { writer, fence });
+        } else {
+            self.close_writer(writer);
+            self.events.push_back(Event::Ended {
+                writer,
+                refusal: Refusal::Replaced,
+                unknown: 1..1,
+            });
+        }
+    }
+
+    pub(super) fn send_runs(&mut self, writer: WriterKey) {
+        let work = Work::Writer(writer);
+        let Self { writers, router, attempts, joins, parked, .. } = self;
+        let Some(pipeline) = writers.get_mut(&writer).filter(|_| !parked.contains(&work)) else {
+            return;
+        };
+        let home = pipeline.spec.home;
+        // Runs must not overtake each other, so all that are in flight go to one node.
+        let in_use = pipeline.attempts().next().map(|attempt| attempts[&attempt].0);
+        let Some(node) = in_use.or_else(|| router.leader(home)) else {
+            return self.retry(work, false);
+        };
+        let send = |append| {
+            let id =
+                router.open(node, |id| Request::Call(id, home, Command::Append(append).into()));
+            attempts.insert(id, (node, work));
+            id
+        };
+        pipeline.send(self.seen, |tag| is_joined(joins, home, tag), send);
+    }
+
+    pub(super) fn handle_run_result(
+        &mut self,
+        writer: WriterKey,
+        attempt: RequestId,
+        node: NodeId,
+        result: Result<Answer, Failure>,
+    ) {
+        let pipeline = self.writers.get_mut(&writer).expect("a closed writer has no attempts");
+        let home = pipeline.spec.home;
+        if let Ok(Answer::Saved(stamp)) = result
+            && let Some(numbers) = pipeline.saved(attempt)
+        {
+            self.seen = self.seen.max(stamp.plus(numbers.end - numbers.start - 1));
+            self.events.push_back(Event::Saved {
+                writer,
+                numbers,
+                first: Position { stamp, shard: home },
+            });
+            return self.retry(Work::Writer(writer), true);
+        }
+        let failure = result.err().unwrap_or(Failure::Unknown);
+        let Setback { void, end } = pipeline.failed(attempt, failure);
+        for attempt in void {
+            self.finish(attempt);
+        }
+        if let Some((refusal, unknown)) = end {
+            self.close_writer(writer);
+            return self.events.push_back(Event::Ended { writer, refusal, unknown });
+        }
+        let at_once = match failure {
+            Failure::Refused(Refusal::NotLeader(hint)) => self.router.redirect(home, node, hint),
+            _ => false,
+        };
+        self.retry(Work::Writer(writer), at_once);
+    }
+}
+
+fn needs_join(home: ShardId, tag: Tag) -> bool {
+    tag.is_shared() && tag.anchor() != home
+}
+
+fn is_joined(joins: &Joins, home: ShardId, tag: Tag) -> bool {
+    !needs_join(home, tag) || joins.get(&(home, tag)) == Some(&true)
+}

@@ -1,0 +1,179 @@
+//! The wire format: a versioned preamble, then checksummed frames of messages.
+//!
+//! ```text
+//! connection = "\xffTGL", version: u32, frame*
+//! frame      = length: u32, crc32c: u32, message+
+//! ```
+//!
+//! A reader allocates only for bytes that have arrived, within a budget that all connections
+//! share, and treats anything unexpected as the end of the connection.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::Semaphore;
+
+/// The first bytes in each direction. Read as a Kafka request's length, they are negative.
+pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
+const VERSION: u32 = 1;
+
+const HEADER_BYTES: usize = 8;
+/// A frame takes no more messages once it is this large.
+const FULL_BYTES: usize = 128 << 10;
+const MAX_MESSAGES: usize = 4096;
+/// Frames up to this size need no share of the budget.
+const SMALL_BYTES: usize = 2 * FULL_BYTES;
+/// How long a frame that holds a share of the budget may take to arrive.
+const LARGE_FRAME_TIME: Duration = Duration::from_secs(30);
+
+/// Why a connection was closed.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    /// The network failed, or the other side hung up.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// It does not begin with our preamble.
+    #[error("the other side does not speak Tagline's protocol")]
+    Magic,
+    /// It speaks another version.
+    #[error("the other side speaks protocol version {0}, and this program version {VERSION}")]
+    Version(u32),
+    /// A frame is over the limit.
+    #[error("a frame of {0} bytes is over the limit")]
+    TooLarge(usize),
+    /// A frame was changed on the way.
+    #[error("a frame does not match its checksum")]
+    Checksum,
+    /// A frame does not hold messages.
+    #[error("a frame cannot be decoded")]
+    Malformed,
+    /// The other side stopped halfway.
+    #[error("the other side is too slow")]
+    Stalled,
+}
+
+pub(super) fn preamble() -> Vec<u8> {
+    [MAGIC, VERSION.to_le_bytes()].concat()
+}
+
+/// Packs messages into frames.
+#[derive(Default)]
+pub(super) struct Encoder {
+    bytes: Vec<u8>,
+    /// Where the open frame starts, and how many messages it has.
+    open: Option<(usize, usize)>,
+}
+
+impl Encoder {
+    pub fn push(&mut self, message: &impl Serialize) {
+        let (start, messages) = self.open.unwrap_or_else(|| {
+            self.bytes.reserve(1024);
+            self.bytes.extend([0; HEADER_BYTES]);
+            (self.bytes.len() - HEADER_BYTES, 0)
+        });
+        postcard::to_io(message, &mut self.bytes).expect("our messages can be serialized");
+        self.open = Some((start, messages + 1));
+        if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
+            self.seal();
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// All that was pushed, as whole frames.
+    pub fn take(&mut self) -> Vec<u8> {
+        self.seal();
+        std::mem::take(&mut self.bytes)
+    }
+
+    fn seal(&mut self) {
+        let Some((start, _)) = self.open.take() else { return };
+        let (header, body) = self.bytes[start..].split_at_mut(HEADER_BYTES);
+        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
+    }
+}
+
+/// Reads frames.
+pub(super) struct Decoder<R> {
+    stream: R,
+    buffer: BytesMut,
+}
+
+impl<R: AsyncRead + Unpin> Decoder<R> {
+    pub fn new(stream: R) -> Self {
+        Self { stream, buffer: BytesMut::new() }
+    }
+
+    pub async fn preamble(&mut self) -> Result<(), WireError> {
+        self.fill(MAGIC.len()).await?;
+        if self.buffer.split_to(MAGIC.len()) != MAGIC[..] {
+            return Err(WireError::Magic);
+        }
+        self.fill(4).await?;
+        match self.buffer.get_u32_le() {
+            VERSION => Ok(()),
+            other => Err(WireError::Version(other)),
+        }
+    }
+
+    /// The messages of the next frame. `budget` has a permit for each byte of large frames.
+    pub async fn frame<M: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+        budget: Option<&Semaphore>,
+    ) -> Result<Vec<M>, WireError> {
+        self.fill(HEADER_BYTES).await?;
+        let (len, crc) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
+        if len > max_bytes {
+            return Err(WireError::TooLarge(len));
+        }
+        match budget.filter(|_| len > SMALL_BYTES) {
+            Some(budget) => {
+                let _share = budget.acquire_many(len as u32).await.expect("never closed");
+                let filled = tokio::time::timeout(LARGE_FRAME_TIME, self.fill(len)).await;
+                filled.map_err(|_| WireError::Stalled)??;
+            }
+            None => self.fill(len).await?,
+        }
+        let messages = decode(&self.buffer[..len], crc);
+        self.buffer.advance(len);
+        if len > 4 * SMALL_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        messages
+    }
+
+    async fn fill(&mut self, len: usize) -> io::Result<()> {
+        while self.buffer.len() < len {
+            let missing = len - self.buffer.len();
+            self.buffer.reserve(missing.min(self.buffer.len().max(SMALL_BYTES)) + (16 << 10));
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode<M: DeserializeOwned>(mut body: &[u8], crc: u32) -> Result<Vec<M>, WireError> {
+    if crc_fast::crc32_iscsi(body) != crc {
+        return Err(WireError::Checksum);
+    }
+    let mut messages = Vec::new();
+    while messages.len() < MAX_MESSAGES {
+        let (message, rest) = postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)?;
+        messages.push(message);
+        body = rest;
+        if body.is_empty() {
+            return Ok(messages);
+        }
+    }
+    Err(WireError::Malformed)
+}

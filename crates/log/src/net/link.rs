@@ -1,0 +1,180 @@
+//! Connections: how one is opened, and the sending half that its owner holds.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use super::frame::{Decoder, Encoder, WireError, preamble};
+use crate::{NodeId, Topology};
+
+/// The largest frame that a node sends: a shard's state, or a window and a record of slices.
+pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
+/// How long connecting and greeting may take.
+pub(super) const GREETING_TIME: Duration = Duration::from_secs(5);
+
+pub(super) type Input = Decoder<Box<dyn AsyncRead + Send + Unpin>>;
+pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// The first message of whoever connects.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Hello {
+    /// The cluster and node that it expects, unless it is only finding its way in.
+    pub to: Option<(String, NodeId)>,
+    /// Set if it is a node that will send peer messages.
+    pub from: Option<NodeId>,
+}
+
+/// A node's answer to a [`Hello`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Greeting {
+    Welcome,
+    /// For a client that is finding its way in.
+    Introduction {
+        cluster: String,
+        topology: Topology,
+    },
+    Refused(String),
+}
+
+/// Why a cluster could not be reached.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    /// Nothing usable answered.
+    #[error("cannot reach a node at {0}: {1}")]
+    Unreachable(String, WireError),
+    /// A node answered, but is not the one that was expected.
+    #[error("the node at {0} refuses: {1}")]
+    Refused(String, String),
+}
+
+/// Both halves of a connection.
+pub(super) struct Stream {
+    pub input: Input,
+    pub output: Output,
+}
+
+impl Stream {
+    pub fn tcp(socket: TcpStream) -> Result<Self, WireError> {
+        socket.set_nodelay(true)?;
+        let (input, output) = socket.into_split();
+        Ok(Self { input: Decoder::new(Box::new(input)), output: Box::new(output) })
+    }
+
+    /// The two ends of a connection within one process.
+    pub fn pair() -> (Self, Self) {
+        const CAPACITY: usize = 4 << 20;
+        let end = |end: tokio::io::DuplexStream| {
+            let (input, output) = tokio::io::split(end);
+            Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
+        };
+        let (near, far) = tokio::io::duplex(CAPACITY);
+        (end(near), end(far))
+    }
+
+    /// Connects to a node and greets it.
+    pub async fn dial(address: &str, hello: &Hello) -> Result<(Self, Greeting), ConnectError> {
+        let dial = async {
+            let mut stream = Self::tcp(TcpStream::connect(address).await?)?;
+            stream.greet(hello).await?;
+            let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
+            Ok((stream, greeting))
+        };
+        match tokio::time::timeout(GREETING_TIME, dial).await.unwrap_or(Err(WireError::Stalled)) {
+            Ok((_, Greeting::Refused(why))) => Err(ConnectError::Refused(address.into(), why)),
+            Ok(greeted) => Ok(greeted),
+            Err(error) => Err(ConnectError::Unreachable(address.into(), error)),
+        }
+    }
+
+    pub async fn greet(&mut self, message: &impl Serialize) -> Result<(), WireError> {
+        let mut encoder = Encoder::default();
+        encoder.push(message);
+        Ok(self.output.write_all(&[preamble(), encoder.take()].concat()).await?)
+    }
+
+    pub async fn be_greeted<M: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<M, WireError> {
+        self.input.preamble().await?;
+        self.input.frame(max_bytes, None).await?.pop().ok_or(WireError::Malformed)
+    }
+}
+
+/// The sending half of a connection. Sending never waits, so the owner must watch
+/// [`Link::backlog_bytes`]. Dropping it closes the connection.
+pub(super) struct Link {
+    encoder: Encoder,
+    chunks: mpsc::UnboundedSender<Vec<u8>>,
+    backlog: Arc<AtomicUsize>,
+    task: AbortHandle,
+}
+
+/// What a [`Link`] has sent, on its way to the socket.
+pub(super) struct Backlog {
+    chunks: mpsc::UnboundedReceiver<Vec<u8>>,
+    bytes: Arc<AtomicUsize>,
+}
+
+impl Link {
+    /// Starts the task that `run` makes, which lives no longer than the link.
+    pub fn spawn<F>(run: impl FnOnce(Backlog) -> F) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (sender, chunks) = mpsc::unbounded_channel();
+        let backlog = Arc::new(AtomicUsize::new(0));
+        let task = tokio::spawn(run(Backlog { chunks, bytes: Arc::clone(&backlog) }));
+        Self { encoder: Encoder::default(), chunks: sender, backlog, task: task.abort_handle() }
+    }
+
+    /// Queues a message for the next flush. True if it is the first since the last.
+    pub fn push(&mut self, message: &impl Serialize) -> bool {
+        let is_first = self.encoder.len() == 0;
+        self.encoder.push(message);
+        is_first
+    }
+
+    pub fn flush(&mut self) {
+        if self.encoder.len() > 0 {
+            let chunk = self.encoder.take();
+            self.backlog.fetch_add(chunk.len(), Relaxed);
+            // If the task has ended, it has told the owner in its own way.
+            drop(self.chunks.send(chunk));
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog.load(Relaxed) + self.encoder.len()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.chunks.is_closed()
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Backlog {
+    /// Writes until the connection fails.
+    pub async fn drain_into(mut self, mut output: Output) -> WireError {
+        while let Some(chunk) = self.chunks.recv().await {
+            if let Err(error) = output.write_all(&chunk).await {
+                return error.into();
+            }
+            self.bytes.fetch_sub(chunk.len(), Relaxed);
+        }
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,112 @@
+//! The messages between a client and a node.
+//!
+//! They travel over a connection that delivers in order or breaks. All that a node keeps for a
+//! client ends with the connection.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Failure, NodeId, NodeStatus, Operation, ShardId, Slice, Stamp, Tag, Topology};
+
+/// The most that a subscription may have on its way or unread, in [`Slice::weight`].
+pub const MAX_WINDOW_BYTES: usize = 8 << 20;
+
+/// Names a request or a subscription. A client never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// From a client to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Gets one [`Response::Answer`].
+    Call(RequestId, ShardId, Operation),
+    /// Gets one [`Response::Reply`].
+    Inquire(RequestId, Inquiry),
+    /// Gets [`Response::Deliver`]s, and perhaps at last a [`Response::Ended`].
+    Subscribe(RequestId, Subscription),
+    /// Lets a subscription send this much more.
+    Credit(RequestId, u32),
+    /// Asks to be told when a subscription's frontier has reached this stamp. A leader sees to it.
+    Nudge(RequestId, Stamp),
+    /// Ends a subscription.
+    Unsubscribe(RequestId),
+    /// Gets a [`Response::Pong`].
+    Ping,
+}
+
+/// From a node to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The outcome of a call.
+    Answer(RequestId, Result<Answer, Failure>),
+    /// The outcome of an inquiry.
+    Reply(RequestId, Reply),
+    /// News on a subscription.
+    Deliver(RequestId, Delivery),
+    /// The node has dropped a subscription.
+    Ended(RequestId, End),
+    /// The node is alive.
+    Pong,
+}
+
+/// A wish for the slices of some tags on one shard, in stamp order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// The shard.
+    pub shard: ShardId,
+    /// Distinct tags, each with the stamp to start after, or none for the oldest retained slice.
+    pub tags: Vec<(Tag, Option<Stamp>)>,
+    /// Nothing above this is wanted.
+    pub through: Stamp,
+    /// Whether the subscription should end when this node does not lead.
+    pub leader_only: bool,
+    /// The first credit.
+    pub window_bytes: u32,
+}
+
+/// News on a subscription.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The next slices. A record's slices are never split between deliveries.
+    pub slices: Vec<Slice>,
+    /// Every slice at or below this stamp has now been delivered, and no more will ever commit.
+    pub frontier: Stamp,
+    /// Other shards that write the tags. Told before any frontier that they could write below.
+    pub guests: Vec<ShardId>,
+    /// Where the tags that asked for their oldest retained slice start after. Told once.
+    pub starts: Vec<(Tag, Stamp)>,
+}
+
+/// Why a node dropped a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// Ask again, elsewhere or later. The node may know the leader.
+    Moved(Option<NodeId>),
+    /// Slices that the subscription has not had are gone.
+    Trimmed(Tag),
+}
+
+/// A question to one node rather than to a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Gets [`Reply::Topology`].
+    Topology,
+    /// Gets [`Reply::Status`].
+    Status,
+    /// An operator's word that the node's disk has all that it ever acknowledged, so its returning
+    /// replicas may stop waiting for peers that are gone. Gets [`Reply::Status`].
+    Vouch,
+    /// Passed to the program that embeds the node. Gets [`Reply::Owner`].
+    Owner(Bytes),
+}
+
+/// The outcome of an [`Inquiry`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The newest topology that the node has.
+    Topology(Topology),
+    /// The node's state.
+    Status(NodeStatus),
+    /// The owner's answer, or none if it dropped the question.
+    Owner(Option<Bytes>),
+}

@@ -1,0 +1,77 @@
+//! What a node says about itself. For people and placement; nothing here is linearizable.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ShardId};
+
+/// One node, now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub id: NodeId,
+    /// The version of the topology that it works towards.
+    pub topology_version: u64,
+    /// Its replicas.
+    pub replicas: Vec<ReplicaStatus>,
+    /// Whether it refuses ordinary appends for lack of disk space.
+    pub disk_full: bool,
+    /// What its files take.
+    pub disk_bytes: u64,
+    /// What it has written since it started.
+    pub written_bytes: u64,
+}
+
+/// One replica of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The shard.
+    pub shard: ShardId,
+    /// What the replica is doing.
+    pub role: Role,
+    /// Its Raft term.
+    pub term: u64,
+    /// Who it takes for the leader.
+    pub leader: Option<NodeId>,
+    /// The voters, as of the last entry that it applied.
+    pub voters: Vec<NodeId>,
+    /// The members that do not vote yet.
+    pub learners: Vec<NodeId>,
+    /// The Raft index of the last entry that it applied.
+    pub applied: u64,
+    /// While [`Role::Returning`]: the peers that have not answered its poll.
+    pub waiting_for: Vec<NodeId>,
+    /// How many damaged ranges it has yet to fetch from peers.
+    pub damaged: usize,
+    /// What the shard has done in its whole life.
+    pub counters: Counters,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It has just started, and neither votes nor acknowledges until its peers have answered.
+    Returning,
+    /// It is behind what its peers reported, and answers no reads.
+    CatchingUp,
+    /// It has all that it may ever have acknowledged.
+    Follower,
+    /// It takes appends.
+    Leader,
+}
+
+/// Running totals, kept as replicated state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Records saved.
+    pub records: u64,
+    /// Slices in those records.
+    pub slices: u64,
+    /// Bytes in those slices.
+    pub bytes: u64,
+    /// Writer instances started.
+    pub fences: u64,
+    /// Appends and fences refused because their sender had been replaced.
+    pub zombies_refused: u64,
+    /// Retries that were answered without being stored again.
+    pub repeats: u64,
+}
