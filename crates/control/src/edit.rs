@@ -60,6 +60,14 @@ pub enum Edit {
     AddNode(NodeId, Node),
 }
 
+impl Edit {
+    /// Whether it can make the catalog much larger.
+    pub(crate) fn adds(&self) -> bool {
+        use Edit::{CreateStream, GrowStream, NameTags, StartJob};
+        matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
+    }
+}
+
 /// Why an [`Edit`] was not made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {

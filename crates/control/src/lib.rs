@@ -5,9 +5,16 @@
 //! is on the data path: with the control shard down, nothing changes, and everything goes on.
 
 mod catalog;
+pub mod controller;
 mod edit;
+mod entry;
+mod founding;
+pub mod protocol;
 mod report;
 
 pub use catalog::*;
 pub use edit::{Edit, Rejection};
+pub use entry::Entry;
+pub use founding::{Founder, FoundingError, genesis};
+use protocol::{NodeBeat, Reply, WorkerBeat};
 pub use report::*;

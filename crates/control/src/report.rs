@@ -50,6 +50,8 @@ pub struct TaskReport {
     pub phase: Phase,
     /// The instance that its fence gave it, or 0 before that.
     pub instance: u64,
+    /// How many markers that instance has saved.
+    pub markers: u64,
     /// How many input records it has yet to process.
     pub lag: u64,
     /// Its event time, in milliseconds since the Unix epoch.

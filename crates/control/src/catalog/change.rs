@@ -21,7 +21,7 @@ pub enum Change {
     Node(NodeId, Arc<Node>),
     /// Says where a shard should be.
     Shard(ShardId, Placement),
-    /// Adds or updates a worker.
+    /// Lists a worker's new incarnation.
     Worker(WorkerId, Arc<Worker>),
     /// Forgets a worker that has no tasks.
     WorkerGone(WorkerId),
@@ -62,9 +62,11 @@ impl Catalog {
             Change::Worker(id, worker) => {
                 self.workers_used = self.workers_used.max(id.0 + 1 - WorkerId::FIRST.0);
                 self.workers.insert(id, worker);
+                self.arrivals.insert(id, self.version);
             }
             Change::WorkerGone(id) => {
                 self.workers.remove(&id);
+                self.arrivals.remove(&id);
             }
             Change::Stream(stream) => {
                 self.use_spaces_below(stream.space + 1);

@@ -68,6 +68,8 @@ pub struct Catalog {
     pub assignments: OrdMap<TaskId, Assignment>,
     /// The name of the stream in each space.
     stream_spaces: OrdMap<u32, String>,
+    /// The version at which each worker's present incarnation was first listed.
+    arrivals: OrdMap<WorkerId, u64>,
     topology_version: u64,
     spaces_used: u32,
     jobs_used: u32,
@@ -151,6 +153,11 @@ impl Catalog {
     /// Whether this job existed and was removed.
     pub fn is_removed(&self, job: JobId) -> bool {
         (1..=self.jobs_used).contains(&job.0) && !self.jobs.contains_key(&job)
+    }
+
+    /// Whether `claim` was given to the present incarnation of `worker`, not to an earlier one.
+    pub fn is_current(&self, worker: WorkerId, claim: u64) -> bool {
+        self.arrivals.get(&worker).is_some_and(|&arrival| arrival < claim)
     }
 
     /// Whether the edit with this token was made lately.

@@ -1,0 +1,90 @@
+//! The saved assignments, seen from each worker's side, and kept up at a cost that follows what
+//! changed rather than how much there is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::ordmap::DiffItem;
+
+use crate::{Assignment, Catalog, Duties, Duty, JobId, TaskId, WorkerId};
+
+#[derive(Default)]
+struct Sheet {
+    /// The catalog version at which it last changed.
+    version: u64,
+    tasks: BTreeMap<TaskId, Duty>,
+}
+
+#[derive(Default)]
+pub(crate) struct DutyRoll {
+    /// Nobody is told of a catalog that a crash could take back.
+    saved: Catalog,
+    /// A worker whose duties are older than this may have missed an earlier controller's news.
+    first_version: u64,
+    sheets: BTreeMap<WorkerId, Sheet>,
+}
+
+impl DutyRoll {
+    pub fn new(saved: Catalog) -> Self {
+        let mut roll = Self { first_version: saved.version, ..Self::default() };
+        roll.advance(saved);
+        roll
+    }
+
+    pub fn saved(&self) -> &Catalog {
+        &self.saved
+    }
+
+    /// Moves on to a later catalog, and returns the workers for which that is news.
+    pub fn advance(&mut self, saved: Catalog) -> BTreeSet<WorkerId> {
+        let before = std::mem::replace(&mut self.saved, saved);
+        let mut touched = BTreeSet::new();
+        for difference in before.assignments.diff(&self.saved.assignments) {
+            let (&task, old, new) = match difference {
+                DiffItem::Add(task, new) => (task, None, Some(new)),
+                DiffItem::Update { old, new } => (new.0, Some(old.1), Some(new.1)),
+                DiffItem::Remove(task, old) => (task, Some(old), None),
+            };
+            for (worker, _) in old.into_iter().flat_map(parts) {
+                self.sheets.entry(worker).or_default().tasks.remove(&task);
+                touched.insert(worker);
+            }
+            for (worker, duty) in new.into_iter().flat_map(parts) {
+                self.sheets.entry(worker).or_default().tasks.insert(task, duty);
+                touched.insert(worker);
+            }
+        }
+        for &worker in &touched {
+            self.sheets.entry(worker).or_default().version = self.saved.version;
+        }
+        touched
+    }
+
+    pub fn is_idle(&self, worker: WorkerId) -> bool {
+        self.sheets.get(&worker).is_none_or(|sheet| sheet.tasks.is_empty())
+    }
+
+    pub fn forget(&mut self, worker: WorkerId) {
+        self.sheets.remove(&worker);
+    }
+
+    /// The worker's duties, if they changed after version `have`, without the jobs that it has.
+    pub fn news(&self, worker: WorkerId, have: u64, has_jobs: &[JobId]) -> Option<Duties> {
+        let sheet = self.sheets.get(&worker);
+        if have >= sheet.map_or(self.first_version, |sheet| sheet.version) {
+            return None;
+        }
+        let mut tasks = sheet.map(|sheet| sheet.tasks.clone()).unwrap_or_default();
+        tasks.retain(|_, duty| match *duty {
+            Duty::Run { claim } => self.saved.is_current(worker, claim),
+            Duty::Standby => true,
+        });
+        let jobs = tasks.keys().map(|task| task.job).filter(|job| !has_jobs.contains(job));
+        let jobs = jobs.filter_map(|id| Some((id, self.saved.jobs.get(&id)?.clone()))).collect();
+        Some(Duties { tasks, jobs })
+    }
+}
+
+fn parts(assignment: &Assignment) -> impl Iterator<Item = (WorkerId, Duty)> {
+    let standbys = assignment.standbys.iter().map(|&worker| (worker, Duty::Standby));
+    standbys.chain([(assignment.worker, Duty::Run { claim: assignment.claim })])
+}

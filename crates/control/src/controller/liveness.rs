@@ -1,0 +1,107 @@
+//! Which workers are alive, judged from their beats.
+//!
+//! A false suspicion costs a takeover and nothing more, so deadlines are short. But silence counts
+//! against a worker only while the controller can be sure that it would have heard: it is running,
+//! and it is hearing from somebody else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::WorkerId;
+
+/// How late a beat may be.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+/// How long a worker has to find a controller that is new, or that was deaf for a while.
+const GRACE: Duration = Duration::from_millis(600);
+/// How long a worker has to connect again after its connection closed.
+const RECONNECT: Duration = Duration::from_millis(40);
+/// A longer gap between ticks means that the controller itself was not running.
+const STALL: Duration = Duration::from_millis(120);
+
+/// What the controller makes of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// This controller has not heard from it yet. It keeps its tasks, but gets no more.
+    Awaited,
+    /// It has been beating since then.
+    Up(Duration),
+    /// It was given up then.
+    Down(Duration),
+}
+
+struct Watch {
+    standing: Standing,
+    /// When its next beat is overdue.
+    due: Duration,
+}
+
+pub(crate) struct Liveness {
+    workers: BTreeMap<WorkerId, Watch>,
+    /// Nobody is given up before this.
+    unsure_until: Duration,
+    /// If nobody has been heard by then, the fault is probably the controller's.
+    deaf_at: Duration,
+    ticked: Duration,
+}
+
+impl Liveness {
+    pub fn new(now: Duration, workers: impl Iterator<Item = WorkerId>) -> Self {
+        let awaited = |id| (id, Watch { standing: Standing::Awaited, due: now });
+        let workers = workers.map(awaited).collect();
+        Self { workers, unsure_until: now + GRACE, deaf_at: now, ticked: now }
+    }
+
+    pub fn standing(&self, id: WorkerId) -> Standing {
+        self.workers.get(&id).map_or(Standing::Awaited, |watch| watch.standing)
+    }
+
+    /// Whether the worker is connected and its last beat is still fresh.
+    pub fn is_beating(&self, now: Duration, id: WorkerId) -> bool {
+        self.workers.get(&id).is_some_and(|watch| now < watch.due)
+    }
+
+    /// Notes a beat, whose successor should come in `interval`. Says whether the worker is back.
+    pub fn heard(&mut self, now: Duration, id: WorkerId, interval: Duration) -> bool {
+        self.doubt_self(now);
+        self.deaf_at = now + interval + PATIENCE / 2;
+        let watch =
+            self.workers.entry(id).or_insert(Watch { standing: Standing::Awaited, due: now });
+        watch.due = now + interval + PATIENCE;
+        let back = !matches!(watch.standing, Standing::Up(_));
+        if back {
+            watch.standing = Standing::Up(now);
+        }
+        back
+    }
+
+    pub fn hung_up(&mut self, now: Duration, id: WorkerId) {
+        if let Some(watch) = self.workers.get_mut(&id) {
+            watch.due = watch.due.min(now + RECONNECT);
+        }
+    }
+
+    pub fn forget(&mut self, id: WorkerId) {
+        self.workers.remove(&id);
+    }
+
+    /// Gives up on workers that are overdue, and returns them.
+    pub fn tick(&mut self, now: Duration) -> Vec<WorkerId> {
+        self.doubt_self(now);
+        self.ticked = now;
+        let mut lost = Vec::new();
+        for (&id, watch) in &mut self.workers {
+            let overdue = now >= watch.due.max(self.unsure_until);
+            if overdue && !matches!(watch.standing, Standing::Down(_)) {
+                watch.standing = Standing::Down(now);
+                lost.push(id);
+            }
+        }
+        lost
+    }
+
+    fn doubt_self(&mut self, now: Duration) {
+        if now > self.ticked + STALL || now > self.deaf_at {
+            self.unsure_until = now + GRACE;
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! The controller: the one writer of the catalog. It does no I/O.
+//!
+//! Its driver fences the catalog's writer, reads the catalog up to the fence, and from then on
+//! appends each [`Draft`] and reports when it is saved. Nothing that a controller says depends on
+//! an unsaved change, so one that has been replaced without knowing it can only be out of date.
+
+mod duties;
+mod healing;
+mod liveness;
+mod placement;
+mod scribe;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use duties::DutyRoll;
+use healing::Healer;
+pub(crate) use liveness::PATIENCE;
+use liveness::{Liveness, Standing};
+use placement::{Placer, Scene};
+pub use scribe::Draft;
+use scribe::Scribe;
+
+use crate::{
+    Catalog, Change, Edit, JobId, NodeBeat, Phase, Rejection, Reply, TaskId, Worker, WorkerBeat,
+    WorkerId,
+};
+
+/// How often [`Controller::handle_tick`] should be called.
+pub const TICK: Duration = Duration::from_millis(25);
+/// The time between a worker's beats while jobs run.
+const BEAT: Duration = Duration::from_millis(100);
+/// The longest time between a worker's beats.
+pub(crate) const SLOW_BEAT: Duration = Duration::from_millis(500);
+/// In a large cluster beats are spaced out, to keep to this many a second in all.
+const BEATS_PER_SECOND: u32 = 5000;
+/// How long workers must have stopped coming and going before load is evened out.
+const CALM: Duration = Duration::from_secs(2);
+/// How often placing is looked at again while something is unsettled.
+const PLACE_AGAIN: Duration = Duration::from_millis(100);
+/// A worker that has been down so long is dropped from the catalog.
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+const MAX_WORKERS: usize = 10_000;
+
+/// The driver's name for an unanswered request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Asker(pub u64);
+
+/// A beat whose answer is kept back, so that news can go out the moment there is any.
+struct Held {
+    asker: Asker,
+    until: Duration,
+    incarnation: u64,
+    version: u64,
+    jobs: Vec<JobId>,
+}
+
+/// See the [module](self) comment.
+pub struct Controller {
+    scribe: Scribe,
+    roll: DutyRoll,
+    liveness: Liveness,
+    placer: Placer,
+    healer: Healer,
+    names: BTreeMap<String, WorkerId>,
+    following: BTreeMap<WorkerId, BTreeSet<TaskId>>,
+    held: BTreeMap<WorkerId, Held>,
+    askers: BTreeMap<Asker, WorkerId>,
+    replies: VecDeque<(Asker, Reply)>,
+    /// When a worker last came or went.
+    stirred: Duration,
+    /// When to look at placement next. Never, in a settled cluster.
+    place_at: Option<Duration>,
+}
+
+impl Controller {
+    /// Takes over from `catalog`, which must be the last one that any earlier controller saved.
+    pub fn new(now: Duration, catalog: Catalog) -> Self {
+        Self {
+            liveness: Liveness::new(now, catalog.workers.keys().copied()),
+            names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
+            roll: DutyRoll::new(catalog.clone()),
+            scribe: Scribe::new(catalog),
+            placer: Placer::default(),
+            healer: Healer::new(now),
+            following: BTreeMap::new(),
+            held: BTreeMap::new(),
+            askers: BTreeMap::new(),
+            replies: VecDeque::new(),
+            stirred: now,
+            place_at: Some(now),
+        }
+    }
+
+    /// The latest catalog that is known to be saved.
+    pub fn catalog(&self) -> &Catalog {
+        self.roll.saved()
+    }
+
+    /// Makes or refuses an edit.
+    pub fn handle_edit(&mut self, now: Duration, asker: Asker, token: u64, edit: &Edit) {
+        if self.scribe.is_backlogged() {
+            return self.replies.push_back((asker, Reply::NotController));
+        }
+        let verdict = if self.scribe.ahead().has_served(token) {
+            Ok(())
+        } else if self.scribe.is_full() && edit.adds() {
+            Err(Rejection::Full)
+        } else {
+            self.scribe.ahead().judge(edit).map(|changes| {
+                self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));
+            })
+        };
+        if matches!(edit, Edit::StartJob { .. } | Edit::StopJob(_) | Edit::RemoveJob(_)) {
+            self.place_at = Some(now);
+        }
+        let version = self.scribe.ahead().version;
+        self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
+    }
+
+    /// Takes a worker's beat. The reply comes when there is news or the next beat is due.
+    pub fn handle_worker(&mut self, now: Duration, asker: Asker, beat: &WorkerBeat) {
+        let Some(id) = self.admit(now, &beat.worker) else {
+            return self.replies.push_back((asker, Reply::NotController));
+        };
+        let interval = self.beat_interval();
+        if self.liveness.heard(now, id, interval) {
+            self.stir(now);
+        }
+        let following = beat.reports.iter().filter(|(_, it)| it.phase == Phase::Following);
+        self.following.insert(id, following.map(|&(task, _)| task).collect());
+        self.answer(id, Reply::Noted);
+        let (incarnation, version) = (beat.worker.incarnation, beat.version);
+        let until = now + interval - TICK / 2;
+        self.held.insert(id, Held { asker, until, incarnation, version, jobs: beat.jobs.clone() });
+        self.askers.insert(asker, id);
+        self.send_news(id);
+    }
+
+    /// Takes a log node's beat.
+    pub fn handle_node(&mut self, asker: Asker, beat: &NodeBeat) {
+        let known = self.scribe.ahead().nodes.get(&beat.id);
+        if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
+            if **known != beat.node {
+                self.scribe.stage([Change::Node(beat.id, Arc::new(beat.node.clone()))]);
+            }
+            let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
+            self.scribe.stage(settled);
+        }
+        self.replies.push_back((asker, Reply::Noted));
+    }
+
+    /// Notes that the connection on which a request came has closed.
+    pub fn handle_hangup(&mut self, now: Duration, asker: Asker) {
+        if let Some(id) = self.askers.remove(&asker) {
+            self.held.remove(&id);
+            self.liveness.hung_up(now, id);
+        }
+    }
+
+    /// Lets time pass. Call it every [`TICK`].
+    pub fn handle_tick(&mut self, now: Duration) {
+        for id in self.liveness.tick(now) {
+            tracing::warn!(worker = %id, "a worker has gone silent");
+            self.following.remove(&id);
+            self.stir(now);
+        }
+        let due = self.held.iter().filter(|(_, held)| held.until <= now).map(|(&id, _)| id);
+        for id in due.collect::<Vec<_>>() {
+            self.answer(id, Reply::Noted);
+        }
+        if self.scribe.is_backlogged() {
+            return;
+        }
+        if self.place_at.is_some_and(|at| at <= now) {
+            self.place(now);
+        }
+        let step = self.healer.handle_tick(now, self.scribe.ahead());
+        self.scribe.stage(step);
+    }
+
+    /// Notes that the oldest unsaved [`Draft`] has been saved.
+    pub fn handle_saved(&mut self) {
+        let (catalog, replies) = self.scribe.saved();
+        self.replies.extend(replies);
+        for id in self.roll.advance(catalog) {
+            self.send_news(id);
+        }
+    }
+
+    /// The next slice to append to the catalog's tag.
+    pub fn poll_draft(&mut self) -> Option<Draft> {
+        self.scribe.poll_draft()
+    }
+
+    /// The next reply to send.
+    pub fn poll_reply(&mut self) -> Option<(Asker, Reply)> {
+        self.replies.pop_front()
+    }
+
+    /// The worker's id, unless another process is beating under its name or there is no room.
+    fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
+        let catalog = self.scribe.ahead();
+        let id = match self.names.get(&worker.name) {
+            Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
+            Some(&id) if self.liveness.is_beating(now, id) => return None,
+            Some(&id) => id,
+            None if self.names.len() >= MAX_WORKERS || self.scribe.is_full() => return None,
+            None => catalog.next_worker(),
+        };
+        if self.scribe.is_backlogged() {
+            return None;
+        }
+        tracing::info!(worker = %id, name = worker.name, rack = worker.rack, "a worker has joined");
+        self.names.insert(worker.name.clone(), id);
+        self.liveness.forget(id);
+        self.scribe.stage([Change::Worker(id, Arc::new(worker.clone()))]);
+        self.forget_the_long_gone(now);
+        Some(id)
+    }
+
+    fn forget_the_long_gone(&mut self, now: Duration) {
+        self.names.retain(|_, &mut id| {
+            let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
+            let gone = matches!(self.liveness.standing(id), Standing::Down(since) if long(since));
+            if gone {
+                self.scribe.stage([Change::WorkerGone(id)]);
+                self.liveness.forget(id);
+                self.roll.forget(id);
+            }
+            !gone
+        });
+    }
+
+    fn beat_interval(&self) -> Duration {
+        if !self.scribe.ahead().jobs.values().any(|job| job.running) {
+            return SLOW_BEAT;
+        }
+        (Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND).clamp(BEAT, SLOW_BEAT)
+    }
+
+    fn stir(&mut self, now: Duration) {
+        self.stirred = now;
+        self.place_at = Some(now);
+    }
+
+    fn place(&mut self, now: Duration) {
+        let calm = now >= self.stirred + CALM;
+        let (catalog, liveness, following) = (self.scribe.ahead(), &self.liveness, &self.following);
+        let changes = self.placer.place(&Scene { now, catalog, liveness, following, calm });
+        let settled = calm && changes.is_empty() && !self.placer.is_moving();
+        self.place_at = (!settled).then_some(now + PLACE_AGAIN);
+        self.scribe.stage(changes);
+    }
+
+    fn send_news(&mut self, id: WorkerId) {
+        let Some(held) = self.held.get(&id) else { return };
+        let saved = self.roll.saved();
+        // Until its arrival is saved, what the roll says is meant for an earlier incarnation.
+        if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
+            && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
+        {
+            self.answer(id, Reply::Duties { version: saved.version, duties });
+        }
+    }
+
+    fn answer(&mut self, id: WorkerId, reply: Reply) {
+        if let Some(held) = self.held.remove(&id) {
+            self.askers.remove(&held.asker);
+            self.replies.push_back((held.asker, reply));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The shape of a new cluster. Every founder works it out alone, and all get the same.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use tagline_log::{NodeId, Placement, ShardId, Topology};
+
+use crate::WorkerId;
+
+/// One of a cluster's first nodes, written `ID=HOST:PORT` or `ID=HOST:PORT@RACK`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Founder {
+    /// Its id.
+    pub id: NodeId,
+    /// Where the others reach it.
+    pub address: String,
+    /// Its rack.
+    pub rack: String,
+}
+
+/// Why a cluster cannot be founded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FoundingError {
+    /// The text is not a [`Founder`].
+    #[error("a founder is written ID=HOST:PORT or ID=HOST:PORT@RACK, with an id from 1 to 10000")]
+    Syntax,
+    /// Two founders have one id or one address.
+    #[error("each founder needs an id and an address of its own")]
+    Repeated,
+    /// The number of replicas is unusable.
+    #[error("a shard has 1, 3 or 5 replicas, and no more than there are founders")]
+    Replicas,
+    /// The number of shards is out of range.
+    #[error("a cluster has 1 to {} data shards", ShardId::MAX)]
+    Shards,
+}
+
+impl FromStr for Founder {
+    type Err = FoundingError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (id, rest) = text.split_once('=').ok_or(FoundingError::Syntax)?;
+        let (address, rack) = rest.split_once('@').unwrap_or((rest, ""));
+        let has_port = address.rsplit_once(':').is_some_and(|(_, it)| it.parse::<u16>().is_ok());
+        match id.parse() {
+            Ok(id) if has_port && (1..WorkerId::FIRST.0).contains(&id) => {
+                Ok(Self { id: NodeId(id), address: address.into(), rack: rack.into() })
+            }
+            _ => Err(FoundingError::Syntax),
+        }
+    }
+}
+
+/// The control shard and so many data shards on these founders: each shard's replicas on as many
+/// racks as possible, and replicas and preferred leaders spread evenly.
+pub fn genesis(
+    founders: &[Founder],
+    shards: u16,
+    replicas: usize,
+) -> Result<Topology, FoundingError> {
+    let by_address: BTreeMap<_, _> = founders.iter().map(|it| (&it.address, it)).collect();
+    let by_id: BTreeMap<_, _> = by_address.into_values().map(|it| (it.id, it)).collect();
+    let ring: Vec<_> = by_id.into_values().collect();
+    if ring.len() < founders.len() {
+        return Err(FoundingError::Repeated);
+    }
+    if ![1, 3, 5].contains(&replicas) || replicas > ring.len() {
+        return Err(FoundingError::Replicas);
+    }
+    if !(1..=ShardId::MAX.0).contains(&shards) {
+        return Err(FoundingError::Shards);
+    }
+    let leader_of = |shard: u16| usize::from(shard) % ring.len();
+    let mut loads = vec![0; ring.len()];
+    (0..=shards).for_each(|shard| loads[leader_of(shard)] += 1);
+    let mut place = |shard: u16| {
+        let mut chosen = vec![leader_of(shard)];
+        while chosen.len() < replicas {
+            let onward = (0..ring.len()).map(|step| (chosen[0] + step) % ring.len());
+            let mates =
+                |at: usize| chosen.iter().filter(|&&it| ring[it].rack == ring[at].rack).count();
+            let next =
+                onward.filter(|at| !chosen.contains(at)).min_by_key(|&at| (mates(at), loads[at]));
+            let next = next.expect("there are at least as many founders as replicas");
+            loads[next] += 1;
+            chosen.push(next);
+        }
+        (ShardId(shard), Placement::new(chosen.into_iter().map(|at| ring[at].id).collect()))
+    };
+    Ok(Topology {
+        version: 1,
+        shards: (0..=shards).map(&mut place).collect(),
+        nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
+    })
+}

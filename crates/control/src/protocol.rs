@@ -1,0 +1,110 @@
+//! The messages that travel in the log's opaque questions, and their encoding.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tagline_log::{NodeId, ShardId};
+
+use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
+
+/// The first byte of every message and of every entry in the catalog's tag.
+const FORMAT: u8 = 1;
+
+/// A question to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// For the controller. Gives [`Reply::Edited`].
+    Edit {
+        /// The same in every retry, so that the edit is made once.
+        token: u64,
+        /// The wish.
+        edit: Edit,
+    },
+    /// For the controller, which keeps it until there are new duties or the next beat is due.
+    /// Gives [`Reply::Duties`] or [`Reply::Noted`].
+    Worker(WorkerBeat),
+    /// For the controller. Gives [`Reply::Noted`].
+    Node(NodeBeat),
+    /// For any node. Gives [`Reply::Catalog`].
+    Catalog {
+        /// The version that the asker has. Only a newer one is sent.
+        have: u64,
+    },
+    /// For any node. Gives [`Reply::Sightings`].
+    Sightings,
+}
+
+/// A node's answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The node is not the controller, or cannot act as one just now.
+    NotController,
+    /// The request is too large, garbled, or of another format.
+    Unreadable,
+    /// The version of the catalog that has the edit, or why there will be none.
+    Edited(Result<u64, Rejection>),
+    /// The worker's new duties, without the jobs that it said it has.
+    Duties {
+        /// The version of the catalog that they follow from.
+        version: u64,
+        /// What it should be doing.
+        duties: Duties,
+    },
+    /// There is no news.
+    Noted,
+    /// The newest catalog that the node has.
+    Catalog {
+        /// Missing if it is no newer than the asker's.
+        newer: Option<Box<Catalog>>,
+        /// The node's version.
+        version: u64,
+    },
+    /// What the node has seen for itself.
+    Sightings(Sightings),
+}
+
+/// A worker's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerBeat {
+    /// Who it is.
+    pub worker: Worker,
+    /// The version of its duties.
+    pub version: u64,
+    /// The jobs whose plans it has.
+    pub jobs: Vec<JobId>,
+    /// How its duties are going.
+    pub reports: Vec<(TaskId, TaskReport)>,
+}
+
+/// A log node's sign of life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeBeat {
+    /// Who it is.
+    pub id: NodeId,
+    /// What the catalog should say of it.
+    pub node: Node,
+    /// The version of the topology that it is working to.
+    pub topology_version: u64,
+    /// The voters of each shard that it leads.
+    pub voters: Vec<(ShardId, Vec<NodeId>)>,
+}
+
+/// The workers that one node has heard from within the last second, whether or not it is the
+/// controller: a worker that has lost the controller calls on other nodes too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sightings {
+    /// Whether the node is the controller.
+    pub controller: bool,
+    /// Each worker's last beat, and its age in milliseconds.
+    pub workers: Vec<(WorkerBeat, u64)>,
+}
+
+/// The bytes of a message.
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_extend(message, vec![FORMAT]).expect("a vector takes any message").into()
+}
+
+/// The message in these bytes, if they are one.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+}
