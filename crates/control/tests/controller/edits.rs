@@ -1,0 +1,93 @@
+use tagline_control::protocol::decode;
+use tagline_control::{Catalog, Edit, Plan, Rejection, Retention};
+
+use crate::world::{World, plan};
+
+fn create(name: &str, partitions: u32) -> Edit {
+    let (name, partitions) = (name.into(), Some(partitions));
+    Edit::CreateStream { name, partitions, retention: Retention::DEFAULT }
+}
+
+#[test]
+fn a_retried_edit_is_made_once_even_by_the_next_controller() {
+    let mut world = World::new(0);
+    assert!(world.edit_with_token(7, create("a", 1)).unwrap().is_ok());
+    world.edit(Edit::DeleteStream("a".into())).unwrap();
+    world.replace_controller();
+    assert!(world.edit_with_token(7, create("a", 1)).unwrap().is_ok());
+    assert!(world.catalog.streams.is_empty());
+}
+
+#[test]
+fn not_even_a_refusal_is_given_without_the_log() {
+    let mut world = World::new(0);
+    world.log_is_up = false;
+    assert_eq!(world.edit_with_token(1, Edit::DeleteStream("a".into())), None);
+}
+
+#[test]
+fn bad_names_sizes_and_repeats_are_refused() {
+    let mut world = World::new(0);
+    world.edit(create("a", 2)).unwrap();
+    assert_eq!(world.edit(create("a", 2)), Err(Rejection::StreamExists("a".into())));
+    assert!(matches!(world.edit(create("a b", 1)), Err(Rejection::InvalidName(_))));
+    assert!(matches!(world.edit(create("b", 0)), Err(Rejection::InvalidPartitions(_))));
+    let shrink = Edit::GrowStream { name: "a".into(), partitions: 1 };
+    assert!(matches!(world.edit(shrink), Err(Rejection::InvalidPartitions(_))));
+}
+
+#[test]
+fn a_running_jobs_streams_can_be_neither_deleted_nor_grown_nor_written_by_another_job() {
+    let mut world = World::with_job(1, 1, 0);
+    let grow = Edit::GrowStream { name: "in".into(), partitions: 9 };
+    for edit in [grow, Edit::DeleteStream("in".into()), Edit::DeleteStream("out".into())] {
+        assert!(matches!(world.edit(edit), Err(Rejection::StreamInUse { .. })));
+    }
+    let rival = world.start(Plan { name: "rival".into(), ..plan(1, 0) });
+    assert!(rival.unwrap_err().to_string().contains("out is written by job count"));
+}
+
+#[test]
+fn a_stopped_job_resumes_only_in_its_old_shape_on_its_old_streams() {
+    let mut world = World::with_job(1, 2, 0);
+    let first = world.catalog.job("count").unwrap().clone();
+    world.edit(Edit::StopJob("count".into())).unwrap();
+    assert!(world.start(plan(3, 0)).is_err());
+    world.start(plan(2, 1)).unwrap();
+    assert_eq!(world.catalog.jobs[&first.id].spaces(), first.spaces());
+
+    world.edit(Edit::StopJob("count".into())).unwrap();
+    world.edit(Edit::DeleteStream("in".into())).unwrap();
+    assert!(world.start(plan(2, 0)).unwrap_err().to_string().contains("in was deleted"));
+}
+
+#[test]
+fn a_removed_job_gives_up_its_spaces_and_its_outputs() {
+    let mut world = World::with_job(1, 2, 0);
+    let job = world.catalog.job("count").unwrap().clone();
+    world.edit(Edit::RemoveJob("count".into())).unwrap();
+    assert!(job.spaces().all(|space| world.catalog.is_dead_space(space)));
+    assert!(!world.catalog.is_dead_space(job.spaces().end));
+    assert_eq!(world.catalog.stream("out").unwrap().owner, None);
+    world.start(plan(3, 0)).unwrap();
+    assert!(world.catalog.is_removed(job.id));
+    assert!(world.catalog.job("count").unwrap().first_space >= job.spaces().end);
+}
+
+#[test]
+fn a_reader_that_starts_anywhere_before_the_last_snapshot_gets_the_same_catalog() {
+    let mut world = World::new(0);
+    for round in 0..5000 {
+        world.edit(create(&format!("stream-{round}"), 3)).unwrap();
+        world.edit(Edit::DeleteStream(format!("stream-{round}"))).unwrap();
+    }
+    let last = world.log.iter().rposition(|draft| draft.is_snapshot).unwrap();
+    assert!(world.log[last..].iter().map(|draft| draft.data.len()).sum::<usize>() < 128 << 10);
+    for start in [0, 1, last - 1, last] {
+        let mut catalog = Catalog::default();
+        for draft in &world.log[start..] {
+            catalog.follow(decode(&draft.data).unwrap());
+        }
+        assert!(catalog == *world.controller.catalog());
+    }
+}

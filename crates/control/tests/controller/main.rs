@@ -1,0 +1,6 @@
+//! The controller's decisions, with no sockets and no real time.
+
+mod edits;
+mod shards;
+mod tasks;
+mod world;

@@ -1,0 +1,187 @@
+use std::collections::BTreeSet;
+
+use tagline_control::{Edit, Plan};
+
+use crate::world::{World, millis, plan};
+
+#[test]
+fn tasks_are_spread_evenly_with_standbys_on_other_racks() {
+    let world = World::with_job(8, 400, 1);
+    assert_eq!(world.loads(), [50; 8]);
+    let rack = |id| &world.catalog.workers[&id].rack;
+    for assignment in world.catalog.assignments.values() {
+        assert_eq!(assignment.standbys.len(), 1);
+        assert_ne!(rack(assignment.standbys[0]), rack(assignment.worker));
+    }
+}
+
+#[test]
+fn heavy_tasks_count_for_more() {
+    let mut world = World::new(2);
+    let mut plan = plan(5, 0);
+    plan.tasks[3].weight = 4;
+    world.start(plan).unwrap();
+    world.run(millis(500));
+    assert_eq!(world.loads(), [1, 4]);
+}
+
+#[test]
+fn a_job_waits_for_a_worker_that_has_its_code() {
+    let mut world = World::new(2);
+    world.start(Plan { kind: "other".into(), ..plan(4, 0) }).unwrap();
+    world.run(millis(5000));
+    assert!(world.catalog.assignments.is_empty());
+}
+
+#[test]
+fn a_killed_workers_tasks_go_to_their_standbys_at_once_under_higher_claims() {
+    let mut world = World::with_job(8, 400, 1);
+    let (before, lost) = (world.catalog.clone(), world.running(3));
+    world.kill(3);
+    world.run(millis(75));
+    for (task, now) in &world.catalog.assignments {
+        let was = &before.assignments[task];
+        if lost.contains(task) {
+            assert!(now.worker == was.standbys[0] && now.claim > before.version);
+        } else {
+            assert_eq!((now.worker, now.claim), (was.worker, was.claim));
+        }
+    }
+    let heirs: BTreeSet<_> = lost.iter().map(|it| world.catalog.assignments[it].worker).collect();
+    assert_eq!(heirs.len(), 6, "every worker on another rack takes a share");
+    assert_eq!(world.loads().iter().sum::<usize>(), 400);
+}
+
+#[test]
+fn a_frozen_worker_is_replaced_within_400_ms_and_told_so_when_it_wakes() {
+    for phase in [0, 25, 50, 75] {
+        let mut world = World::with_job(4, 12, 0);
+        world.run(millis(phase));
+        world.workers[0].frozen = true;
+        world.run(millis(400));
+        assert_eq!(world.loads(), [3, 4, 4, 4]);
+        world.workers[0].frozen = false;
+        world.run(millis(50));
+        assert_eq!(world.loads(), [0, 4, 4, 4]);
+    }
+}
+
+#[test]
+fn a_pause_of_the_controller_moves_nothing() {
+    let mut world = World::with_job(8, 40, 1);
+    let before = world.catalog.assignments.clone();
+    world.now += millis(5000);
+    world.run(millis(5000));
+    assert_eq!(world.catalog.assignments, before);
+}
+
+#[test]
+fn a_controller_that_hears_nobody_moves_nothing() {
+    let mut world = World::with_job(8, 40, 1);
+    let before = world.catalog.assignments.clone();
+    world.workers.iter_mut().for_each(|it| it.frozen = true);
+    world.run(millis(5000));
+    for at in 0..8 {
+        world.workers[at].frozen = false;
+        world.run(millis(50));
+    }
+    world.run(millis(5000));
+    assert_eq!(world.catalog.assignments, before);
+}
+
+#[test]
+fn a_new_controller_moves_only_the_tasks_of_workers_that_never_call() {
+    let mut world = World::with_job(4, 12, 0);
+    let before = world.catalog.assignments.clone();
+    world.kill(2);
+    world.replace_controller();
+    world.run(millis(700));
+    assert_eq!(world.loads(), [4, 4, 0, 4]);
+    assert_eq!(
+        before.iter().filter(|&(task, it)| world.catalog.assignments[task] != *it).count(),
+        3
+    );
+}
+
+#[test]
+fn nobody_hears_of_an_assignment_before_it_is_saved() {
+    let mut world = World::with_job(2, 4, 0);
+    world.log_is_up = false;
+    world.kill(0);
+    world.run(millis(2000));
+    assert_eq!(world.loads(), [0, 2]);
+    world.log_is_up = true;
+    world.run(millis(50));
+    assert_eq!(world.loads(), [0, 4]);
+}
+
+#[test]
+fn a_restarted_worker_never_inherits_a_claim() {
+    let mut world = World::with_job(1, 4, 0);
+    let before = world.catalog.version;
+    world.restart(0);
+    world.run(millis(100));
+    assert_eq!(world.loads(), [0]);
+    world.run(millis(400));
+    assert_eq!(world.loads(), [4]);
+    assert!(world.catalog.assignments.values().all(|it| it.claim > before));
+}
+
+#[test]
+fn workers_that_restart_together_share_the_tasks_from_the_start() {
+    let mut world = World::with_job(4, 12, 0);
+    (0..4).for_each(|at| world.kill(at));
+    world.run(millis(3000));
+    for at in 0..4 {
+        world.restart(at);
+        world.run(millis(50));
+    }
+    world.run(millis(300));
+    assert_eq!(world.loads(), [3; 4]);
+}
+
+#[test]
+fn a_second_process_under_a_living_workers_name_gets_nothing() {
+    let mut world = World::with_job(2, 4, 0);
+    world.add_worker();
+    world.workers[2].worker.name = "worker-0".into();
+    world.run(millis(5000));
+    assert_eq!(world.loads(), [2, 2, 0]);
+}
+
+#[test]
+fn a_new_worker_gets_its_share_by_the_fewest_moves_and_then_all_is_still() {
+    let mut world = World::with_job(4, 400, 1);
+    let before = world.catalog.assignments.clone();
+    world.add_worker();
+    world.run(millis(5000));
+    assert_eq!(world.loads(), [80; 5]);
+    let now = &world.catalog.assignments;
+    assert_eq!(before.iter().filter(|&(task, it)| now[task].claim != it.claim).count(), 80);
+    assert!(now.values().all(|it| it.standbys.len() == 1));
+    let entries = world.log.len();
+    world.run(millis(60_000));
+    assert_eq!(world.log.len(), entries);
+}
+
+#[test]
+fn a_stopped_job_leaves_its_workers() {
+    let mut world = World::with_job(2, 4, 1);
+    world.edit(Edit::StopJob("count".into())).unwrap();
+    world.run(millis(50));
+    assert!(world.workers.iter().all(|it| it.duties.tasks.is_empty()));
+}
+
+#[test]
+fn a_thousand_workers_lose_a_tenth_and_settle_on_a_bounded_number_of_beats() {
+    let mut world = World::with_job(1000, 4000, 1);
+    assert_eq!(world.loads(), [4; 1000]);
+    (0..1000).step_by(10).for_each(|at| world.kill(at));
+    world.run(millis(100));
+    assert_eq!(world.loads().iter().sum::<usize>(), 4000);
+    world.run(millis(5000));
+    assert!(world.loads().iter().all(|load| [0, 4, 5].contains(load)));
+    let beats = world.beats;
+    world.run(millis(2000));
+    assert!(world.beats - beats <= 10_000);
+}

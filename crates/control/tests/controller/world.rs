@@ -1,0 +1,220 @@
+//! A controller among scripted workers and nodes, on a clock that the test turns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_control::controller::{Asker, Controller, Draft, TICK};
+use tagline_control::protocol::{NodeBeat, Reply, WorkerBeat, decode};
+use tagline_control::*;
+use tagline_log::{NodeId, ShardId};
+
+pub struct Process {
+    pub worker: Worker,
+    pub duties: Duties,
+    pub frozen: bool,
+    version: u64,
+    waiting: Option<Asker>,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub controller: Controller,
+    /// What a node that follows the tag has.
+    pub catalog: Catalog,
+    pub workers: Vec<Process>,
+    pub live_nodes: BTreeMap<NodeId, Node>,
+    pub log_is_up: bool,
+    pub log: Vec<Draft>,
+    pub beats: u64,
+    askers: BTreeMap<Asker, usize>,
+    verdicts: BTreeMap<Asker, Result<u64, Rejection>>,
+    counter: u64,
+}
+
+pub fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn plan(tasks: u32, standbys: u32) -> Plan {
+    let task = |index| TaskPlan { name: format!("task-{index}"), home: ShardId(1), weight: 1 };
+    let stream =
+        |name: &str, access| StreamUse { name: name.into(), access, homes: vec![ShardId(1)] };
+    Plan {
+        name: "count".into(),
+        kind: "count".into(),
+        streams: vec![stream("in", Access::Read), stream("out", Access::Write)],
+        spaces: 2,
+        tasks: (0..tasks).map(task).collect(),
+        standbys,
+        ..Plan::default()
+    }
+}
+
+impl World {
+    /// Six log nodes on three racks, and so many workers on four.
+    pub fn new(workers: usize) -> Self {
+        let founder = |id: u32| format!("{id}=host:{id}@rack-{}", id % 3).parse().unwrap();
+        let founders: Vec<Founder> = (1..=6).map(founder).collect();
+        let topology = genesis(&founders, 11, 3).unwrap();
+        let node = |it: Founder| (it.id, Node { rack: it.rack, ..Node::at(&it.address) });
+        let first = Catalog::founded("test", &topology, Settings::default());
+        let mut world = Self {
+            now: Duration::ZERO,
+            controller: Controller::new(Duration::ZERO, first),
+            catalog: Catalog::default(),
+            workers: Vec::new(),
+            live_nodes: founders.into_iter().map(node).collect(),
+            log_is_up: true,
+            log: Vec::new(),
+            beats: 0,
+            askers: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+            counter: 0,
+        };
+        (0..workers).for_each(|_| world.add_worker());
+        world.run(millis(3000));
+        world
+    }
+
+    /// As [`World::new`], with a job running.
+    pub fn with_job(workers: usize, tasks: u32, standbys: u32) -> Self {
+        let mut world = Self::new(workers);
+        world.start(plan(tasks, standbys)).unwrap();
+        world.run(millis(1000));
+        world
+    }
+
+    pub fn add_worker(&mut self) {
+        let process = self.process(self.workers.len());
+        self.workers.push(process);
+    }
+
+    pub fn kill(&mut self, at: usize) {
+        self.workers[at].frozen = true;
+        self.workers[at].duties = Duties::default();
+        if let Some(asker) = self.workers[at].waiting.take() {
+            self.controller.handle_hangup(self.now, asker);
+        }
+    }
+
+    pub fn restart(&mut self, at: usize) {
+        self.kill(at);
+        self.workers[at] = self.process(at);
+    }
+
+    pub fn replace_controller(&mut self) {
+        self.controller = Controller::new(self.now, self.catalog.clone());
+        self.workers.iter_mut().for_each(|it| it.waiting = None);
+    }
+
+    pub fn start(&mut self, plan: Plan) -> Result<u64, Rejection> {
+        self.edit(Edit::StartJob { plan, input_retention: None })
+    }
+
+    pub fn edit(&mut self, edit: Edit) -> Result<u64, Rejection> {
+        self.counter += 1;
+        self.edit_with_token(self.counter, edit).expect("an answer")
+    }
+
+    pub fn edit_with_token(&mut self, token: u64, edit: Edit) -> Option<Result<u64, Rejection>> {
+        let asker = self.asker();
+        self.controller.handle_edit(self.now, asker, token, &edit);
+        self.flush();
+        self.verdicts.remove(&asker)
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += TICK;
+            self.controller.handle_tick(self.now);
+            self.flush();
+            (0..self.workers.len()).for_each(|at| self.beat(at));
+            if self.now.as_millis().is_multiple_of(500) {
+                self.beat_nodes();
+            }
+            self.flush();
+        }
+    }
+
+    /// The tasks that a worker believes it runs.
+    pub fn running(&self, at: usize) -> Vec<TaskId> {
+        let tasks = self.workers[at].duties.tasks.iter();
+        tasks.filter(|(_, duty)| **duty != Duty::Standby).map(|(&task, _)| task).collect()
+    }
+
+    pub fn loads(&self) -> Vec<usize> {
+        (0..self.workers.len()).map(|at| self.running(at).len()).collect()
+    }
+
+    fn process(&mut self, at: usize) -> Process {
+        let worker = Worker {
+            name: format!("worker-{at}"),
+            incarnation: self.asker().0,
+            rack: format!("rack-{}", at % 4),
+            kinds: vec!["count".into()],
+            ..Worker::default()
+        };
+        Process { worker, duties: Duties::default(), frozen: false, version: 0, waiting: None }
+    }
+
+    fn asker(&mut self) -> Asker {
+        self.counter += 1;
+        Asker(self.counter)
+    }
+
+    fn beat(&mut self, at: usize) {
+        if self.workers[at].frozen || self.workers[at].waiting.is_some() {
+            return;
+        }
+        let asker = self.asker();
+        let process = &mut self.workers[at];
+        let report = |(&task, duty): (_, &Duty)| {
+            let phase = if *duty == Duty::Standby { Phase::Following } else { Phase::Running };
+            (task, TaskReport { phase, ..TaskReport::default() })
+        };
+        let reports = process.duties.tasks.iter().map(report).collect();
+        let (worker, version) = (process.worker.clone(), process.version);
+        process.waiting = Some(asker);
+        self.askers.insert(asker, at);
+        self.beats += 1;
+        let beat = WorkerBeat { worker, version, jobs: Vec::new(), reports };
+        self.controller.handle_worker(self.now, asker, &beat);
+    }
+
+    /// The first living replica of each shard leads it, and has already changed its voters.
+    fn beat_nodes(&mut self) {
+        for (id, node) in self.live_nodes.clone() {
+            let led = self.catalog.shards.iter().filter(|(_, place)| {
+                place.replicas.iter().find(|it| self.live_nodes.contains_key(it)) == Some(&id)
+            });
+            let voters = led.map(|(&shard, place)| (shard, place.replicas.clone())).collect();
+            let topology_version = self.catalog.topology_version();
+            let asker = self.asker();
+            self.controller.handle_node(asker, &NodeBeat { id, node, topology_version, voters });
+        }
+    }
+
+    fn flush(&mut self) {
+        while self.log_is_up
+            && let Some(draft) = self.controller.poll_draft()
+        {
+            self.catalog.follow(decode(&draft.data).unwrap());
+            self.log.push(draft);
+            self.controller.handle_saved();
+        }
+        while let Some((asker, reply)) = self.controller.poll_reply() {
+            let process = self.askers.remove(&asker).map(|at| &mut self.workers[at]);
+            match (process.filter(|it| it.waiting == Some(asker)), reply) {
+                (Some(process), reply) => {
+                    process.waiting = None;
+                    if let Reply::Duties { version, duties } = reply {
+                        (process.version, process.duties) = (version, duties);
+                    }
+                }
+                (None, Reply::Edited(verdict)) => drop(self.verdicts.insert(asker, verdict)),
+                (None, _) => {}
+            }
+        }
+    }
+}
