@@ -100,6 +100,9 @@ pub enum Rejection {
     /// The node's id is taken or out of range.
     #[error("{0}")]
     InvalidNode(String),
+    /// The edit itself is over the size limit.
+    #[error("the request is too large; ask for fewer partitions, tasks or tags at once")]
+    TooLarge,
     /// The catalog has reached its size limit.
     #[error("the catalog is full; delete streams or jobs that are no longer needed")]
     Full,

@@ -4,6 +4,8 @@
 //! control shard, written only by the controller, which runs on that shard's leader. Nothing here
 //! is on the data path: with the control shard down, nothing changes, and everything goes on.
 
+mod admin;
+mod attendant;
 mod catalog;
 pub mod controller;
 mod edit;
@@ -11,10 +13,13 @@ mod entry;
 mod founding;
 pub mod protocol;
 mod report;
+pub mod status;
 
+pub use admin::{Admin, AdminError};
+pub use attendant::Attendant;
 pub use catalog::*;
 pub use edit::{Edit, Rejection};
 pub use entry::Entry;
 pub use founding::{Founder, FoundingError, genesis};
-use protocol::{NodeBeat, Reply, WorkerBeat};
+use protocol::{NodeBeat, Reply, Request, WorkerBeat};
 pub use report::*;

@@ -9,6 +9,8 @@ use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, W
 
 /// The first byte of every message and of every entry in the catalog's tag.
 const FORMAT: u8 = 1;
+/// A node reads no larger request.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 
 /// A question to a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,10 +28,7 @@ pub enum Request {
     /// For the controller. Gives [`Reply::Noted`].
     Node(NodeBeat),
     /// For any node. Gives [`Reply::Catalog`].
-    Catalog {
-        /// The version that the asker has. Only a newer one is sent.
-        have: u64,
-    },
+    Catalog,
     /// For any node. Gives [`Reply::Sightings`].
     Sightings,
 }
@@ -54,10 +53,10 @@ pub enum Reply {
     Noted,
     /// The newest catalog that the node has.
     Catalog {
-        /// Missing if it is no newer than the asker's.
-        newer: Option<Box<Catalog>>,
-        /// The node's version.
-        version: u64,
+        /// Its version is zero if the node has none yet.
+        catalog: Box<Catalog>,
+        /// Whether the node is the controller, so that no other is likely to have a newer one.
+        controller: bool,
     },
     /// What the node has seen for itself.
     Sightings(Sightings),
@@ -95,6 +94,8 @@ pub struct NodeBeat {
 pub struct Sightings {
     /// Whether the node is the controller.
     pub controller: bool,
+    /// The version of its catalog.
+    pub catalog_version: u64,
     /// Each worker's last beat, and its age in milliseconds.
     pub workers: Vec<(WorkerBeat, u64)>,
 }

@@ -32,6 +32,8 @@ pub enum Duty {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
+    /// No worker has taken it up.
+    Waiting,
     /// It is fencing, or reading the task's state.
     #[default]
     Restoring,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::WorkerId;
 
 /// How late a beat may be.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(250);
 /// How long a worker has to find a controller that is new, or that was deaf for a while.
 const GRACE: Duration = Duration::from_millis(600);
 /// How long a worker has to connect again after its connection closed.

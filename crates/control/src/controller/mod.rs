@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use duties::DutyRoll;
 use healing::Healer;
-pub(crate) use liveness::PATIENCE;
 use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
 pub use scribe::Draft;
@@ -32,7 +31,7 @@ pub const TICK: Duration = Duration::from_millis(25);
 /// The time between a worker's beats while jobs run.
 const BEAT: Duration = Duration::from_millis(100);
 /// The longest time between a worker's beats.
-pub(crate) const SLOW_BEAT: Duration = Duration::from_millis(500);
+const SLOW_BEAT: Duration = Duration::from_millis(500);
 /// In a large cluster beats are spaced out, to keep to this many a second in all.
 const BEATS_PER_SECOND: u32 = 5000;
 /// How long workers must have stopped coming and going before load is evened out.

@@ -1,0 +1,111 @@
+//! The client for reading and changing the catalog, from anywhere.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tagline_log::{Client, NodeId, ShardId};
+use tokio::time::{sleep, timeout};
+
+use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
+use crate::{Catalog, Edit, Rejection, Reply, Request};
+
+/// How long a request is retried.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+
+/// Reads and changes a cluster's catalog. Clones share a connection.
+#[derive(Clone)]
+pub struct Admin {
+    client: Client,
+}
+
+/// Why an [`Admin`] request has no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// It did not happen and never will.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// It may have happened, or may yet.
+    #[error("the controller does not answer; `tagline status` shows whether shard 0 has a leader")]
+    Unavailable,
+}
+
+impl Admin {
+    /// Works through this connection to the log.
+    pub fn new(client: Client) -> Self {
+        Self { client }
+    }
+
+    /// The connection to the log.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Has an edit made, at most once however often it must be sent, and returns a version of the
+    /// catalog that has it.
+    pub async fn edit(&self, edit: Edit) -> Result<u64, AdminError> {
+        let request = Request::Edit { token: rand::random(), edit };
+        if encode(&request).len() > MAX_REQUEST_BYTES {
+            return Err(Rejection::TooLarge.into());
+        }
+        persist(|| async {
+            let controller = self.client.leader(ShardId::CONTROL).await.ok()?;
+            match self.ask(controller, &request).await? {
+                Reply::Edited(verdict) => Some(verdict),
+                _ => None,
+            }
+        })
+        .await?
+        .map_err(AdminError::Rejected)
+    }
+
+    /// The controller's catalog or, while there is no controller, the newest that a node has.
+    pub async fn catalog(&self) -> Result<Catalog, AdminError> {
+        persist(|| async {
+            let topology = self.client.topology().await;
+            let control = topology.shards.get(&ShardId::CONTROL)?;
+            match self.newest_catalog(control.holders().collect()).await {
+                Some(catalog) => Some(catalog),
+                None => self.newest_catalog(topology.nodes.keys().copied().collect()).await,
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn newest_catalog(&self, nodes: Vec<NodeId>) -> Option<Catalog> {
+        let mut replies: FuturesUnordered<_> =
+            nodes.into_iter().map(|node| self.ask(node, &Request::Catalog)).collect();
+        let mut newest = Catalog::default();
+        while let Some(reply) = replies.next().await {
+            let Some(Reply::Catalog { catalog, controller }) = reply else { continue };
+            if catalog.version > newest.version {
+                newest = *catalog;
+            }
+            if controller {
+                break;
+            }
+        }
+        self.client.learn(newest.topology());
+        (newest.version > 0).then_some(newest)
+    }
+
+    pub(crate) async fn ask(&self, node: NodeId, request: &Request) -> Option<Reply> {
+        decode(&self.client.ask(node, encode(request)).await.ok()?)
+    }
+}
+
+async fn persist<T, F>(attempt: impl Fn() -> F) -> Result<T, AdminError>
+where
+    F: Future<Output = Option<T>>,
+{
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(result) => return result,
+                None => sleep(RETRY_PAUSE).await,
+            }
+        }
+    };
+    timeout(PATIENCE, attempts).await.map_err(|_| AdminError::Unavailable)
+}

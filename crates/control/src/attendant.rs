@@ -1,0 +1,187 @@
+//! A worker's side of the controller: it beats, reports, and learns its duties. No I/O.
+//!
+//! The controller keeps each beat until it has news or wants the next, so the controller sets the
+//! pace, news arrives at once, and a dead worker's closed connection is noticed. While there is no
+//! controller, duties stay as they were.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_log::protocol::{self as log, Inquiry};
+use tagline_log::{CallId, Event, NodeId, Session, ShardId, Transport};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+
+use crate::protocol::{decode, encode};
+use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
+
+/// The time between calls on the control shard's replicas, while an election is the likely cause.
+const EAGER_SEARCH: Duration = Duration::from_millis(50);
+/// The same after [`ELECTION`], when many workers calling would be a burden.
+const SLOW_SEARCH: Duration = Duration::from_millis(250);
+const ELECTION: Duration = Duration::from_secs(1);
+/// Errors are cut to this length, so that a beat stays small.
+const MAX_ERROR_BYTES: usize = 1024;
+
+/// See the [module](self) comment.
+pub struct Attendant {
+    worker: Worker,
+    duties: Duties,
+    version: u64,
+    has_news: bool,
+    reports: BTreeMap<TaskId, TaskReport>,
+    /// The node that last answered as the controller.
+    controller: Option<NodeId>,
+    lost_at: Duration,
+    search_at: Duration,
+    searches: usize,
+    /// The unanswered beats: at most one for each node.
+    beats: BTreeMap<CallId, NodeId>,
+    topology_call: Option<CallId>,
+}
+
+impl Attendant {
+    /// An attendant for this worker, which has no duties yet.
+    pub fn new(now: Duration, worker: Worker) -> Self {
+        Self {
+            worker,
+            duties: Duties::default(),
+            version: 0,
+            has_news: false,
+            reports: BTreeMap::new(),
+            controller: None,
+            lost_at: now,
+            search_at: now,
+            searches: 0,
+            beats: BTreeMap::new(),
+            topology_call: None,
+        }
+    }
+
+    /// Attends on a connection of its own, until `reports` closes. Run it on a thread that nothing
+    /// blocks: a worker that is silent for a third of a second is replaced.
+    pub async fn attend(
+        addresses: &str,
+        worker: Worker,
+        duties: watch::Sender<Duties>,
+        mut reports: mpsc::Receiver<(TaskId, TaskReport)>,
+    ) {
+        let (mut transport, mut session) = loop {
+            match Transport::connect(addresses).await {
+                Ok(connected) => break connected,
+                Err(error) => tracing::warn!(%error, "waiting for the cluster"),
+            }
+            sleep(SLOW_SEARCH).await;
+        };
+        let start = Instant::now();
+        let mut attendant = Self::new(Duration::ZERO, worker);
+        while !reports.is_closed() {
+            attendant.poll(start.elapsed(), &mut session);
+            transport.exchange(&mut session).await;
+            while let Ok((task, report)) = reports.try_recv() {
+                attendant.report(task, report);
+            }
+            while let Some(event) = session.poll_event() {
+                attendant.handle_event(start.elapsed(), &event);
+            }
+            if let Some(news) = attendant.take_duties() {
+                duties.send_replace(news);
+            }
+        }
+    }
+
+    /// Says how a duty is going. It travels with the next beat.
+    pub fn report(&mut self, task: TaskId, mut report: TaskReport) {
+        if let Some(error) = &mut report.error {
+            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+        }
+        if self.duties.tasks.contains_key(&task) {
+            self.reports.insert(task, report);
+        }
+    }
+
+    /// All of the worker's duties, if they have changed since the last call.
+    pub fn take_duties(&mut self) -> Option<Duties> {
+        std::mem::take(&mut self.has_news).then(|| self.duties.clone())
+    }
+
+    /// Takes an event of the session, and says whether it was meant for the attendant.
+    pub fn handle_event(&mut self, now: Duration, event: &Event) -> bool {
+        let Event::Told { call, reply } = event else { return false };
+        let Some(node) = self.beats.remove(call) else {
+            return self.topology_call.take_if(|it| it == call).is_some();
+        };
+        let reply = match reply {
+            Some(log::Reply::Owner(Some(bytes))) => decode(bytes),
+            _ => None,
+        };
+        match reply {
+            Some(Reply::Noted) => self.controller = Some(node),
+            Some(Reply::Duties { version, duties }) => {
+                self.controller = Some(node);
+                self.accept(version, duties);
+            }
+            _ if self.controller == Some(node) => {
+                (self.controller, self.lost_at, self.search_at) = (None, now, now);
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// Sends what is due. Call it after every event and tick.
+    pub fn poll(&mut self, now: Duration, session: &mut Session) {
+        match self.controller {
+            Some(node) => self.beat(node, session),
+            None if now >= self.search_at => self.search(now, session),
+            None => {}
+        }
+    }
+
+    /// Calls on the control shard's replicas, and on one node more, which may know that the shard
+    /// has moved, and can vouch for this worker in `status` if all the replicas are down.
+    fn search(&mut self, now: Duration, session: &mut Session) {
+        let eager = now < self.lost_at + ELECTION;
+        self.search_at = now + if eager { EAGER_SEARCH } else { SLOW_SEARCH };
+        self.searches += 1;
+        let topology = session.topology();
+        let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
+        let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
+        let control = topology.shards.get(&ShardId::CONTROL);
+        let nodes: Vec<_> = control.into_iter().flat_map(|it| it.holders()).chain(other).collect();
+        nodes.into_iter().for_each(|node| self.beat(node, session));
+        if let (Some(node), None) = (other, self.topology_call) {
+            self.topology_call = Some(session.inquire(node, Inquiry::Topology));
+        }
+    }
+
+    fn beat(&mut self, node: NodeId, session: &mut Session) {
+        if self.beats.values().any(|&it| it == node) {
+            return;
+        }
+        let beat = WorkerBeat {
+            worker: self.worker.clone(),
+            version: self.version,
+            jobs: self.duties.jobs.keys().copied().collect(),
+            reports: self.reports.clone().into_iter().collect(),
+        };
+        self.beats.insert(session.ask(node, encode(&Request::Worker(beat))), node);
+    }
+
+    /// Duties from a replaced controller may be old, or may leave out a plan that has been dropped
+    /// since the beat was sent. Either are ignored: the next beat fetches them properly.
+    fn accept(&mut self, version: u64, mut duties: Duties) {
+        for task in duties.tasks.keys() {
+            match self.duties.jobs.get(&task.job) {
+                _ if duties.jobs.contains_key(&task.job) => {}
+                Some(job) => drop(duties.jobs.insert(task.job, job.clone())),
+                None => return,
+            }
+        }
+        if version > self.version {
+            self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
+            self.has_news |= duties.tasks != self.duties.tasks;
+            (self.version, self.duties) = (version, duties);
+        }
+    }
+}

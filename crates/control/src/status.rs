@@ -1,0 +1,329 @@
+//! A cluster's state now, as `tagline status --json` prints it.
+//!
+//! It is put together from what each node says for itself, so it needs no controller, and a node
+//! that does not answer promptly is simply reported as down.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use serde::Serialize;
+use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId};
+
+use crate::protocol::Sightings;
+use crate::{Admin, Catalog, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId};
+
+/// How long a node has to answer.
+const PATIENCE: Duration = Duration::from_millis(800);
+
+/// The whole picture.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node that acts as the controller.
+    pub controller: Option<NodeId>,
+    /// Log nodes, then workers.
+    pub nodes: Vec<NodeStatus>,
+    /// The control shard, then the data shards.
+    pub shards: Vec<ShardStatus>,
+    /// Jobs, running or stopped.
+    pub jobs: Vec<JobStatus>,
+    /// The tasks of the running jobs.
+    pub tasks: Vec<TaskStatus>,
+    /// What needs a person's attention, and what to do about it.
+    pub warnings: Vec<String>,
+}
+
+/// What a process is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It holds replicas of shards.
+    Log,
+    /// It runs tasks.
+    Worker,
+}
+
+/// One process.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Unique among log nodes and workers together.
+    pub id: u32,
+    /// What it is for.
+    pub role: Role,
+    /// Its process id on its own machine, or 0 if it never said.
+    pub pid: u32,
+    /// Where it is.
+    pub address: String,
+    /// Its rack.
+    pub rack: String,
+    /// Its folder.
+    pub dir: String,
+    /// Whether it answered just now or, for a worker, was heard within the last second.
+    pub up: bool,
+    /// What a log node's files take.
+    pub disk_bytes: u64,
+    /// What a log node has written since it started.
+    pub written_bytes: u64,
+}
+
+/// One shard.
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardStatus {
+    /// The shard.
+    pub id: ShardId,
+    /// The node that says it leads.
+    pub leader: Option<NodeId>,
+    /// Its voters.
+    pub replicas: Vec<NodeId>,
+    /// The voters that answered, and have all that they may ever have acknowledged.
+    pub in_sync: Vec<NodeId>,
+    /// The nodes that it should be on, its preferred leader first.
+    pub wanted: Vec<NodeId>,
+    /// The highest Raft term that a replica reported.
+    pub term: u64,
+    /// The records that it has saved in its life.
+    pub records: u64,
+    /// The appends and fences that it refused because their sender had been replaced.
+    pub fenced_appends: u64,
+}
+
+/// One job.
+#[derive(Clone, Debug, Serialize)]
+pub struct JobStatus {
+    /// Its name.
+    pub name: String,
+    /// Its code.
+    pub kind: String,
+    /// Whether it should be running.
+    pub running: bool,
+    /// Its parameters.
+    pub params: BTreeMap<String, String>,
+    /// How many tasks it has.
+    pub tasks: usize,
+    /// How many of them are processing input.
+    pub tasks_running: usize,
+    /// How many standbys each should have.
+    pub standbys: u32,
+    /// The sum of its tasks' lags.
+    pub lag: u64,
+}
+
+/// One task.
+#[derive(Clone, Debug, Serialize)]
+pub struct TaskStatus {
+    /// Its job's name.
+    pub job: String,
+    /// Its name.
+    pub name: String,
+    /// Its home.
+    pub shard: ShardId,
+    /// The worker that should run it.
+    pub worker: Option<WorkerId>,
+    /// What that worker says. All zeros, and `waiting`, if it has said nothing lately.
+    #[serde(flatten)]
+    pub report: TaskReport,
+    /// The workers that should follow its state.
+    pub standbys: Vec<WorkerId>,
+    /// Those of them that have caught up.
+    pub standbys_ready: Vec<WorkerId>,
+}
+
+/// What the nodes said.
+struct Survey {
+    catalog: Catalog,
+    nodes: BTreeMap<NodeId, log::NodeStatus>,
+    controller: Option<NodeId>,
+    /// By worker's name, the freshest beat of the incarnation that the catalog knows.
+    beats: BTreeMap<String, WorkerBeat>,
+}
+
+impl Admin {
+    /// The state of the cluster. It takes well under two seconds, whatever is down.
+    pub async fn status(&self) -> Status {
+        let admin = Self::new(self.client().with_patience(PATIENCE));
+        let topology = admin.client().topology().await;
+        let ask = |&node| join(admin.client().status(node), admin.ask(node, &Request::Sightings));
+        let mut nodes = BTreeMap::new();
+        let mut sightings = BTreeMap::new();
+        let answers = join_all(topology.nodes.keys().map(ask)).await;
+        for (&id, (status, reply)) in topology.nodes.keys().zip(answers) {
+            nodes.extend(status.ok().map(|status| (id, status)));
+            if let Some(Reply::Sightings(seen)) = reply {
+                sightings.insert(id, seen);
+            }
+        }
+        let best = sightings.iter().max_by_key(|(_, it)| (it.catalog_version, it.controller));
+        let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
+        let catalog =
+            catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
+        Survey::new(catalog, nodes, sightings).into_status()
+    }
+}
+
+impl Survey {
+    fn new(
+        catalog: Catalog,
+        nodes: BTreeMap<NodeId, log::NodeStatus>,
+        sightings: BTreeMap<NodeId, Sightings>,
+    ) -> Self {
+        let controllers = sightings.iter().filter(|(_, it)| it.controller);
+        let controller = controllers.max_by_key(|(_, it)| it.catalog_version).map(|(&id, _)| id);
+        let known: BTreeMap<_, _> =
+            catalog.workers.values().map(|it| (it.name.clone(), it.incarnation)).collect();
+        let mut beats: Vec<_> = sightings.into_values().flat_map(|it| it.workers).collect();
+        beats.retain(|(it, _)| known.get(&it.worker.name) == Some(&it.worker.incarnation));
+        beats.sort_by_key(|&(_, age_ms)| std::cmp::Reverse(age_ms));
+        let beats = beats.into_iter().map(|(beat, _)| (beat.worker.name.clone(), beat)).collect();
+        Self { catalog, nodes, controller, beats }
+    }
+
+    fn into_status(self) -> Status {
+        let (mut jobs, mut tasks) = (Vec::new(), Vec::new());
+        for job in self.catalog.jobs.values() {
+            let own = self.tasks(job);
+            jobs.push(JobStatus {
+                name: job.plan.name.clone(),
+                kind: job.plan.kind.clone(),
+                running: job.running,
+                params: job.plan.params.clone(),
+                tasks: job.plan.tasks.len(),
+                tasks_running: own.iter().filter(|it| it.report.phase == Phase::Running).count(),
+                standbys: job.plan.standbys,
+                lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
+            });
+            tasks.extend(own);
+        }
+        let shards: Vec<_> =
+            self.catalog.shards.iter().map(|(&id, it)| self.shard(id, it)).collect();
+        Status {
+            cluster: self.catalog.cluster.to_string(),
+            controller: self.controller,
+            nodes: self.processes(),
+            warnings: self.warnings(&shards),
+            shards,
+            jobs,
+            tasks,
+        }
+    }
+
+    fn processes(&self) -> Vec<NodeStatus> {
+        let nodes = self.catalog.nodes.iter().map(|(id, node)| NodeStatus {
+            id: id.0,
+            role: Role::Log,
+            pid: node.pid,
+            address: node.address.clone(),
+            rack: node.rack.clone(),
+            dir: node.dir.clone(),
+            up: self.nodes.contains_key(id),
+            disk_bytes: self.nodes.get(id).map_or(0, |it| it.disk_bytes),
+            written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
+        });
+        let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
+            id: id.0,
+            role: Role::Worker,
+            pid: worker.pid,
+            address: worker.address.clone(),
+            rack: worker.rack.clone(),
+            dir: worker.dir.clone(),
+            up: self.beats.contains_key(&worker.name),
+            disk_bytes: 0,
+            written_bytes: 0,
+        });
+        nodes.chain(workers).collect()
+    }
+
+    fn replicas(&self, shard: ShardId) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        let nodes = self.nodes.iter();
+        nodes.filter_map(move |(&id, it)| {
+            Some((id, it.replicas.iter().find(|it| it.shard == shard)?))
+        })
+    }
+
+    fn shard(&self, id: ShardId, place: &Placement) -> ShardStatus {
+        let leaders = self.replicas(id).filter(|(_, it)| it.role == log::Role::Leader);
+        let leader = leaders.max_by_key(|(_, it)| it.term);
+        let replicas = leader.map_or(&place.replicas, |(_, it)| &it.voters).clone();
+        let in_sync = self.replicas(id).filter(|(node, it)| {
+            let whole = matches!(it.role, log::Role::Leader | log::Role::Follower);
+            whole && it.damaged == 0 && replicas.contains(node)
+        });
+        let highest = |of: fn(&ReplicaStatus) -> u64| self.replicas(id).map(|it| of(it.1)).max();
+        ShardStatus {
+            id,
+            leader: leader.map(|(node, _)| node),
+            in_sync: in_sync.map(|(node, _)| node).collect(),
+            replicas,
+            wanted: place.replicas.clone(),
+            term: highest(|it| it.term).unwrap_or(0),
+            records: highest(|it| it.counters.records).unwrap_or(0),
+            fenced_appends: highest(|it| it.counters.zombies_refused).unwrap_or(0),
+        }
+    }
+
+    fn report(&self, worker: WorkerId, task: TaskId) -> Option<&TaskReport> {
+        let reports = &self.beats.get(&self.catalog.workers.get(&worker)?.name)?.reports;
+        reports.binary_search_by_key(&task, |&(task, _)| task).ok().map(|at| &reports[at].1)
+    }
+
+    fn tasks(&self, job: &Job) -> Vec<TaskStatus> {
+        let tasks = job.tasks().filter(|_| job.running).map(|(task, plan)| {
+            let assignment = self.catalog.assignments.get(&task);
+            let worker = assignment.map(|it| it.worker);
+            let standbys = assignment.map(|it| it.standbys.clone()).unwrap_or_default();
+            let ready =
+                |&it: &_| self.report(it, task).is_some_and(|it| it.phase == Phase::Following);
+            let waiting = TaskReport { phase: Phase::Waiting, ..TaskReport::default() };
+            TaskStatus {
+                job: job.plan.name.clone(),
+                name: plan.name.clone(),
+                shard: plan.home,
+                worker,
+                report: worker.and_then(|it| self.report(it, task)).cloned().unwrap_or(waiting),
+                standbys_ready: standbys.iter().copied().filter(ready).collect(),
+                standbys,
+            }
+        });
+        tasks.collect()
+    }
+
+    fn warnings(&self, shards: &[ShardStatus]) -> Vec<String> {
+        let mut warnings = Vec::new();
+        for shard in shards.iter().filter(|shard| shard.leader.is_none()) {
+            warnings.push(match shard.id {
+                ShardId::CONTROL => "shard 0 has no leader: running jobs and clients go on, but \
+                                     nothing can be created or moved"
+                    .into(),
+                id => format!("shard {id} has no leader, and takes no appends"),
+            });
+        }
+        for (id, node) in &self.nodes {
+            let returning = node.replicas.iter().filter(|it| it.role == log::Role::Returning);
+            let mut absent: Vec<_> = returning.flat_map(|it| &it.waiting_for).collect();
+            absent.retain(|peer| !self.nodes.contains_key(peer));
+            absent.sort_unstable();
+            absent.dedup();
+            warnings.extend(absent.into_iter().map(|peer| {
+                format!(
+                    "node {id} has restarted, and cannot vote until node {peer} confirms that its \
+                     disk is not out of date. If node {peer} is gone for good, and node {id}'s disk \
+                     was neither wiped nor restored from a backup, run `tagline node vouch {id}`"
+                )
+            }));
+            if node.disk_full {
+                warnings.push(format!(
+                    "node {id}'s disk is full, so producers are refused: shorten retention, or let \
+                     stopped jobs read their input"
+                ));
+            }
+        }
+        for job in self.catalog.jobs.values().filter(|job| job.running) {
+            if !self.beats.values().any(|beat| beat.worker.kinds.contains(&job.plan.kind)) {
+                let (name, kind) = (&job.plan.name, &job.plan.kind);
+                warnings.push(format!("job {name} waits for a worker that can run {kind}"));
+            }
+        }
+        warnings
+    }
+}
