@@ -12,6 +12,7 @@ pub mod protocol;
 mod record;
 mod slice;
 mod status;
+pub mod store;
 mod tag;
 mod topology;
 

@@ -1,0 +1,78 @@
+//! One data folder, reduced to the few operations that the store needs.
+
+mod file;
+mod memory;
+
+use std::collections::BTreeMap;
+use std::{fmt, io};
+
+pub use file::FileDisk;
+pub use memory::{DiskSnapshot, MemoryDisk};
+
+/// A file of the store. A segment's or table's number is never used for other contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileName {
+    /// One of the two copies of the manifest.
+    Manifest(u32),
+    /// A piece of the stream of writes.
+    Segment(u32),
+    /// A piece of the index, with any slices that were moved into it.
+    Table(u32),
+}
+
+impl FileName {
+    pub(super) fn number(self) -> u32 {
+        let (Self::Manifest(number) | Self::Segment(number) | Self::Table(number)) = self;
+        number
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let number = text.split_once('.')?.0.parse().ok()?;
+        [Self::Manifest(number), Self::Segment(number), Self::Table(number)]
+            .into_iter()
+            .find(|name| name.to_string() == text)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Manifest(number) => write!(f, "{number}.manifest"),
+            Self::Segment(number) => write!(f, "{number:010}.segment"),
+            Self::Table(number) => write!(f, "{number:010}.table"),
+        }
+    }
+}
+
+/// A folder of files. Every call may block.
+///
+/// A power cut may undo any part of any write since the file's last [`Disk::sync`], and any
+/// creation, renaming or removal since the last [`Disk::sync_names`]. It changes nothing else.
+pub trait Disk: Send + Sync {
+    /// What to call the folder in a message.
+    fn location(&self) -> String;
+
+    /// Every file and its length.
+    fn list(&self) -> io::Result<BTreeMap<FileName, u64>>;
+
+    /// Fills `buffer`, or as much of it as the file has, and returns how much that was.
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+
+    /// Writes all of `data`, creating the file if need be. A failure may have written a part.
+    fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes the file's contents durable. After a failure, no later success means anything.
+    fn sync(&self, file: FileName) -> io::Result<()>;
+
+    /// Gives a file a name that is not in use.
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()>;
+
+    /// Deletes a file, if it exists.
+    fn remove(&self, file: FileName) -> io::Result<()>;
+
+    /// Makes the list of names durable.
+    fn sync_names(&self) -> io::Result<()>;
+
+    /// How much more the disk can take.
+    fn free_bytes(&self) -> io::Result<u64>;
+}

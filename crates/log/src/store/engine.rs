@@ -1,0 +1,290 @@
+//! The [`Store`] itself: its writes, and the loop by which it is driven.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::folder::Folder;
+use super::frame::Head;
+use super::item::Item;
+use super::job::{Outcome, Setback, Work};
+use super::page::{Pages, Place};
+use super::reads::Reads;
+use super::replay::{self, Opened};
+use super::shard::{Gap, Shards};
+use super::shelf::Shelf;
+use super::stream::Stream;
+use super::upkeep::Upkeep;
+use super::{
+    Ballot, Checkpoint, Disk, Done, Entry, Event, FileName, Identity, Job, LogEnd, OpenError,
+    Recovered, Space, StoreConfig, Usage, WriteMark,
+};
+use crate::{Mark, ShardId, Slice, Stamp, Tag};
+
+/// One node's storage, shared by all its shards so that they share their syncs.
+///
+/// Writes take effect in the order of the calls: after a crash, the store has all of them up to
+/// some point at or beyond [`Store::synced`]. They queue until then, so the owner must bound how
+/// much it has unsynced, as it must bound its unanswered reads.
+///
+/// ```
+/// # use std::sync::Arc;
+/// # use tagline_log::{NodeId, ShardId, store::*};
+/// let (disk, shard) = (MemoryDisk::new(7), ShardId(1));
+/// let identity = Identity { cluster: "shop".into(), node: NodeId(1) };
+/// let open = || Store::open(Arc::new(disk.clone()), &identity, StoreConfig::default());
+///
+/// let (mut store, _) = open()?;
+/// store.append(shard, vec![Entry { term: 1, index: 1, kind: 0, data: "apples".into() }]);
+/// while store.synced() < store.written() {
+///     let job = store.poll_job().expect("there is work until all is synced");
+///     store.handle_done(job.run());
+/// }
+///
+/// disk.crash();
+/// assert_eq!(open()?.1.shards[&shard].entries[0].data, "apples");
+/// # Ok::<(), OpenError>(())
+/// ```
+pub struct Store {
+    pub(super) config: StoreConfig,
+    pub(super) pages: Pages,
+    pub(super) shards: Shards,
+    pub(super) stream: Stream,
+    pub(super) shelf: Shelf,
+    pub(super) folder: Folder,
+    pub(super) reads: Reads,
+    pub(super) upkeep: Upkeep,
+    pub(super) events: VecDeque<Event>,
+    /// The time since the first tick.
+    pub(super) now: Duration,
+    last_tick: Option<Duration>,
+    has_failed: bool,
+}
+
+impl Store {
+    /// Recovers a folder, or formats an empty one. This is the only call that blocks.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        identity: &Identity,
+        config: StoreConfig,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let Opened { pages, manifest, weaker_copy, shards, next, files, free_bytes, recovered } =
+            replay::open(disk, identity, &config)?;
+        let config = StoreConfig { page_bytes: pages.page_bytes, ..config.fitted() };
+        let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());
+        let last_table = on_disk.chain(manifest.tables.iter().map(|table| table.number)).max();
+        let gaps = shards
+            .present
+            .iter()
+            .flat_map(|(&id, it)| it.gaps.iter().map(move |gap| gap.report(id)));
+        let mut store = Self {
+            upkeep: Upkeep::new(&manifest, weaker_copy, last_table.unwrap_or(0)),
+            stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
+            shelf: Shelf::default(),
+            folder: Folder::new(files, free_bytes),
+            reads: Reads::default(),
+            events: gaps.collect(),
+            now: Duration::ZERO,
+            last_tick: None,
+            has_failed: false,
+            config,
+            pages,
+            shards,
+        };
+        store.shelf.replace(Duration::ZERO, &[], manifest.tables);
+        store.begin_cut();
+        Ok((store, recovered))
+    }
+
+    fn write(&mut self, head: Head, data: Bytes) {
+        let place = self.stream.push(&head, data.clone(), || self.shards.roll_call());
+        self.shards.apply(head, &data, place);
+        self.upkeep.note_change();
+    }
+
+    /// Adds consecutive entries to a shard's log, in place of any at or after the first's index.
+    ///
+    /// # Panics
+    /// If that would leave a hole in the log, or replace an entry that a checkpoint covers.
+    pub fn append(&mut self, shard: ShardId, entries: Vec<Entry>) {
+        for Entry { term, index, kind, data } in entries {
+            self.write(Head::Entry { shard, end: LogEnd { term, index }, kind }, data);
+        }
+    }
+
+    /// Records a shard's term and vote.
+    pub fn set_ballot(&mut self, shard: ShardId, ballot: Ballot) {
+        self.write(Head::Ballot(shard, ballot), Bytes::new());
+    }
+
+    /// Records the node's topology, which means nothing to the store.
+    pub fn set_topology(&mut self, topology: Bytes) {
+        self.write(Head::Topology, topology);
+        // A roll call does not repeat it, so it should soon be in the manifest's two copies.
+        self.upkeep.hasten_cut();
+    }
+
+    /// Covers every write so far.
+    pub fn written(&self) -> WriteMark {
+        self.stream.written
+    }
+
+    /// Every write at or below this is durable.
+    pub fn synced(&self) -> WriteMark {
+        self.stream.synced
+    }
+
+    /// Offers a shard's state after an entry of its log, to be saved with the next cut. Every
+    /// slice up to there must have been indexed or imported. Later entries stay.
+    pub fn checkpoint(&mut self, shard: ShardId, checkpoint: Checkpoint) {
+        self.shards.admit(shard).log.set_checkpoint(checkpoint);
+        self.upkeep.note_change();
+    }
+
+    /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
+    pub fn reset(&mut self, shard: ShardId, Checkpoint { end, state }: Checkpoint) {
+        let unfiled =
+            self.shards.present.get_mut(&shard).map(|it| it.unfiled()).unwrap_or_default();
+        self.write(Head::Reset { shard, end, unfiled }, state);
+    }
+
+    /// Forgets everything of a shard. It may be created anew later.
+    pub fn remove_shard(&mut self, shard: ShardId) {
+        self.write(Head::Remove(shard), Bytes::new());
+        self.upkeep.hasten_cut();
+    }
+
+    /// Clears a shard's [`lost_through`](super::RecoveredShard::lost_through).
+    pub fn forget_loss(&mut self, shard: ShardId) {
+        self.write(Head::ForgetLoss(shard), Bytes::new());
+    }
+
+    /// Files `entry.data[within]` of a committed entry as a slice of `tag`. A tag's slices must
+    /// come in stamp order. One that was indexed before, or is trimmed, is ignored.
+    ///
+    /// # Panics
+    /// If the entry is not in the log after the checkpoint, or is shorter than that.
+    #[inline]
+    pub fn index(
+        &mut self,
+        shard: ShardId,
+        entry_index: u64,
+        within: Range<usize>,
+        tag: Tag,
+        mark: Mark,
+    ) {
+        let shard = self.shards.admit(shard);
+        let entry = shard.log.entry(entry_index).expect("an indexed entry is in the log").place();
+        assert!(within.end <= entry.len as usize, "a slice is within its entry");
+        let offset = entry.offset + within.start as u32;
+        let item = Item { mark, place: Place { offset, len: within.len() as u32, ..entry } };
+        if shard.tails.entry(tag).or_default().index(item, self.config.block_slices) {
+            self.shards.items += 1;
+        }
+    }
+
+    /// Writes slices that were copied from a peer. They may overlap what is here.
+    pub fn import(&mut self, slices: Vec<Slice>) {
+        for Slice { tag, shard, mark, data } in slices {
+            if self.shards.present.get(&shard).is_none_or(|it| mark.stamp > it.trimmed(tag)) {
+                self.write(Head::Import { shard, tag, mark }, data);
+            }
+        }
+    }
+
+    /// Declares that every slice of a damaged range has been imported again.
+    pub fn mended(&mut self, shard: ShardId, tag: Tag, after: Stamp, through: Stamp) {
+        if let Some(shard) = self.shards.present.get_mut(&shard) {
+            let closed = shard.close_gaps(Gap { tag, after, through });
+            shard.mended.extend(closed.into_iter().map(|gap| (self.upkeep.next_cut(), gap)));
+            self.upkeep.note_change();
+        }
+    }
+
+    /// Gives up a tag's slices at or below a stamp. A restart may forget a trim, but not one that
+    /// has been acted on.
+    pub fn trim(&mut self, shard: ShardId, tag: Tag, through: Stamp) {
+        if self.shards.admit(shard).trim(tag, through) {
+            self.shards.trims_version += 1;
+        }
+    }
+
+    /// The stamp of a tag's newest slice, even if that is now trimmed; zero if it never had one.
+    pub fn held_through(&self, shard: ShardId, tag: Tag) -> Stamp {
+        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
+        tail.map_or(Stamp::ZERO, |tail| tail.held)
+    }
+
+    /// How much room there is. Refusing writes in good time is up to the owner.
+    pub fn space(&self) -> Space {
+        if self.stream.is_refused() { Space::Critical } else { self.folder.space(&self.config) }
+    }
+
+    /// Figures for an operator.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            disk_bytes: self.folder.used_bytes(),
+            free_bytes: self.folder.free_bytes(&self.config),
+            written_bytes: self.stream.synced_bytes,
+            rewritten_bytes: self.upkeep.rewritten_bytes,
+            scrubbed_bytes: self.upkeep.scrubber.scrubbed_bytes,
+            syncs: self.stream.syncs,
+            segments: self.stream.extents.len() as u64,
+            tables: self.shelf.tables().len() as u64,
+            damaged_ranges: self.shards.present.values().map(|it| it.gaps.len() as u64).sum(),
+        }
+    }
+
+    /// Tells the monotonic time. Call it about every 10 ms.
+    pub fn handle_tick(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
+        self.now += elapsed;
+        self.stream.witness_if_quiet(self.now, || self.shards.roll_call());
+        self.reads.wake(self.stream.synced);
+        self.tick_upkeep(elapsed);
+    }
+
+    /// The next work to do. Call it until there is none, after anything else was called.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        if self.has_failed {
+            return None;
+        }
+        let work = (self.stream.poll(self.stream_limit(), &mut self.folder))
+            .map(|batch| Work::Write(Box::new(batch)))
+            .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
+            .or_else(|| self.poll_chore().map(Work::Chore))?;
+        Some(Job { pages: self.pages.clone(), work })
+    }
+
+    /// Takes back a job that has run.
+    pub fn handle_done(&mut self, done: Done) {
+        match done.0 {
+            _ if self.has_failed => {}
+            Outcome::Written(batch, Ok(())) => {
+                self.stream.handle_synced(self.now, *batch, &mut self.folder);
+                self.reads.wake(self.stream.synced);
+            }
+            Outcome::Written(batch, Err(Setback::NoRoom(_))) => self.stream.handle_refused(*batch),
+            Outcome::Written(_, Err(Setback::Fatal(error))) => self.fail(&error),
+            Outcome::Queried(query, result) => self.handle_query(*query, result),
+            Outcome::Chore(chore, result) => self.handle_chore(chore, result),
+        }
+    }
+
+    /// The next thing to tell. Call it until there is none, after anything else was called.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub(super) fn fail(&mut self, error: &io::Error) {
+        self.has_failed = true;
+        let folder = self.pages.disk.location();
+        self.events.push_back(Event::Failed(format!(
+            "the disk under {folder} failed: {error}; check the device, then restart the node"
+        )));
+    }
+}

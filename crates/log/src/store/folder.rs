@@ -1,0 +1,112 @@
+//! The account of files and free space: what exists, what waits for reuse, and what must go.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{FileName, Space, StoreConfig};
+
+/// Spares are kept for about this many rounds of writing at the recent rate.
+const SPARE_ROUNDS: f64 = 40.0;
+
+pub(super) struct Folder {
+    lengths: BTreeMap<FileName, u64>,
+    /// The sum of `lengths`.
+    used_bytes: u64,
+    /// What the store used plus what the disk had free, when that was last measured.
+    capacity_bytes: u64,
+    /// Segments that nothing needs, kept to be written over.
+    spares: BTreeSet<FileName>,
+    /// The sum of the spares' lengths.
+    spare_bytes: u64,
+    /// Segments started lately, each counting for less as the rounds go by.
+    demand: f64,
+    /// Files to delete.
+    doomed: BTreeSet<FileName>,
+}
+
+impl Folder {
+    pub fn new(lengths: BTreeMap<FileName, u64>, free_bytes: u64) -> Self {
+        let used_bytes: u64 = lengths.values().sum();
+        let capacity_bytes = used_bytes.saturating_add(free_bytes);
+        let (spares, doomed) = Default::default();
+        Self { lengths, used_bytes, capacity_bytes, spares, spare_bytes: 0, demand: 0.0, doomed }
+    }
+
+    pub fn len_of(&self, file: FileName) -> Option<u64> {
+        self.lengths.get(&file).copied()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn free_bytes(&self, config: &StoreConfig) -> u64 {
+        let capacity_bytes = self.capacity_bytes.min(config.max_disk_bytes.unwrap_or(u64::MAX));
+        capacity_bytes.saturating_sub(self.used_bytes - self.spare_bytes)
+    }
+
+    pub fn space(&self, config: &StoreConfig) -> Space {
+        match self.free_bytes(config) {
+            free if free < config.low_space_bytes / 3 => Space::Critical,
+            free if free < config.low_space_bytes => Space::Low,
+            _ => Space::Plenty,
+        }
+    }
+
+    /// Notes that a file exists, and is at least this long.
+    pub fn grow(&mut self, file: FileName, len: u64) {
+        let known = self.lengths.entry(file).or_default();
+        self.used_bytes += len.saturating_sub(*known);
+        *known = len.max(*known);
+    }
+
+    /// Notes a new segment, and returns the spare that is to be renamed to it, if there is one.
+    pub fn start_segment(&mut self, file: FileName) -> Option<FileName> {
+        self.demand += 1.0;
+        let spare = self.take_spare();
+        let len = spare.and_then(|spare| self.lengths.remove(&spare));
+        self.lengths.insert(file, len.unwrap_or(0));
+        spare
+    }
+
+    fn take_spare(&mut self) -> Option<FileName> {
+        self.spares.pop_first().inspect(|spare| self.spare_bytes -= self.lengths[spare])
+    }
+
+    /// Gives up every file that is not needed.
+    pub fn release(&mut self, is_needed: impl Fn(FileName) -> bool) {
+        for (&file, &len) in self.lengths.iter().filter(|&(&file, _)| !is_needed(file)) {
+            if !matches!(file, FileName::Segment(_)) {
+                self.doomed.insert(file);
+            } else if !self.doomed.contains(&file) && self.spares.insert(file) {
+                self.spare_bytes += len;
+            }
+        }
+    }
+
+    /// Gives up a file that no manifest names, whether or not it came to exist.
+    pub fn doom(&mut self, file: FileName) {
+        self.doomed.insert(file);
+    }
+
+    pub fn next_doomed(&self) -> Option<FileName> {
+        self.doomed.first().copied()
+    }
+
+    pub fn handle_removed(&mut self, file: FileName) {
+        self.doomed.remove(&file);
+        self.used_bytes -= self.lengths.remove(&file).unwrap_or(0);
+    }
+
+    /// Takes a new measure of the disk, once a round, and dooms the spares that do not pay.
+    pub fn handle_measured(&mut self, disk_free_bytes: u64, config: &StoreConfig) {
+        self.capacity_bytes = self.used_bytes.saturating_add(disk_free_bytes);
+        self.demand *= 1.0 - 1.0 / SPARE_ROUNDS;
+        // A spare can only become a segment, so tables need room of their own.
+        let margin = self.free_bytes(config).saturating_sub(config.low_space_bytes);
+        let affordable = margin / config.segment_bytes.max(1);
+        while self.spares.len() as u64 > affordable.min(self.demand as u64 + 1) {
+            let spare = self.take_spare();
+            self.doomed.extend(spare);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What the stream is made of.
+//!
+//! ```text
+//! batch = frame+, zeros to the end of the page         the first frame is a roll call
+//! frame = head length: u32, data length: u32, head, data
+//! ```
+//!
+//! A batch is one group commit. It starts on a fresh page, so no write ever touches a page that
+//! was synced, and it is written only after the batch before it was synced. Each of its pages is
+//! labelled with its number. So any one valid page proves that all earlier batches were synced,
+//! which is how damage is told from a torn tail.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+
+use super::{Ballot, LogEnd};
+use crate::{Mark, ShardId, Tag};
+
+const LENGTHS_BYTES: usize = 8;
+
+/// What a frame means. Its data is described with each kind that has any.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Head {
+    /// Where every shard stood before this batch, so that the extent of a loss can be known.
+    RollCall(Vec<(ShardId, Standing)>),
+    /// Replaces the log from this entry on. The data is the entry's.
+    Entry {
+        shard: ShardId,
+        end: LogEnd,
+        kind: u8,
+    },
+    Ballot(ShardId, Ballot),
+    /// The data is the topology.
+    Topology,
+    /// The data is a slice that came from a peer.
+    Import {
+        shard: ShardId,
+        tag: Tag,
+        mark: Mark,
+    },
+    /// The data is the checkpoint's state. The entries that it drops will not be applied again, so
+    /// it carries, packed, those of their items that may be in no table yet.
+    Reset {
+        shard: ShardId,
+        end: LogEnd,
+        unfiled: Vec<(Tag, Vec<u8>)>,
+    },
+    Remove(ShardId),
+    ForgetLoss(ShardId),
+}
+
+/// What a replica must know about itself even if its entries are damaged.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Standing {
+    pub ballot: Ballot,
+    pub end: LogEnd,
+}
+
+/// What a segment's page says about its batch.
+#[derive(Clone, Copy)]
+pub(super) struct Label {
+    pub batch: u64,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+impl Label {
+    pub fn to_bits(self) -> u64 {
+        self.batch << 2 | u64::from(self.is_first) << 1 | u64::from(self.is_last)
+    }
+
+    pub fn from_bits(bits: u64) -> Self {
+        Self { batch: bits >> 2, is_first: bits & 2 != 0, is_last: bits & 1 != 0 }
+    }
+}
+
+impl Head {
+    /// Appends all of a frame but its data.
+    pub fn encode(&self, data_len: usize, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.put_u32_le(0);
+        output.put_u32_le(u32::try_from(data_len).expect("a frame is under 4 GiB"));
+        postcard::to_io(self, &mut *output).expect("a vector takes any head");
+        let head_len = output.len() - start - LENGTHS_BYTES;
+        (&mut output[start..]).put_u32_le(head_len as u32);
+    }
+}
+
+/// The whole frames at the start of a batch's payload, each with the range of its data.
+pub(super) fn frames(payload: &[u8]) -> impl Iterator<Item = (Head, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let mut rest = &payload[start..];
+        let head_len = rest.try_get_u32_le().ok()? as usize;
+        let data_len = rest.try_get_u32_le().ok()? as usize;
+        let head = postcard::from_bytes(&rest.get(..head_len + data_len)?[..head_len]).ok()?;
+        start += LENGTHS_BYTES + head_len + data_len;
+        Some((head, start - data_len..start))
+    })
+}

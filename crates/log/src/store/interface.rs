@@ -1,0 +1,228 @@
+//! What goes into a [`Store`](super::Store), and what comes out.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Mark, NodeId, ShardId, Slice, Stamp, Tag};
+
+/// Whose data a folder holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The node.
+    pub node: NodeId,
+}
+
+/// One entry of a shard's Raft log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The term of the leader that made it.
+    pub term: u64,
+    /// Counts from 1.
+    pub index: u64,
+    /// Means nothing to the store.
+    pub kind: u8,
+    /// The bytes, among which are those of the entry's slices.
+    pub data: Bytes,
+}
+
+/// What a replica has promised in elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// Whom it voted for in that term, or zero.
+    pub vote: u64,
+}
+
+/// The last entry of a Raft log. The greater of two is the newer log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The entry's term.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+/// A shard's state after some entry, which makes the entries up to there unnecessary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last entry applied.
+    pub end: LogEnd,
+    /// Means nothing to the store.
+    pub state: Bytes,
+}
+
+/// What a folder held when it was opened. All of it is on disk.
+#[derive(Debug, Default)]
+pub struct Recovered {
+    /// The last topology set.
+    pub topology: Option<Bytes>,
+    /// Every shard that was written and not removed.
+    pub shards: BTreeMap<ShardId, RecoveredShard>,
+}
+
+/// One shard's Raft state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecoveredShard {
+    /// The last ballot set. Damage to entries does not lose it.
+    pub ballot: Ballot,
+    /// The last checkpoint that reached the disk.
+    pub checkpoint: Option<Checkpoint>,
+    /// The entries after the checkpoint, or from index 1, with no gap.
+    pub entries: Vec<Entry>,
+    /// Set if synced entries were damaged: the log once reached this far.
+    pub lost_through: Option<LogEnd>,
+}
+
+/// A point in the store's one stream of writes. Comparable only within one opening.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteMark(pub(super) u64);
+
+/// Ties a read or a seek to its [`Event`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(super) u64);
+
+/// How much room the disk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Space {
+    /// Enough for everyone.
+    #[default]
+    Plenty,
+    /// Producers should be refused, to leave room for markers.
+    Low,
+    /// All but trims should be refused, to leave room for the store's own rewrites.
+    Critical,
+}
+
+/// Figures for an operator. The counters start from zero at each opening.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The size of all the store's files.
+    pub disk_bytes: u64,
+    /// How much more it may write, counting segments that wait to be reused.
+    pub free_bytes: u64,
+    /// Bytes written to segments.
+    pub written_bytes: u64,
+    /// Bytes written to tables: the index, and slices that were moved.
+    pub rewritten_bytes: u64,
+    /// Bytes checked by scrubbing.
+    pub scrubbed_bytes: u64,
+    /// Group commits.
+    pub syncs: u64,
+    /// Segments in use.
+    pub segments: u64,
+    /// Tables in use.
+    pub tables: u64,
+    /// Ranges of slices that wait to be mended.
+    pub damaged_ranges: u64,
+}
+
+/// Part of what a read asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// In order of stamp, then tag.
+    pub slices: Vec<Slice>,
+    /// No slice at or below this stamp was left out. The read's own limit if it is finished.
+    pub through: Stamp,
+}
+
+/// Why slices cannot be served. A read never skips them silently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadFailure {
+    /// The read starts below the tag's trim point.
+    #[error("tag {0} has been trimmed past the start of the read")]
+    Trimmed(Tag),
+    /// This disk's copy is damaged. [`Event::Damaged`] has said where, or soon will.
+    #[error("this replica's copy is damaged")]
+    Damaged,
+}
+
+/// Something that the store has to tell its owner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A read has ended.
+    Read {
+        /// The read.
+        ticket: Ticket,
+        /// What it found.
+        result: Result<Page, ReadFailure>,
+    },
+    /// A seek has ended.
+    Found {
+        /// The seek.
+        ticket: Ticket,
+        /// The first retained slice that meets its condition.
+        result: Result<Option<Mark>, ReadFailure>,
+    },
+    /// A checkpoint of this shard, given before the next tick, would shorten the next restart.
+    WantsCheckpoint(ShardId),
+    /// Slices are unreadable until they are imported and the range is declared mended. It is
+    /// told again after a restart.
+    Damaged {
+        /// Their shard.
+        shard: ShardId,
+        /// Their tag.
+        tag: Tag,
+        /// Their stamps are above this.
+        after: Stamp,
+        /// Their stamps are at or below this.
+        through: Stamp,
+    },
+    /// The disk cannot be trusted. Nothing more will be synced, and the process should exit.
+    Failed(String),
+}
+
+/// Why a data folder cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Another process has it.
+    #[error("{folder} is in use by another process; stop that one or choose another folder")]
+    InUse {
+        /// The folder.
+        folder: String,
+    },
+    /// It is another node's.
+    #[error(
+        "{folder} belongs to node {} of cluster {:?}; start that node on it, or use another folder",
+        owner.node,
+        owner.cluster
+    )]
+    Foreign {
+        /// The folder.
+        folder: String,
+        /// Whose it is.
+        owner: Identity,
+    },
+    /// A later release wrote it.
+    #[error("{folder} is in format {version}, which is newer than this program; upgrade it")]
+    NewerFormat {
+        /// The folder.
+        folder: String,
+        /// Its format.
+        version: u32,
+    },
+    /// So much is damaged that the store cannot tell what was lost.
+    #[error(
+        "{folder} is damaged: {reason}. Move the folder away and start the node again; \
+         it will rejoin empty and copy its shards from its peers"
+    )]
+    Damaged {
+        /// The folder.
+        folder: String,
+        /// What is wrong.
+        reason: &'static str,
+    },
+    /// The operating system refused.
+    #[error("cannot use {folder}: {error}")]
+    Io {
+        /// The folder.
+        folder: String,
+        /// What it said.
+        error: io::Error,
+    },
+}

@@ -1,0 +1,107 @@
+//! The index's entry for one slice, and how a run of them is packed.
+//!
+//! An item is stored as eight differences from what the item before it predicts: a byte that says
+//! which are not zero, then those as varints. So a slice usually costs six to ten bytes.
+
+use bytes::{Buf, BufMut};
+
+use super::FileName;
+use super::page::Place;
+use crate::{Mark, Stamp};
+
+/// A slice's mark, and where its bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Item {
+    pub mark: Mark,
+    pub place: Place,
+}
+
+impl Item {
+    pub fn stamp(&self) -> Stamp {
+        self.mark.stamp
+    }
+
+    /// About what the slice takes in a table that holds its bytes. Never zero.
+    pub fn weight(&self) -> u64 {
+        u64::from(self.place.len) + 8
+    }
+
+    fn fields(&self) -> Fields {
+        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
+        let (address, len) = (self.place.address(), self.place.len.into());
+        [stamp.0, offset, count.into(), logged_ms, peak_ms, bytes_before, address, len]
+    }
+
+    fn from_fields(kind: fn(u32) -> FileName, fields: Fields) -> Self {
+        let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = fields;
+        let (stamp, count) = (Stamp(stamp), count as u32);
+        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+        Self { mark, place: Place::at(kind, address, len as u32) }
+    }
+}
+
+type Fields = [u64; 8];
+
+fn predict(previous: Fields) -> Fields {
+    let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = previous;
+    let past = |start: u64| start.wrapping_add(len);
+    [stamp, offset.wrapping_add(count), 1, logged_ms, peak_ms, past(bytes_before), past(address), 0]
+}
+
+/// Appends items whose bytes are all in segments, or all in tables.
+pub(super) fn encode(items: &[Item], output: &mut Vec<u8>) {
+    let mut expected = Fields::default();
+    for item in items {
+        let (fields, mask_at) = (item.fields(), output.len());
+        output.put_u8(0);
+        for (bit, (field, expected)) in fields.into_iter().zip(expected).enumerate() {
+            let mut difference = field.wrapping_sub(expected);
+            output[mask_at] |= u8::from(difference != 0) << bit;
+            while difference != 0 {
+                output.push(difference as u8 & 0x7F | u8::from(difference > 0x7F) << 7);
+                difference >>= 7;
+            }
+        }
+        expected = predict(fields);
+    }
+}
+
+/// The inverse of [`encode`].
+pub(super) fn decode(kind: fn(u32) -> FileName, mut input: &[u8]) -> Option<Vec<Item>> {
+    let (mut items, mut fields) = (Vec::with_capacity(input.len() / 4), Fields::default());
+    while let Ok(mask) = input.try_get_u8() {
+        for (bit, field) in fields.iter_mut().enumerate() {
+            if mask >> bit & 1 == 1 {
+                *field = field.wrapping_add(take_varint(&mut input)?);
+            }
+        }
+        items.push(Item::from_fields(kind, fields));
+        fields = predict(fields);
+    }
+    Some(items)
+}
+
+fn take_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = input.try_get_u8().ok()?;
+        value |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// The part of a run in stamp order that lies above `after` and at or below `through`.
+pub(super) fn between(items: &[Item], after: Stamp, through: Stamp) -> &[Item] {
+    let items = &items[items.partition_point(|item| item.stamp() <= after)..];
+    &items[..items.partition_point(|item| item.stamp() <= through)]
+}
+
+/// Whether reading this run where it lies would mostly read other tags' bytes.
+pub(super) fn is_scattered(items: &[Item], page_bytes: u32) -> bool {
+    let gap = |pair: &[Item]| pair[1].place.address().wrapping_sub(pair[0].place.end_address());
+    let gaps: u64 = items.windows(2).map(|pair| gap(pair).min(page_bytes.into())).sum();
+    gaps + u64::from(page_bytes) > 4 * items.iter().map(Item::weight).sum::<u64>()
+}

@@ -1,0 +1,156 @@
+//! The store's blocking work, packed so that any thread can do it.
+
+use std::io;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+
+use super::FileName;
+use super::manifest::Manifest;
+use super::page::Pages;
+use super::query::QueryError;
+use super::reads::{Query, Reply};
+use super::rewrite::Rewrite;
+use super::scrub::Stretch;
+use super::shard::Trims;
+use super::shelf;
+use super::stream::Batch;
+use super::table::{Table, Weights};
+
+/// Which thread should run a job, so that slow work never waits in front of urgent work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Group commits. There is one at a time.
+    Log,
+    /// Reads and seeks. There may be many at a time.
+    Read,
+    /// Everything else. There is one at a time.
+    Background,
+}
+
+/// Work that blocks on the disk. Its [`Done`] must be handed back to the store that gave it.
+pub struct Job {
+    pub(super) pages: Pages,
+    pub(super) work: Work,
+}
+
+/// What came of a [`Job`].
+pub struct Done(pub(super) Outcome);
+
+pub(super) enum Work {
+    Write(Box<Batch>),
+    Query(Box<Query>),
+    Chore(Chore),
+}
+
+pub(super) enum Outcome {
+    Written(Box<Batch>, Result<(), Setback>),
+    Queried(Box<Query>, Result<Reply, QueryError>),
+    Chore(Chore, Result<(), Setback>),
+}
+
+/// Background work. Each kind has room for its own findings.
+pub(super) enum Chore {
+    /// A step of filing a cut.
+    File(Box<Rewrite>),
+    /// A step of replacing tables.
+    Rewrite(Box<Rewrite>),
+    Save {
+        manifest: Box<Manifest>,
+        weaker_copy: u32,
+        len: u64,
+    },
+    Remove(FileName),
+    Survey(Survey),
+    Scrub {
+        stretch: Stretch,
+        is_intact: bool,
+    },
+}
+
+/// A look at the disk's free space, and at what is live in some tables.
+pub(super) struct Survey {
+    pub trims: Trims,
+    pub trims_version: u64,
+    /// What is live in each, or `None` if it is damaged.
+    pub tables: Vec<(Arc<Table>, Option<Weights>)>,
+    pub free_bytes: u64,
+}
+
+/// Why a job did not get done.
+#[derive(Debug)]
+pub(super) enum Setback {
+    /// The disk is full, or the process has too many files open. It is worth trying again.
+    NoRoom(io::Error),
+    Fatal(io::Error),
+}
+
+impl Setback {
+    pub fn into_error(self) -> io::Error {
+        let (Self::NoRoom(error) | Self::Fatal(error)) = self;
+        error
+    }
+}
+
+impl From<io::Error> for Setback {
+    fn from(error: io::Error) -> Self {
+        let is_full =
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let is_crowded = matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE));
+        if is_full || is_crowded { Self::NoRoom(error) } else { Self::Fatal(error) }
+    }
+}
+
+/// A failed sync is fatal whatever its cause: trying again would report success and save nothing.
+pub(super) fn synced(result: io::Result<()>) -> Result<(), Setback> {
+    result.map_err(Setback::Fatal)
+}
+
+impl Job {
+    /// The kind of thread that should run it.
+    pub fn lane(&self) -> Lane {
+        match self.work {
+            Work::Write(_) => Lane::Log,
+            Work::Query(_) => Lane::Read,
+            Work::Chore(_) => Lane::Background,
+        }
+    }
+
+    /// Does the work, blocking until it is done or has failed.
+    pub fn run(self) -> Done {
+        Done(match self.work {
+            Work::Write(mut batch) => {
+                let result = batch.write(&self.pages);
+                Outcome::Written(batch, result)
+            }
+            Work::Query(query) => {
+                let result = query.run(&self.pages);
+                Outcome::Queried(query, result)
+            }
+            Work::Chore(mut chore) => {
+                let result = chore.run(&self.pages);
+                Outcome::Chore(chore, result)
+            }
+        })
+    }
+}
+
+impl Chore {
+    fn run(&mut self, pages: &Pages) -> Result<(), Setback> {
+        match self {
+            Self::File(rewrite) | Self::Rewrite(rewrite) => rewrite.step(pages)?,
+            Self::Save { manifest, weaker_copy, len } => {
+                *len = manifest.save(&*pages.disk, weaker_copy)?
+            }
+            Self::Remove(file) => pages.disk.remove(*file)?,
+            Self::Survey(survey) => {
+                for (table, live) in &mut survey.tables {
+                    *live = shelf::survey(pages, table, &survey.trims)?;
+                }
+                survey.free_bytes = pages.disk.free_bytes()?;
+            }
+            Self::Scrub { stretch, is_intact } => *is_intact = stretch.is_intact(pages)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! The manifest: everything that a restart starts from, in two copies.
+//!
+//! ```text
+//! copy = "TAGLINE\0", checksum: u32, format: u32, length: u32, body, padding
+//! ```
+//!
+//! The copies are overwritten one after the other, and nothing relies on a new manifest until both
+//! are synced. So it survives a torn write, and damage to either copy, and saving it on a full disk
+//! needs no new room.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use super::job::{Setback, synced};
+use super::page::checksum;
+use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
+use super::stream::Boundary;
+use super::table::Table;
+use super::{Disk, FileName, Identity};
+use crate::{ShardId, Stamp, Tag};
+
+const MAGIC: &[u8; 8] = b"TAGLINE\0";
+/// The version of every file in the folder. Later ones must keep the manifest's first four fields.
+const FORMAT: u32 = 1;
+/// A copy is padded to a multiple of this many pages, so that it seldom has to grow.
+const PADDING_PAGES: usize = 16;
+
+/// The node's state at one point of the stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Cut {
+    pub number: u64,
+    /// Replay starts here.
+    pub at: Boundary,
+    pub topology: Option<Bytes>,
+    pub shards: Vec<ShardAtCut>,
+    pub last_tenancy: Tenancy,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ShardAtCut {
+    pub id: ShardId,
+    pub tenancy: Tenancy,
+    pub log: RaftLog,
+    /// Each tail's `passed` and `held`.
+    tags: Vec<(Tag, Stamp, Stamp)>,
+}
+
+impl Cut {
+    pub fn of(shards: &Shards, number: u64, at: Boundary) -> Self {
+        let of_shard = |(&id, shard): (&ShardId, &Shard)| {
+            let tags = shard.tails.iter().map(|(&tag, tail)| (tag, tail.passed, tail.held));
+            ShardAtCut { id, tenancy: shard.tenancy, log: shard.log.clone(), tags: tags.collect() }
+        };
+        let (topology, last_tenancy) = (shards.topology.clone(), shards.last_tenancy);
+        Self {
+            number,
+            at,
+            topology,
+            shards: shards.present.iter().map(of_shard).collect(),
+            last_tenancy,
+        }
+    }
+
+    pub fn includes(&self, tenancy: Tenancy) -> bool {
+        self.shards.iter().any(|shard| shard.tenancy == tenancy)
+    }
+}
+
+/// A cut, and the tables that index it. Tables are rewritten between cuts, so they are saved with
+/// the trims and the gaps that account for whatever they no longer have.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub generation: u64,
+    pub identity: Identity,
+    pub page_bytes: u32,
+    pub cut: Arc<Cut>,
+    /// How many pages of each segment are in use.
+    pub extents: BTreeMap<u32, u32>,
+    pub tables: Vec<Arc<Table>>,
+    pub trims: Trims,
+    pub gaps: Vec<(Tenancy, Gap)>,
+}
+
+/// What one copy turned out to be.
+pub(super) enum Copy {
+    Valid(Box<Manifest>),
+    Newer(u32),
+    Unreadable,
+}
+
+impl Manifest {
+    /// The manifest of a new folder.
+    pub fn first(identity: Identity, page_bytes: u32) -> Self {
+        let at = Boundary { batch: 1, segment: 1, page: 0 };
+        let cut = Arc::new(Cut::of(&Shards::default(), 0, at));
+        let (extents, tables, trims, gaps) = Default::default();
+        Self { generation: 0, identity, page_bytes, cut, extents, tables, trims, gaps }
+    }
+
+    pub fn load(disk: &dyn Disk, copy: u32, len: u64) -> io::Result<Copy> {
+        let mut bytes = vec![0; len as usize];
+        disk.read(FileName::Manifest(copy), 0, &mut bytes)?;
+        Ok(Self::decode(&bytes).unwrap_or(Copy::Unreadable))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Copy> {
+        let mut rest = bytes.strip_prefix(MAGIC)?;
+        let (sum, covered) = (rest.try_get_u32_le().ok()?, rest);
+        let (format, len) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()? as usize);
+        if checksum(covered.get(..8 + len)?) != sum {
+            return None;
+        }
+        match format {
+            FORMAT => postcard::from_bytes(&rest[..len]).ok().map(Copy::Valid),
+            newer => Some(Copy::Newer(newer)),
+        }
+    }
+
+    /// Writes both copies, and returns their length. `weaker` names the copy to write first: the
+    /// other is whole, and at least as new. That holds again afterwards, even after a failure.
+    pub fn save(&self, disk: &dyn Disk, weaker: &mut u32) -> Result<u64, Setback> {
+        let header_len = MAGIC.len() + 12;
+        let mut bytes = vec![0; header_len];
+        postcard::to_io(self, &mut bytes).expect("a vector takes any manifest");
+        let body_len = u32::try_from(bytes.len() - header_len).expect("a manifest is under 4 GiB");
+        let (magic, rest) = bytes.split_at_mut(MAGIC.len());
+        let (mut sum, covered) = rest.split_at_mut(4);
+        magic.copy_from_slice(MAGIC);
+        let mut fields = &mut *covered;
+        fields.put_u32_le(FORMAT);
+        fields.put_u32_le(body_len);
+        sum.put_u32_le(checksum(covered));
+        bytes.resize(bytes.len().next_multiple_of(PADDING_PAGES * self.page_bytes as usize), 0);
+        for _ in 0..2 {
+            disk.write(FileName::Manifest(*weaker), 0, &bytes)?;
+            synced(disk.sync(FileName::Manifest(*weaker)))?;
+            *weaker ^= 1;
+        }
+        Ok(bytes.len() as u64)
+    }
+
+    /// The tables and segments that it refers to, apart from those to be replayed.
+    pub fn files(&self) -> BTreeSet<FileName> {
+        let mut files: BTreeSet<_> = self.tables.iter().map(|table| table.file()).collect();
+        let indexed = self.tables.iter().flat_map(|table| table.segments.keys());
+        files.extend(indexed.map(|&segment| FileName::Segment(segment)));
+        let entries = self.cut.shards.iter().flat_map(|shard| &shard.log.entries);
+        files.extend(entries.map(|entry| entry.place().file));
+        files
+    }
+
+    /// The node's state at the cut.
+    pub fn restore(&self, run_len: usize) -> Shards {
+        let (topology, last_tenancy) = (self.cut.topology.clone(), self.cut.last_tenancy);
+        let mut shards = Shards { topology, last_tenancy, run_len, ..Shards::default() };
+        for saved in &self.cut.shards {
+            let (tenancy, log) = (saved.tenancy, saved.log.clone());
+            let gaps = self.gaps.iter().filter(|gap| gap.0 == tenancy).map(|gap| gap.1).collect();
+            let mut shard = Shard { tenancy, log, gaps, ..Shard::default() };
+            for &(tag, passed, held) in &saved.tags {
+                let tail = shard.tails.entry(tag).or_default();
+                (tail.passed, tail.held, tail.filed) = (passed, held, held);
+            }
+            for (&tag, &through) in self.trims.0.get(&tenancy).into_iter().flatten() {
+                shard.trim(tag, through);
+            }
+            shards.present.insert(saved.id, shard);
+        }
+        shards
+    }
+}

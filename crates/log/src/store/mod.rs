@@ -1,0 +1,45 @@
+//! A node's storage: the Raft logs of all its shards, and their slices by tag.
+//!
+//! ```text
+//! append ──► stream ──► segments      one ordered stream for all shards; files are reused
+//!                          ▲  │ rewrite: live slices of mostly dead segments, grouped by tag
+//! index ───► tail ──┬──────┘  ▼
+//!                   └─ cut ─► tables  immutable: marks by tag, and the slices that were moved
+//!                             ▲
+//!                         manifest    the last cut, and the tables: all that `open` starts from
+//! ```
+//!
+//! A *cut* is a point in the stream. Everything before it is described by the manifest and the
+//! tables, so a restart replays only what came after it. A file is given up only once a manifest
+//! that does not need it is on disk.
+//!
+//! [`Store`] does no I/O after `open`, has no clock, and is deterministic. It hands out [`Job`]s,
+//! which its driver runs on any thread, in any order, and hands back.
+
+mod config;
+mod disk;
+mod engine;
+mod folder;
+mod frame;
+mod interface;
+mod item;
+mod job;
+mod manifest;
+mod page;
+mod query;
+mod reads;
+mod replay;
+mod rewrite;
+mod scrub;
+mod shard;
+mod shelf;
+mod stream;
+mod table;
+mod tail;
+mod upkeep;
+
+pub use config::StoreConfig;
+pub use disk::{Disk, DiskSnapshot, FileDisk, FileName, MemoryDisk};
+pub use engine::Store;
+pub use interface::*;
+pub use job::{Done, Job, Lane};

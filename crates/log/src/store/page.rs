@@ -1,0 +1,215 @@
+//! Segments and tables as rows of checksummed pages. Nothing is read from them any other way.
+//!
+//! ```text
+//! page = payload, label: u64, checksum: u32
+//! ```
+//!
+//! The checksum depends on the file's name and the page's number, so a page left from a file's
+//! earlier use, or written to the wrong place, is never valid. Labels and checksums lie at fixed
+//! offsets that payload never reaches, so no payload can forge them.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use rustix::io::Errno;
+
+use super::{Disk, FileName};
+
+const CHECKSUM_BYTES: usize = 4;
+const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
+/// Neighbouring places are fetched by one read of up to this many pages.
+const WINDOW_PAGES: u32 = 64;
+
+/// Some bytes of a file. The offset counts payload only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub file: FileName,
+    pub offset: u32,
+    pub len: u32,
+}
+
+impl Place {
+    /// The file's number and the offset as one figure, which rises along the stream.
+    pub fn address(self) -> u64 {
+        u64::from(self.file.number()) << 32 | u64::from(self.offset)
+    }
+
+    pub fn end_address(self) -> u64 {
+        self.address() + u64::from(self.len)
+    }
+
+    /// The inverse of [`Place::address`], given the kind of file.
+    pub fn at(kind: fn(u32) -> FileName, address: u64, len: u32) -> Self {
+        Self { file: kind((address >> 32) as u32), offset: address as u32, len }
+    }
+}
+
+/// A page's label and payload, or `None` if it is not valid.
+pub(super) type Content<'a> = Option<(u64, &'a [u8])>;
+
+/// A disk, seen as pages.
+#[derive(Clone)]
+pub(super) struct Pages {
+    pub disk: Arc<dyn Disk>,
+    pub page_bytes: u32,
+}
+
+pub(super) fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// For any one page number, no two segments share a key, and no two tables.
+fn key(file: FileName, page: u32) -> u32 {
+    let kind = if matches!(file, FileName::Table(_)) { u32::MAX } else { 0 };
+    kind ^ file.number() ^ page.wrapping_mul(0x9E37_79B1)
+}
+
+impl Pages {
+    pub fn payload_bytes(&self) -> u32 {
+        self.page_bytes - TRAILER_BYTES as u32
+    }
+
+    /// How many pages hold this much payload.
+    pub fn count_for(&self, payload_bytes: usize) -> u32 {
+        payload_bytes.div_ceil(self.payload_bytes() as usize) as u32
+    }
+
+    /// Where a page starts in its file.
+    pub fn start_of(&self, page: u32) -> u64 {
+        u64::from(page) * u64::from(self.page_bytes)
+    }
+
+    /// Fills `buffer` with pages from `first` on that hold the pieces, the last one padded.
+    pub fn pack<'a>(
+        &self,
+        (file, first): (FileName, u32),
+        pieces: impl IntoIterator<Item = &'a [u8]>,
+        label_of: impl Fn(u32) -> u64,
+        buffer: &mut Vec<u8>,
+    ) {
+        let (page_bytes, payload_bytes) = (self.page_bytes as usize, self.payload_bytes() as usize);
+        let close = |buffer: &mut Vec<u8>| {
+            let index = buffer.len() / page_bytes;
+            let (start, page) = (index * page_bytes, first + index as u32);
+            buffer.resize(start + payload_bytes, 0);
+            buffer.put_u64_le(label_of(page));
+            buffer.put_u32_le(checksum(&buffer[start..]) ^ key(file, page));
+        };
+        buffer.clear();
+        let mut room = payload_bytes;
+        for mut piece in pieces {
+            while let Some((fitting, rest)) = piece.split_at_checked(room) {
+                buffer.extend_from_slice(fitting);
+                close(buffer);
+                (piece, room) = (rest, payload_bytes);
+            }
+            buffer.extend_from_slice(piece);
+            room -= piece.len();
+        }
+        if room < payload_bytes {
+            close(buffer);
+        }
+    }
+
+    /// The content of each page in `range`.
+    pub fn read<'a>(
+        &self,
+        file: FileName,
+        range: Range<u32>,
+        buffer: &'a mut Vec<u8>,
+    ) -> io::Result<Vec<Content<'a>>> {
+        let page_bytes = self.page_bytes as usize;
+        let wanted = range.len() * page_bytes;
+        buffer.resize(buffer.len().max(wanted), 0);
+        let buffer = &mut buffer[..wanted];
+        let filled = match self.disk.read(file, self.start_of(range.start), buffer) {
+            Ok(filled) => filled,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                // A bad sector must not condemn its neighbours.
+                for (page, bytes) in range.clone().zip(buffer.chunks_mut(page_bytes)) {
+                    let filled = self.disk.read(file, self.start_of(page), bytes).unwrap_or(0);
+                    bytes[filled..].fill(0);
+                }
+                wanted
+            }
+            Err(error) => return Err(error),
+        };
+        let mut pages = buffer[..filled].chunks_exact(page_bytes);
+        let verify = |page| {
+            let (covered, mut sum) = pages.next()?.split_at(page_bytes - CHECKSUM_BYTES);
+            let (payload, mut label) = covered.split_at(page_bytes - TRAILER_BYTES);
+            let valid = sum.get_u32_le() == checksum(covered) ^ key(file, page);
+            valid.then(|| (label.get_u64_le(), payload))
+        };
+        Ok(range.map(verify).collect())
+    }
+
+    /// The bytes at each place, or `None` where they are damaged. Neighbours share a read.
+    pub fn fetch(&self, places: &[Place]) -> io::Result<Vec<Option<Bytes>>> {
+        let mut total = 0;
+        let mut next_start = |place: &Place| {
+            total += place.len as usize;
+            total - place.len as usize
+        };
+        // Each place, and where it goes in the output.
+        let mut wanted: Vec<(Place, usize)> =
+            places.iter().map(|it| (*it, next_start(it))).collect();
+        wanted.retain(|(place, _)| place.len > 0);
+        wanted.sort_unstable_by_key(|(place, _)| (place.file, place.offset));
+
+        let (mut output, mut buffer, mut damaged) = (vec![0; total], Vec::new(), Vec::new());
+        let mut rest = wanted.as_slice();
+        while let Some(&(Place { file, .. }, _)) = rest.first() {
+            let (count, window) = self.window(rest);
+            let pages = self.read(file, window.clone(), &mut buffer)?;
+            for &(place, start) in rest.split_off(..count).unwrap_or_default() {
+                let offset = place.offset - window.start * self.payload_bytes();
+                let output = &mut output[start..start + place.len as usize];
+                if self.copy_out(&pages, offset, output).is_none() {
+                    damaged.push(start);
+                }
+            }
+        }
+
+        damaged.sort_unstable();
+        let (output, mut end) = (Bytes::from(output), 0);
+        let split = |place: &Place| {
+            let start = end;
+            end += place.len as usize;
+            let intact = start == end || damaged.binary_search(&start).is_err();
+            intact.then(|| output.slice(start..end))
+        };
+        Ok(places.iter().map(split).collect())
+    }
+
+    /// How many of the first places are worth reading together, and the pages that they lie on.
+    fn window(&self, sorted: &[(Place, usize)]) -> (usize, Range<u32>) {
+        let pages_of = |place: Place| {
+            place.offset / self.payload_bytes()..self.count_for((place.offset + place.len) as usize)
+        };
+        let (first, _) = sorted[0];
+        let (mut count, mut window) = (1, pages_of(first));
+        for &(place, _) in &sorted[1..] {
+            let pages = pages_of(place);
+            let near = place.file == first.file && pages.start <= window.end + 1;
+            if !near || pages.end > window.end.max(window.start + WINDOW_PAGES) {
+                break;
+            }
+            (count, window.end) = (count + 1, window.end.max(pages.end));
+        }
+        (count, window)
+    }
+
+    fn copy_out(&self, pages: &[Content], offset: u32, mut output: &mut [u8]) -> Option<()> {
+        let mut pages = pages[(offset / self.payload_bytes()) as usize..].iter();
+        let mut skip = (offset % self.payload_bytes()) as usize;
+        while !output.is_empty() {
+            let payload = &(*pages.next()?)?.1[std::mem::take(&mut skip)..];
+            output.put_slice(&payload[..payload.len().min(output.len())]);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Opening a folder: the manifest, then the batches after its cut.
+//!
+//! The state that results is always one that the node really had. A torn last batch is left out.
+//! If an earlier one is damaged, the state is that before the damage, except that ballots are
+//! current and every shard that had come further is told how far.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use super::frame::{self, Head, Label, Standing};
+use super::job::Setback;
+use super::manifest::{Copy, Manifest};
+use super::page::{Pages, Place};
+use super::shard::{RaftLog, Shards};
+use super::stream::Boundary;
+use super::{Disk, Entry, FileName, Identity, OpenError, Recovered, RecoveredShard, StoreConfig};
+use crate::ShardId;
+
+const SCAN_PAGES: u32 = 256;
+
+/// What a folder holds. It has all been synced.
+pub(super) struct Opened {
+    pub pages: Pages,
+    /// Its `extents` include the batches that were replayed.
+    pub manifest: Manifest,
+    pub weaker_copy: u32,
+    pub shards: Shards,
+    /// The start of a segment that never existed.
+    pub next: Boundary,
+    pub files: BTreeMap<FileName, u64>,
+    pub free_bytes: u64,
+    pub recovered: Recovered,
+}
+
+/// An [`OpenError`] that does not know its folder yet.
+enum Refusal {
+    Foreign(Identity),
+    Newer(u32),
+    Damaged(&'static str),
+    Io(io::Error),
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+pub(super) fn open(
+    disk: Arc<dyn Disk>,
+    identity: &Identity,
+    config: &StoreConfig,
+) -> Result<Opened, OpenError> {
+    let folder = disk.location();
+    recover(disk, identity, config).map_err(|refusal| match refusal {
+        Refusal::Foreign(owner) => OpenError::Foreign { folder, owner },
+        Refusal::Newer(version) => OpenError::NewerFormat { folder, version },
+        Refusal::Damaged(reason) => OpenError::Damaged { folder, reason },
+        Refusal::Io(error) => OpenError::Io { folder, error },
+    })
+}
+
+fn recover(
+    disk: Arc<dyn Disk>,
+    identity: &Identity,
+    config: &StoreConfig,
+) -> Result<Opened, Refusal> {
+    let (mut manifest, weaker_copy) = load_or_format(&*disk, identity, config)?;
+    let (files, free_bytes) = (disk.list()?, disk.free_bytes()?);
+    let pages = Pages { disk, page_bytes: manifest.page_bytes };
+    let from = manifest.cut.at;
+    let mut replay = Replay {
+        shards: manifest.restore(config.block_slices),
+        extents: &mut manifest.extents,
+        next_batch: from.batch,
+        newest_batch: 0,
+        witness: None,
+    };
+    let mut last_segment = from.segment;
+    for (&file, &len) in files.range(FileName::Segment(from.segment)..=FileName::Segment(u32::MAX))
+    {
+        // What a killed process left in the cache is about to be relied on.
+        pages.disk.sync(file)?;
+        last_segment = file.number();
+        let first = if last_segment == from.segment { from.page } else { 0 };
+        replay.scan(&pages, file, first, (len / u64::from(pages.page_bytes)) as u32)?;
+    }
+    let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
+    let mut shards = replay.finish()?;
+
+    let mut recovered = Recovered { topology: shards.topology.clone(), shards: BTreeMap::new() };
+    for (&id, shard) in &mut shards.present {
+        recovered.shards.insert(id, read_log(&pages, &mut shard.log)?);
+    }
+    Ok(Opened { pages, manifest, weaker_copy, shards, next, files, free_bytes, recovered })
+}
+
+/// The newest valid manifest, and which copy to write first.
+fn load_or_format(
+    disk: &dyn Disk,
+    identity: &Identity,
+    config: &StoreConfig,
+) -> Result<(Manifest, u32), Refusal> {
+    let files = disk.list()?;
+    let mut valid = Vec::new();
+    for copy in 0..2 {
+        let Some(&len) = files.get(&FileName::Manifest(copy)) else { continue };
+        match Manifest::load(disk, copy, len)? {
+            Copy::Valid(manifest) => valid.push((*manifest, copy ^ 1)),
+            Copy::Newer(version) => return Err(Refusal::Newer(version)),
+            Copy::Unreadable => {}
+        }
+    }
+    let (manifest, weaker) = match valid.into_iter().max_by_key(|(it, _)| it.generation) {
+        Some((found, _)) if found.identity != *identity => {
+            return Err(Refusal::Foreign(found.identity));
+        }
+        Some(found) => found,
+        None if files.keys().all(|file| matches!(file, FileName::Manifest(_))) => {
+            let first = Manifest::first(identity.clone(), config.page_bytes);
+            first.save(disk, &mut 0).map_err(Setback::into_error)?;
+            (first, 0)
+        }
+        None => return Err(Refusal::Damaged("neither copy of its manifest can be read")),
+    };
+    for copy in [0, 1].map(FileName::Manifest) {
+        disk.write(copy, 0, &[])?;
+        disk.sync(copy)?;
+    }
+    disk.sync_names()?;
+    Ok((manifest, weaker))
+}
+
+/// Reads a log's entries, and ends it before the first that is damaged.
+fn read_log(pages: &Pages, log: &mut RaftLog) -> io::Result<RecoveredShard> {
+    let places: Vec<Place> = log.entries.iter().map(|entry| entry.place()).collect();
+    let intact = pages.fetch(&places)?.into_iter().map_while(|data| data);
+    let entries: Vec<Entry> = (log.base().index + 1..)
+        .zip(log.entries.iter().zip(intact))
+        .map(|(index, (entry, data))| Entry { term: entry.term, index, kind: entry.kind, data })
+        .collect();
+    let end = log.end();
+    log.entries.truncate(entries.len());
+    log.note_loss(end);
+    let (ballot, checkpoint, lost_through) = (log.ballot, log.checkpoint.clone(), log.lost_through);
+    Ok(RecoveredShard { ballot, checkpoint, entries, lost_through })
+}
+
+/// The valid pages at the start of a batch.
+struct Found {
+    number: u64,
+    first_page: u32,
+    payload: Vec<u8>,
+}
+
+struct Replay<'a> {
+    shards: Shards,
+    extents: &'a mut BTreeMap<u32, u32>,
+    /// The first batch that has not been applied.
+    next_batch: u64,
+    /// The highest batch of which any page is valid. All before it were synced.
+    newest_batch: u64,
+    /// From beyond the damage: where every shard stood before the batch of this number.
+    witness: Option<(u64, BTreeMap<ShardId, Standing>)>,
+}
+
+impl Replay<'_> {
+    /// Looks at every page, since the only proof of damage may be far beyond it.
+    fn scan(&mut self, pages: &Pages, file: FileName, first: u32, end: u32) -> io::Result<()> {
+        let (mut buffer, mut current) = (Vec::new(), None::<Found>);
+        for start in (first..end).step_by(SCAN_PAGES as usize) {
+            let range = start..end.min(start + SCAN_PAGES);
+            for (page, content) in range.clone().zip(pages.read(file, range, &mut buffer)?) {
+                let Some((label, payload)) = content else {
+                    current.take().inspect(|found| self.hear(found, false));
+                    continue;
+                };
+                let label = Label::from_bits(label);
+                self.newest_batch = self.newest_batch.max(label.batch);
+                if label.is_first {
+                    current =
+                        Some(Found { number: label.batch, first_page: page, payload: vec![] });
+                }
+                let Some(found) = &mut current else { continue };
+                found.payload.extend_from_slice(payload);
+                match current.take_if(|_| label.is_last) {
+                    Some(found) if found.number == self.next_batch => {
+                        self.apply(pages, file, &found)
+                    }
+                    Some(found) => self.hear(&found, true),
+                    None => {}
+                }
+            }
+        }
+        current.inspect(|found| self.hear(found, false));
+        Ok(())
+    }
+
+    fn apply(&mut self, pages: &Pages, file: FileName, batch: &Found) {
+        for (head, data) in frame::frames(&batch.payload) {
+            let offset = batch.first_page * pages.payload_bytes() + data.start as u32;
+            let place = Place { file, offset, len: data.len() as u32 };
+            self.shards.apply(head, &batch.payload[data], place);
+        }
+        self.extents.insert(file.number(), batch.first_page + pages.count_for(batch.payload.len()));
+        self.next_batch += 1;
+    }
+
+    /// Learns what it can from a batch that cannot be applied.
+    fn hear(&mut self, batch: &Found, is_whole: bool) {
+        let mut frames = frame::frames(&batch.payload);
+        let Some((Head::RollCall(standings), _)) = frames.next() else { return };
+        let mut standings = BTreeMap::from_iter(standings);
+        for (head, data) in frames.filter(|_| is_whole) {
+            match head {
+                Head::Entry { shard, end, .. } | Head::Reset { shard, end, .. } => {
+                    standings.entry(shard).or_default().end = end;
+                }
+                Head::Ballot(shard, ballot) => standings.entry(shard).or_default().ballot = ballot,
+                Head::Remove(shard) => drop(standings.remove(&shard)),
+                Head::Topology => self.shards.topology = Some(batch.payload[data].to_vec().into()),
+                Head::RollCall(_) | Head::Import { .. } | Head::ForgetLoss(_) => {}
+            }
+        }
+        self.witness = Some((batch.number + u64::from(is_whole), standings));
+    }
+
+    fn finish(mut self) -> Result<Shards, Refusal> {
+        if self.newest_batch <= self.next_batch {
+            return Ok(self.shards);
+        }
+        let Some((_, standings)) = self.witness.filter(|(before, _)| *before >= self.newest_batch)
+        else {
+            return Err(Refusal::Damaged("synced writes are lost, along with the record of them"));
+        };
+        tracing::warn!(
+            batch = self.next_batch,
+            "synced writes are damaged; peers must resend them"
+        );
+        let present: Vec<ShardId> = self.shards.present.keys().copied().collect();
+        for id in present.into_iter().filter(|id| !standings.contains_key(id)) {
+            self.shards.remove(id);
+        }
+        for (id, standing) in standings {
+            let log = &mut self.shards.admit(id).log;
+            log.ballot = standing.ballot;
+            log.note_loss(standing.end);
+        }
+        Ok(self.shards)
+    }
+}

@@ -1,0 +1,257 @@
+//! Making one table, a small step at a time, from runs in memory or from other tables.
+//!
+//! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
+//! slices are left out; damaged ones are left out and reported.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use super::FileName;
+use super::StoreConfig;
+use super::item::{self, Item};
+use super::job::{Setback, synced};
+use super::page::{Pages, Place};
+use super::shard::{Tenancy, Trims};
+use super::table::{Block, Layout, Section, Table, TableBuilder};
+use crate::{Stamp, Tag};
+
+/// How many steps' worth of slices are fetched together. Scattered slices share pages, so the
+/// more are fetched at once, the fewer times each page is read.
+const GATHERED_STEPS: u64 = 16;
+/// A cut moves the slices of its rarest tags at once, up to this fraction of all that it files.
+const RARE_SHARE: u64 = 32;
+
+/// A table to be replaced.
+pub(super) struct Input {
+    pub table: Arc<Table>,
+    /// Whether to move its dense slices out of their segments, as well as its scattered ones.
+    pub moves_all: bool,
+}
+
+/// Slices that could not be read: of any of these tags, above `after` and at or below `through`.
+pub(super) struct Loss {
+    pub tenancy: Tenancy,
+    pub tags: RangeInclusive<Tag>,
+    pub after: Stamp,
+    pub through: Stamp,
+}
+
+/// A run of one tag's items that the new table is to have.
+struct Piece {
+    tenancy: Tenancy,
+    tag: Tag,
+    first: Stamp,
+    weight: u64,
+    moves: bool,
+    source: Source,
+}
+
+enum Source {
+    Memory(Arc<Vec<Item>>),
+    Table(Block, FileName),
+}
+
+pub(super) struct Rewrite {
+    pub inputs: Vec<Input>,
+    /// Kept to the end, so that the memory is freed by this thread rather than the caller's.
+    runs: Vec<(Tenancy, Tag, Arc<Vec<Item>>)>,
+    trims: Trims,
+    step_bytes: u64,
+    /// What is left to do, last first. Listed by the first step.
+    pieces: Option<Vec<Piece>>,
+    builder: TableBuilder,
+    /// How much of the builder's pending payload has been written.
+    flushed: usize,
+    pub pages_written: u32,
+    pub losses: Vec<Loss>,
+    pub is_finished: bool,
+}
+
+impl Rewrite {
+    pub fn new(
+        number: u32,
+        inputs: Vec<Input>,
+        runs: Vec<(Tenancy, Tag, Arc<Vec<Item>>)>,
+        trims: Trims,
+        config: &StoreConfig,
+    ) -> Self {
+        Self {
+            inputs,
+            runs,
+            trims,
+            step_bytes: config.step_bytes,
+            pieces: None,
+            builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
+            flushed: 0,
+            pages_written: 0,
+            losses: Vec::new(),
+            is_finished: false,
+        }
+    }
+
+    pub fn file(&self) -> FileName {
+        self.builder.file()
+    }
+
+    /// The finished table, unless nothing was left for it.
+    pub fn into_table(self) -> Option<Table> {
+        self.builder.into_table(self.pages_written)
+    }
+
+    /// Writes and syncs a step's worth, or prepares to. It can be tried again after a setback.
+    pub fn step(&mut self, pages: &Pages) -> Result<(), Setback> {
+        let mut pieces = match self.pieces.take() {
+            Some(pieces) => pieces,
+            None => self.list(pages)?,
+        };
+        let result = self.advance(pages, &mut pieces);
+        self.pieces = Some(pieces);
+        result
+    }
+
+    fn advance(&mut self, pages: &Pages, pieces: &mut Vec<Piece>) -> Result<(), Setback> {
+        let step = (pages.count_for(self.step_bytes as usize) * pages.payload_bytes()) as usize;
+        if self.builder.pending.len() - self.flushed < step && !pieces.is_empty() {
+            self.builder.pending.drain(..self.flushed);
+            self.builder.pending_offset += std::mem::take(&mut self.flushed);
+            return self.gather(pages, pieces);
+        }
+        if pieces.is_empty() {
+            self.builder.finish();
+        }
+        let (file, rest) = (self.file(), &self.builder.pending[self.flushed..]);
+        let (payload, mut buffer) = (&rest[..step.min(rest.len())], Vec::new());
+        if !payload.is_empty() {
+            pages.pack((file, self.pages_written), [payload], |_| 0, &mut buffer);
+            pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
+            synced(pages.disk.sync(file))?;
+            self.pages_written += pages.count_for(payload.len());
+            self.flushed += payload.len();
+        }
+        if pieces.is_empty() && self.flushed == self.builder.pending.len() {
+            if self.pages_written > 0 {
+                synced(pages.disk.sync_names())?;
+            }
+            (self.builder.pending, self.is_finished) = (Vec::new(), true);
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, pages: &Pages) -> Result<Vec<Piece>, Setback> {
+        let (mut pieces, mut losses) = (self.list_runs(pages), Vec::new());
+        for Input { table, moves_all } in &self.inputs {
+            let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
+            for (section, bytes) in table.sections.iter().zip(pages.fetch(&places)?) {
+                let Section { tenancy, first, last: through, .. } = *section;
+                let Some(blocks) = bytes.as_deref().and_then(Section::decode) else {
+                    let (tags, after) = (section.tags.clone(), first.previous());
+                    losses.push(Loss { tenancy, tags, after, through });
+                    continue;
+                };
+                for block in blocks {
+                    let Block { tag, first, weight, layout, last, .. } = block;
+                    if last.stamp > self.trims.of(tenancy, tag) {
+                        let moves = *moves_all || layout != Layout::Dense;
+                        let source = Source::Table(block, table.file());
+                        pieces.push(Piece { tenancy, tag, first, weight, moves, source });
+                    }
+                }
+            }
+        }
+        self.losses = losses;
+        pieces.sort_by_key(|piece| std::cmp::Reverse((piece.tenancy, piece.tag, piece.first)));
+        Ok(pieces)
+    }
+
+    /// Rare tags gain most from being moved, and cost least. Tags that are being trimmed can wait.
+    fn list_runs(&self, pages: &Pages) -> Vec<Piece> {
+        let (mut pieces, mut rare) = (Vec::new(), Vec::new());
+        for runs in self.runs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+            let (tenancy, tag, _) = runs[0];
+            let mut total = 0;
+            for (.., items) in runs {
+                let (first, weight) = (items[0].stamp(), items.iter().map(Item::weight).sum());
+                let source = Source::Memory(items.clone());
+                pieces.push(Piece { tenancy, tag, first, weight, moves: false, source });
+                total += weight;
+            }
+            let is_kept = self.trims.of(tenancy, tag) == Stamp::ZERO;
+            if is_kept && runs.iter().any(|run| item::is_scattered(&run.2, pages.page_bytes)) {
+                rare.push((total, tenancy, tag));
+            }
+        }
+        rare.sort_unstable();
+        let mut budget = pieces.iter().map(|piece| piece.weight).sum::<u64>() / RARE_SHARE;
+        let afford = |(weight, tenancy, tag)| {
+            budget = budget.checked_sub(weight)?;
+            Some((tenancy, tag))
+        };
+        let chosen: BTreeSet<_> = rare.into_iter().map_while(afford).collect();
+        pieces.iter_mut().for_each(|it| it.moves = chosen.contains(&(it.tenancy, it.tag)));
+        pieces
+    }
+
+    /// Hands the next pieces to the builder. Changes nothing if it fails.
+    fn gather(&mut self, pages: &Pages, pieces: &mut Vec<Piece>) -> Result<(), Setback> {
+        let mut weight = 0;
+        let fits = |piece: &&Piece| {
+            let before = weight;
+            weight += piece.weight;
+            before < GATHERED_STEPS * self.step_bytes
+        };
+        let chosen: Vec<&Piece> = pieces.iter().rev().take_while(fits).collect();
+        let runs = load_runs(pages, &chosen)?;
+        let live = |piece: &Piece, items| {
+            item::between(items, self.trims.of(piece.tenancy, piece.tag), Stamp::MAX)
+        };
+        let runs: Vec<_> = chosen
+            .iter()
+            .zip(&runs)
+            .map(|(it, run)| (*it, run.as_ref().map(|run| live(it, run))))
+            .collect();
+        let moving = runs.iter().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| *items);
+        let places: Vec<Place> = moving.flatten().map(|item| item.place).collect();
+        let mut fetched = pages.fetch(&places)?.into_iter();
+
+        for (piece @ &Piece { tenancy, tag, .. }, items) in runs {
+            let loss = |first: Stamp, through| Loss {
+                tenancy,
+                tags: tag..=tag,
+                after: first.previous(),
+                through,
+            };
+            if let (None, Source::Table(block, _)) = (items, &piece.source) {
+                self.losses.push(loss(block.first, block.last.stamp));
+            }
+            // One range for each block keeps the number of gaps small.
+            let mut lost: Option<Loss> = None;
+            for &item in items.unwrap_or_default() {
+                if !piece.moves {
+                    self.builder.push(tenancy, tag, item, None);
+                } else if let Some(data) = fetched.next().flatten() {
+                    self.builder.push(tenancy, tag, item, Some(&data));
+                } else {
+                    lost.get_or_insert(loss(item.stamp(), item.stamp())).through = item.stamp();
+                }
+            }
+            self.losses.extend(lost);
+        }
+        pieces.truncate(pieces.len() - chosen.len());
+        Ok(())
+    }
+}
+
+/// Each piece's items, or `None` if its block is damaged.
+fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Arc<Vec<Item>>>>, Setback> {
+    let place = |piece: &&Piece| match &piece.source {
+        Source::Memory(_) => None,
+        Source::Table(block, file) => Some(block.place_in(*file)),
+    };
+    let mut blocks = pages.fetch(&pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
+    let load = |piece: &&Piece| match &piece.source {
+        Source::Memory(items) => Some(items.clone()),
+        Source::Table(block, _) => block.decode(&blocks.next().flatten()?).map(Arc::new),
+    };
+    Ok(pieces.iter().map(load).collect())
+}

@@ -1,0 +1,250 @@
+//! What the store remembers about each shard, and how a frame changes it.
+//!
+//! The same code applies a frame when it is queued and when it is replayed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{Head, Standing};
+use super::item::{self, Item};
+use super::page::Place;
+use super::tail::Tail;
+use super::{Ballot, Checkpoint, Event, FileName, LogEnd};
+use crate::{ShardId, Stamp, Tag};
+
+/// One stay of a shard on this node, from its first write to its removal. Tables know shards by
+/// this, so a shard that comes back finds nothing of its earlier stay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Tenancy(pub u32);
+
+/// An entry whose data is in a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StoredEntry {
+    pub term: u64,
+    pub kind: u8,
+    address: u64,
+    len: u32,
+}
+
+impl StoredEntry {
+    pub fn place(&self) -> Place {
+        Place::at(FileName::Segment, self.address, self.len)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RaftLog {
+    pub ballot: Ballot,
+    pub checkpoint: Option<Checkpoint>,
+    /// Those after the checkpoint.
+    pub entries: VecDeque<StoredEntry>,
+    pub lost_through: Option<LogEnd>,
+}
+
+impl RaftLog {
+    /// What comes before the first of `entries`.
+    pub fn base(&self) -> LogEnd {
+        self.checkpoint.as_ref().map_or_else(LogEnd::default, |checkpoint| checkpoint.end)
+    }
+
+    pub fn end(&self) -> LogEnd {
+        let index = self.base().index + self.entries.len() as u64;
+        self.entries.back().map_or(self.base(), |last| LogEnd { term: last.term, index })
+    }
+
+    #[inline]
+    pub fn entry(&self, index: u64) -> Option<&StoredEntry> {
+        self.entries.get(index.checked_sub(self.base().index + 1)? as usize)
+    }
+
+    fn append(&mut self, end: LogEnd, kind: u8, place: Place) {
+        let allowed = self.base().index + 1..=self.end().index + 1;
+        assert!(allowed.contains(&end.index), "entry {} is outside {allowed:?}", end.index);
+        self.entries.truncate((end.index - allowed.start()) as usize);
+        let (address, len) = (place.address(), place.len);
+        self.entries.push_back(StoredEntry { term: end.term, kind, address, len });
+    }
+
+    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
+        assert!(checkpoint.end.index <= self.end().index, "a checkpoint is within the log");
+        if let Some(covered) = checkpoint.end.index.checked_sub(self.base().index) {
+            self.entries.drain(..covered as usize);
+            self.checkpoint = Some(checkpoint);
+        }
+    }
+
+    /// Notes that the log once reached `end`.
+    pub fn note_loss(&mut self, end: LogEnd) {
+        if end > self.end() {
+            self.lost_through = self.lost_through.max(Some(end));
+        }
+    }
+}
+
+/// Slices of a tag, above `after` and at or below `through`, that this disk has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Gap {
+    pub tag: Tag,
+    pub after: Stamp,
+    pub through: Stamp,
+}
+
+impl Gap {
+    pub fn report(self, shard: ShardId) -> Event {
+        Event::Damaged { shard, tag: self.tag, after: self.after, through: self.through }
+    }
+
+    /// The part above `after` and at or below `through`.
+    pub fn within(self, after: Stamp, through: Stamp) -> Option<Self> {
+        let (after, through) = (self.after.max(after), self.through.min(through));
+        (after < through).then_some(Self { after, through, ..self })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Shard {
+    pub tenancy: Tenancy,
+    pub log: RaftLog,
+    pub tails: FxHashMap<Tag, Tail>,
+    /// None of them reaches below its tag's trim point.
+    pub gaps: Vec<Gap>,
+    /// Former gaps, each with the number of the first cut that covers the slices that filled it.
+    /// Until that cut, a manifest must still list it.
+    pub mended: Vec<(u64, Gap)>,
+}
+
+impl Shard {
+    /// Says whether the trim point rose.
+    pub fn trim(&mut self, tag: Tag, through: Stamp) -> bool {
+        let tail = self.tails.entry(tag).or_default();
+        let rises = through > tail.trimmed;
+        tail.trim(through);
+        self.close_gaps(Gap { tag, after: Stamp::ZERO, through });
+        rises
+    }
+
+    /// Takes a range out of the gaps, and returns the parts of them that were in it.
+    pub fn close_gaps(&mut self, range: Gap) -> Vec<Gap> {
+        let mut closed = Vec::new();
+        for gap in self.gaps.extract_if(.., |gap| gap.tag == range.tag).collect::<Vec<_>>() {
+            closed.extend(gap.within(range.after, range.through));
+            self.gaps.extend(gap.within(Stamp::ZERO, range.after));
+            self.gaps.extend(gap.within(range.through, Stamp::MAX));
+        }
+        closed
+    }
+
+    pub fn trimmed(&self, tag: Tag) -> Stamp {
+        self.tails.get(&tag).map_or(Stamp::ZERO, |tail| tail.trimmed)
+    }
+
+    /// The items that only a second applying of the log's entries could bring back, packed.
+    pub fn unfiled(&mut self) -> Vec<(Tag, Vec<u8>)> {
+        let mut unfiled = Vec::new();
+        for (&tag, tail) in &mut self.tails {
+            for run in tail.runs().iter().filter(|run| !run.is_imported) {
+                let mut packed = Vec::new();
+                item::encode(&run.items, &mut packed);
+                unfiled.push((tag, packed));
+            }
+        }
+        unfiled
+    }
+}
+
+/// Every tag's trim point at one moment. A tenancy that is absent has no live slices at all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Trims(pub BTreeMap<Tenancy, FxHashMap<Tag, Stamp>>);
+
+impl Trims {
+    pub fn of(&self, tenancy: Tenancy, tag: Tag) -> Stamp {
+        self.0.get(&tenancy).map_or(Stamp::MAX, |tags| tags.get(&tag).copied().unwrap_or_default())
+    }
+}
+
+/// The state of the node, as of the last frame queued.
+#[derive(Default)]
+pub(super) struct Shards {
+    pub topology: Option<Bytes>,
+    pub present: BTreeMap<ShardId, Shard>,
+    /// Removed shards, whose slices are kept while a restart could bring them back.
+    pub leaving: Vec<Shard>,
+    pub last_tenancy: Tenancy,
+    /// How many items have been added.
+    pub items: u64,
+    /// Rises whenever slices may have died.
+    pub trims_version: u64,
+    /// The most items in one run of a tail.
+    pub run_len: usize,
+}
+
+impl Shards {
+    #[inline]
+    pub fn admit(&mut self, id: ShardId) -> &mut Shard {
+        self.present.entry(id).or_insert_with(|| {
+            self.last_tenancy.0 += 1;
+            Shard { tenancy: self.last_tenancy, ..Shard::default() }
+        })
+    }
+
+    pub fn remove(&mut self, id: ShardId) {
+        self.leaving.extend(self.present.remove(&id));
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Shard> {
+        self.present.values().chain(&self.leaving)
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Shard> {
+        self.present.values_mut().chain(&mut self.leaving)
+    }
+
+    pub fn roll_call(&self) -> Head {
+        let standing = |log: &RaftLog| Standing { ballot: log.ballot, end: log.end() };
+        Head::RollCall(self.present.iter().map(|(&id, it)| (id, standing(&it.log))).collect())
+    }
+
+    pub fn trims(&self) -> Trims {
+        let of_shard = |shard: &Shard| {
+            let trimmed = shard.tails.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
+            (shard.tenancy, trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect())
+        };
+        Trims(self.all().map(of_shard).collect())
+    }
+
+    /// Applies a frame whose data is at `place`.
+    pub fn apply(&mut self, head: Head, data: &[u8], place: Place) {
+        let run_len = self.run_len;
+        match head {
+            Head::RollCall(_) => {}
+            Head::Entry { shard, end, kind } => self.admit(shard).log.append(end, kind, place),
+            Head::Ballot(shard, ballot) => self.admit(shard).log.ballot = ballot,
+            Head::Topology => self.topology = Some(Bytes::copy_from_slice(data)),
+            Head::Import { shard, tag, mark } => {
+                self.items += 1;
+                self.admit(shard)
+                    .tails
+                    .entry(tag)
+                    .or_default()
+                    .import(Item { mark, place }, run_len);
+            }
+            Head::Reset { shard, end, unfiled } => {
+                let shard = self.admit(shard);
+                shard.log.entries.clear();
+                shard.log.checkpoint =
+                    Some(Checkpoint { end, state: Bytes::copy_from_slice(data) });
+                for (tag, packed) in unfiled {
+                    let tail = shard.tails.entry(tag).or_default();
+                    for item in item::decode(FileName::Segment, &packed).into_iter().flatten() {
+                        tail.index(item, run_len);
+                    }
+                }
+            }
+            Head::Remove(shard) => self.remove(shard),
+            Head::ForgetLoss(shard) => self.admit(shard).log.lost_through = None,
+        }
+    }
+}

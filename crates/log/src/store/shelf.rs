@@ -1,0 +1,199 @@
+//! The tables in use, how much of each is still live, and which are worth rewriting.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::page::{Pages, Place};
+use super::rewrite::Input;
+use super::shard::Trims;
+use super::table::{Section, Table, Weights};
+use super::{FileName, StoreConfig};
+
+/// The most sections that one survey reads, unless one table has more.
+const SURVEYED_SECTIONS: usize = 512;
+/// This many small tables of about one size are merged.
+const MERGED_TABLES: usize = 8;
+/// The most tables that one rewrite replaces.
+const MAX_INPUTS: usize = 32;
+
+struct Shelved {
+    table: Arc<Table>,
+    born: Duration,
+    live: Weights,
+    surveyed_at: Duration,
+    /// The version of the trims by which `live` was found.
+    surveyed_version: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Shelf {
+    shelved: BTreeMap<u32, Shelved>,
+    /// The same tables, for queries to share.
+    tables: Arc<Vec<Arc<Table>>>,
+    version: u64,
+}
+
+/// What the choice of a rewrite depends on.
+pub(super) struct Situation<'a> {
+    pub now: Duration,
+    pub config: &'a StoreConfig,
+    pub is_short_of_space: bool,
+    pub suspects: &'a BTreeSet<FileName>,
+    /// What a segment costs to keep.
+    pub segment_bytes: &'a dyn Fn(u32) -> u64,
+}
+
+impl Shelf {
+    pub fn tables(&self) -> Arc<Vec<Arc<Table>>> {
+        self.tables.clone()
+    }
+
+    /// Rises whenever slices change places, and so before any file is given up.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn replace(
+        &mut self,
+        now: Duration,
+        old: &[u32],
+        new: impl IntoIterator<Item = Arc<Table>>,
+    ) {
+        self.shelved.retain(|number, _| !old.contains(number));
+        for table in new {
+            let (number, live) = (table.number, table.weights);
+            let shelved =
+                Shelved { table, born: now, live, surveyed_at: now, surveyed_version: None };
+            self.shelved.insert(number, shelved);
+        }
+        self.tables = Arc::new(self.shelved.values().map(|it| it.table.clone()).collect());
+        self.version += 1;
+    }
+
+    /// The tables whose liveness is most out of date. Young ones change fastest.
+    pub fn due_for_survey(
+        &self,
+        now: Duration,
+        round: Duration,
+        trims_version: u64,
+    ) -> Vec<Arc<Table>> {
+        let lateness = |it: &Shelved| {
+            let interval = ((now - it.born) / 16).clamp(round, round * 16);
+            (now - it.surveyed_at).as_micros() * 16 / interval.as_micros().max(1)
+        };
+        let stale = self.shelved.values().filter(|it| it.surveyed_version != Some(trims_version));
+        let mut due: Vec<_> = stale.filter(|it| lateness(it) >= 16).collect();
+        due.sort_by_cached_key(|it| Reverse(lateness(it)));
+        let mut sections = 0;
+        let fits = |it: &&Shelved| {
+            let before = sections;
+            sections += it.table.sections.len();
+            before < SURVEYED_SECTIONS
+        };
+        due.into_iter().take_while(fits).map(|it| it.table.clone()).collect()
+    }
+
+    pub fn note_survey(&mut self, now: Duration, trims_version: u64, number: u32, live: Weights) {
+        if let Some(it) = self.shelved.get_mut(&number) {
+            (it.live, it.surveyed_at, it.surveyed_version) = (live, now, Some(trims_version));
+        }
+    }
+
+    /// The tables that most need rewriting, if any do.
+    pub fn choose(&self, situation: &Situation) -> Vec<Input> {
+        let whole = |it: &Shelved| Input { table: it.table.clone(), moves_all: true };
+        let is_suspect = |it: &&Shelved| {
+            let segments = it.table.segments.keys().map(|&number| FileName::Segment(number));
+            segments.chain([it.table.file()]).any(|file| situation.suspects.contains(&file))
+        };
+        if let Some(damaged) = self.shelved.values().find(is_suspect) {
+            return vec![whole(damaged)];
+        }
+        let (wasteful, small) = (self.wasteful(situation), || self.small(situation));
+        if let Some(group) = group(wasteful, situation).or_else(small) {
+            return group.into_iter().map(whole).collect();
+        }
+        let scattered = self.settled(situation).filter(|it| it.live.scattered > 0).collect();
+        let regroup = |it: &Shelved| Input {
+            moves_all: 2 * it.live.scattered >= it.live.in_place,
+            ..whole(it)
+        };
+        let scattered = group(scattered, situation).filter(|_| !situation.is_short_of_space);
+        scattered.into_iter().flatten().map(regroup).collect()
+    }
+
+    fn settled(&self, situation: &Situation) -> impl Iterator<Item = &Shelved> {
+        let wait = situation.config.settle_time / if situation.is_short_of_space { 16 } else { 1 };
+        let now = situation.now;
+        self.shelved.values().filter(move |it| now >= it.born + wait)
+    }
+
+    /// Tables that are mostly dead, or that keep mostly dead segments.
+    fn wasteful(&self, situation: &Situation) -> Vec<&Shelved> {
+        let mut live_in = BTreeMap::<u32, u64>::new();
+        for Shelved { table, live, .. } in self.shelved.values() {
+            for (&segment, &weight) in &table.segments {
+                *live_in.entry(segment).or_default() +=
+                    weight * live.in_place / table.weights.in_place;
+            }
+        }
+        let is_wasteful = |it: &&Shelved| {
+            let segments = || it.table.segments.keys();
+            let kept: u64 = segments().map(|&segment| (situation.segment_bytes)(segment)).sum();
+            let needed: u64 = segments().map(|segment| live_in[segment]).sum();
+            // Slices that were moved once are likely to die before a second move would pay.
+            let is_old = situation.now >= it.born + 40 * situation.config.settle_time;
+            let tolerance = if is_old || situation.is_short_of_space { 2 } else { 4 };
+            let own_waste = it.table.weights.moved.saturating_sub(it.live.moved);
+            2 * needed < kept || own_waste > (tolerance - 1) * it.live.total()
+        };
+        self.settled(situation).filter(is_wasteful).collect()
+    }
+
+    /// Enough small tables of one order of size, so that each slice is merged only a few times.
+    fn small(&self, situation: &Situation) -> Option<Vec<&Shelved>> {
+        let mut by_size = BTreeMap::<u32, Vec<&Shelved>>::new();
+        let small_bytes = situation.config.table_bytes / MERGED_TABLES as u64;
+        for it in self.settled(situation).filter(|it| it.live.total() < small_bytes) {
+            let order = (small_bytes / it.live.total().max(1)).ilog(MERGED_TABLES as u64).min(2);
+            by_size.entry(order).or_default().push(it);
+        }
+        let mut tables = by_size.into_values().find(|tables| tables.len() >= MERGED_TABLES)?;
+        tables.truncate(MAX_INPUTS);
+        Some(tables)
+    }
+}
+
+/// The first of `tables` that make a full table; or all of them, once they have waited for more.
+fn group<'a>(mut tables: Vec<&'a Shelved>, situation: &Situation) -> Option<Vec<&'a Shelved>> {
+    let mut weight = 0;
+    let fills = |it: &&Shelved| {
+        weight += it.live.total();
+        weight >= situation.config.table_bytes
+    };
+    tables.truncate(MAX_INPUTS);
+    if let Some(last) = tables.iter().position(fills) {
+        tables.truncate(last + 1);
+        return Some(tables);
+    }
+    let has_waited = situation.now >= tables.first()?.born + situation.config.settle_time * 4 / 3;
+    (has_waited || situation.is_short_of_space).then_some(tables)
+}
+
+/// What is live in a table, or `None` if that cannot be read.
+pub(super) fn survey(pages: &Pages, table: &Table, trims: &Trims) -> io::Result<Option<Weights>> {
+    let sections: Vec<_> =
+        table.sections.iter().filter(|it| trims.0.contains_key(&it.tenancy)).collect();
+    let places: Vec<Place> = sections.iter().map(|section| table.place_of(section)).collect();
+    let mut live = Weights::default();
+    for (section, bytes) in sections.into_iter().zip(pages.fetch(&places)?) {
+        let Some(blocks) = bytes.as_deref().and_then(Section::decode) else { return Ok(None) };
+        for block in blocks {
+            live.add(block.layout, block.weight_above(trims.of(section.tenancy, block.tag)));
+        }
+    }
+    Ok(Some(live))
+}

@@ -1,0 +1,266 @@
+//! The one ordered stream of writes: frames gather into a batch while the one before is syncing.
+//!
+//! A frame's place is fixed when it is queued. Its data is neither copied nor checksummed until
+//! the batch's job runs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::folder::Folder;
+use super::frame::{Head, Label};
+use super::job::{Setback, synced};
+use super::page::{Pages, Place};
+use super::{FileName, WriteMark};
+
+/// When the stream has been quiet for this long, an empty batch is written, as proof that the last
+/// real one was synced.
+const WITNESS_DELAY: Duration = Duration::from_millis(50);
+/// A small batch that makes its file longer is followed by this many pages of zeros. Syncing pages
+/// that already exist changes no metadata, and takes a third of the time.
+const GROWTH_PAGES: u32 = 64;
+
+/// Where a batch starts, or will.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Boundary {
+    pub batch: u64,
+    pub segment: u32,
+    pub page: u32,
+}
+
+/// One group commit.
+pub(super) struct Batch {
+    start: Boundary,
+    heads: Vec<u8>,
+    /// For each frame: where its head ends in `heads`, and its data.
+    frames: Vec<(usize, Bytes)>,
+    payload_bytes: usize,
+    /// A file to rename, if this batch starts a segment.
+    spare: Option<FileName>,
+    zero_pages: u32,
+    buffer: Vec<u8>,
+}
+
+pub(super) struct Stream {
+    pages: Pages,
+    segment_pages: u32,
+    /// Where the next batch to be opened starts, not counting `open`.
+    next: Boundary,
+    open: Option<Batch>,
+    closed: VecDeque<Batch>,
+    is_writing: bool,
+    is_refused: bool,
+    /// Set after a full disk, until the next try is due.
+    is_resting: bool,
+    /// When the last batch with any content was synced, unless another followed it.
+    unwitnessed_since: Option<Duration>,
+    buffer: Vec<u8>,
+    /// How many pages of each segment in use are synced.
+    pub extents: BTreeMap<u32, u32>,
+    pub written: WriteMark,
+    pub synced: WriteMark,
+    pub queued_bytes: u64,
+    pub synced_bytes: u64,
+    pub syncs: u64,
+}
+
+impl Stream {
+    pub fn new(
+        pages: Pages,
+        segment_bytes: u64,
+        next: Boundary,
+        extents: BTreeMap<u32, u32>,
+    ) -> Self {
+        let start = WriteMark(u64::from(next.segment) << 32);
+        Self {
+            segment_pages: (segment_bytes.min(1 << 30) / u64::from(pages.page_bytes)) as u32,
+            pages,
+            next,
+            open: None,
+            closed: VecDeque::new(),
+            is_writing: false,
+            is_refused: false,
+            is_resting: false,
+            unwitnessed_since: None,
+            buffer: Vec::new(),
+            extents,
+            written: start,
+            synced: start,
+            queued_bytes: 0,
+            synced_bytes: 0,
+            syncs: 0,
+        }
+    }
+
+    /// Queues a frame, and says where its data will be.
+    pub fn push(&mut self, head: &Head, data: Bytes, roll_call: impl FnOnce() -> Head) -> Place {
+        let queued = self.open.as_ref().map_or(0, |batch| batch.payload_bytes);
+        if self.next.page + self.pages.count_for(queued + data.len()) > self.segment_pages {
+            self.end_segment();
+        }
+        let mut batch = self.open.take().unwrap_or_else(|| Batch::new(self.next, &roll_call()));
+        let (len, before) = (data.len() as u32, batch.payload_bytes);
+        batch.push(head, data);
+        self.queued_bytes += (batch.payload_bytes - before) as u64;
+        self.written = batch.end_mark(&self.pages);
+        self.open = Some(batch);
+        Place::at(FileName::Segment, self.written.0 - u64::from(len), len)
+    }
+
+    /// Ends the batch that is gathering, and says where the next will start.
+    pub fn close(&mut self) -> Boundary {
+        if let Some(batch) = self.open.take() {
+            let pages = self.pages.count_for(batch.payload_bytes);
+            self.queued_bytes += self.pages.start_of(pages) - batch.payload_bytes as u64;
+            self.next.batch += 1;
+            self.next.page += pages;
+            self.closed.push_back(batch);
+        }
+        self.next
+    }
+
+    /// Makes the next batch start a segment.
+    pub fn end_segment(&mut self) {
+        if self.close().page > 0 {
+            self.next.segment = self.next.segment.checked_add(1).expect("segment numbers last");
+            self.next.page = 0;
+        }
+    }
+
+    /// The segment that is being filled.
+    pub fn active_segment(&self) -> u32 {
+        self.next.segment
+    }
+
+    /// The extents as they were at a point that is synced.
+    pub fn extents_before(&self, point: Boundary) -> BTreeMap<u32, u32> {
+        let earlier =
+            self.extents.range(..point.segment).map(|(&segment, &pages)| (segment, pages));
+        earlier.chain((point.page > 0).then_some((point.segment, point.page))).collect()
+    }
+
+    /// Whether the last write failed for lack of room.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    pub fn retry(&mut self) {
+        self.is_resting = false;
+    }
+
+    pub fn witness_if_quiet(&mut self, now: Duration, roll_call: impl FnOnce() -> Head) {
+        let is_due =
+            self.unwitnessed_since.take_if(|since| now >= *since + WITNESS_DELAY).is_some();
+        if is_due && self.written == self.synced {
+            let witness = Batch::new(self.next, &roll_call());
+            self.written = witness.end_mark(&self.pages);
+            self.open = Some(witness);
+        }
+    }
+
+    /// The next batch to write, unless one is being written or it ends beyond `limit`.
+    pub fn poll(&mut self, limit: Option<WriteMark>, folder: &mut Folder) -> Option<Batch> {
+        let end = self.closed.front().or(self.open.as_ref())?.end_mark(&self.pages);
+        if self.is_writing || self.is_resting || limit.is_some_and(|limit| end > limit) {
+            return None;
+        }
+        if self.closed.is_empty() {
+            self.close();
+        }
+        let mut batch = self.closed.pop_front()?;
+        if batch.start.page == 0 && folder.len_of(batch.file()).is_none() {
+            batch.spare = folder.start_segment(batch.file());
+        }
+        let end = batch.end_page(&self.pages);
+        let grows = Some(self.pages.start_of(end)) > folder.len_of(batch.file());
+        if grows && end - batch.start.page <= GROWTH_PAGES / 8 {
+            batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
+        }
+        batch.buffer = std::mem::take(&mut self.buffer);
+        self.is_writing = true;
+        Some(batch)
+    }
+
+    pub fn handle_synced(&mut self, now: Duration, batch: Batch, folder: &mut Folder) {
+        let end = batch.end_page(&self.pages);
+        folder.grow(batch.file(), self.pages.start_of(end + batch.zero_pages));
+        self.extents.insert(batch.start.segment, end);
+        self.synced_bytes += self.pages.start_of(end - batch.start.page);
+        self.syncs += 1;
+        self.unwitnessed_since = (batch.frames.len() > 1).then_some(now);
+        self.synced = batch.end_mark(&self.pages);
+        (self.is_writing, self.is_refused, self.buffer) = (false, false, batch.buffer);
+    }
+
+    pub fn handle_refused(&mut self, mut batch: Batch) {
+        batch.zero_pages = 0;
+        self.closed.push_front(batch);
+        (self.is_writing, self.is_refused, self.is_resting) = (false, true, true);
+    }
+}
+
+impl Batch {
+    fn new(start: Boundary, roll_call: &Head) -> Self {
+        let (heads, frames, buffer) = Default::default();
+        let mut batch =
+            Self { start, heads, frames, payload_bytes: 0, spare: None, zero_pages: 0, buffer };
+        batch.push(roll_call, Bytes::new());
+        batch
+    }
+
+    fn push(&mut self, head: &Head, data: Bytes) {
+        let before = self.heads.len();
+        head.encode(data.len(), &mut self.heads);
+        self.payload_bytes += self.heads.len() - before + data.len();
+        self.frames.push((self.heads.len(), data));
+    }
+
+    fn file(&self) -> FileName {
+        FileName::Segment(self.start.segment)
+    }
+
+    fn end_page(&self, pages: &Pages) -> u32 {
+        self.start.page + pages.count_for(self.payload_bytes)
+    }
+
+    fn end_mark(&self, pages: &Pages) -> WriteMark {
+        let offset = (self.start.page * pages.payload_bytes()) as usize + self.payload_bytes;
+        let offset = u32::try_from(offset).expect("a segment is under 4 GiB");
+        WriteMark(Place { file: self.file(), offset, len: 0 }.address())
+    }
+
+    /// Writes and syncs the batch. It can be tried again after [`Setback::NoRoom`].
+    pub fn write(&mut self, pages: &Pages) -> Result<(), Setback> {
+        let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
+        if first == 0 {
+            match self.spare {
+                Some(spare) => pages.disk.rename(spare, file)?,
+                None => pages.disk.write(file, 0, &[])?,
+            }
+            self.spare = None;
+            // The name is durable before any page is valid under it, so it is never given twice.
+            synced(pages.disk.sync_names())?;
+        }
+        let mut start = 0;
+        let pieces = self.frames.iter().flat_map(|(head_end, data)| {
+            [&self.heads[std::mem::replace(&mut start, *head_end)..*head_end], data]
+        });
+        let batch = self.start.batch;
+        let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
+        pages.pack((file, first), pieces, |page| label(page).to_bits(), &mut self.buffer);
+        pages.disk.write(file, pages.start_of(first), &self.buffer)?;
+        if self.zero_pages > 0 {
+            let zeros = vec![0; pages.start_of(self.zero_pages) as usize];
+            // Only an aid to speed, which a nearly full disk can do without.
+            if pages.disk.write(file, pages.start_of(end), &zeros).is_err() {
+                self.zero_pages = 0;
+            }
+        }
+        synced(pages.disk.sync(file))?;
+        // Frees the data on this thread rather than the caller's.
+        self.frames.iter_mut().for_each(|(_, data)| *data = Bytes::new());
+        Ok(())
+    }
+}
