@@ -18,6 +18,8 @@ pub struct Unpacker {
 pub struct Validated {
     /// The greatest timestamp. Some producers leave the header's field for it unset.
     pub max_timestamp_ms: i64,
+    /// What the records take once decompressed.
+    pub unpacked_bytes: usize,
 }
 
 impl Unpacker {
@@ -35,8 +37,9 @@ impl Unpacker {
     /// Checks everything that any reader relies on.
     pub fn validate(&mut self, batch: Batch<'_>) -> Result<Validated, BatchError> {
         batch.check_header()?;
+        let payload = self.decompressor.decompress(batch.compression()?, batch.payload())?;
         let mut max_timestamp_ms = i64::MIN;
-        for record in self.records(batch)? {
+        for record in Records::new(batch, payload) {
             let record = record?;
             if !record.has_sound_headers() {
                 return Err(BatchError::Malformed("a record's headers cannot be read"));
@@ -46,6 +49,6 @@ impl Unpacker {
         if batch.compression()? == Compression::Lz4 {
             lz4::check_block_endings(batch.payload())?;
         }
-        Ok(Validated { max_timestamp_ms })
+        Ok(Validated { max_timestamp_ms, unpacked_bytes: payload.len() })
     }
 }

@@ -18,8 +18,9 @@ fn build(compression: Compression, rows: &[Row]) -> Vec<u8> {
     bytes
 }
 
-fn validate(bytes: &[u8]) -> Result<Validated, BatchError> {
-    Unpacker::new().validate(Batch::parse(bytes)?)
+/// Gives the greatest timestamp.
+fn validate(bytes: &[u8]) -> Result<i64, BatchError> {
+    Ok(Unpacker::new().validate(Batch::parse(bytes)?)?.max_timestamp_ms)
 }
 
 fn our_rows(bytes: &[u8]) -> Vec<Row> {
@@ -65,7 +66,7 @@ proptest! {
     fn others_read_what_we_build(compression in compressions(), rows in rows()) {
         let bytes = build(compression, &rows);
         let newest = rows.iter().map(|row| row.0).max().unwrap();
-        prop_assert_eq!(validate(&bytes), Ok(Validated { max_timestamp_ms: newest }));
+        prop_assert_eq!(validate(&bytes), Ok(newest));
         prop_assert_eq!(&our_rows(&bytes), &rows);
         prop_assert_eq!(&their_rows(&bytes), &rows);
     }
@@ -96,7 +97,7 @@ fn we_read_large_batches_that_others_build() {
         let mut bytes = BytesMut::new();
         let options = theirs::RecordEncodeOptions { version: 2, compression };
         RecordBatchEncoder::encode(&mut bytes, &records, &options).unwrap();
-        assert_eq!(validate(&bytes), Ok(Validated { max_timestamp_ms: 2999 }), "{compression:?}");
+        assert_eq!(validate(&bytes), Ok(2999), "{compression:?}");
         assert_eq!(our_rows(&bytes), rows);
     }
 }
