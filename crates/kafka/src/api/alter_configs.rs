@@ -1,0 +1,50 @@
+//! IncrementalAlterConfigs: changes a topic's retention.
+
+use kafka_protocol::ResponseError::{InvalidConfig, InvalidRequest};
+use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
+use kafka_protocol::messages::{
+    IncrementalAlterConfigsRequest as Request, IncrementalAlterConfigsResponse as Response,
+};
+use tagline_control::{Edit, Rejection};
+
+use super::{Call, Complaint, topics};
+
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+
+pub async fn serve(call: &Call<'_>, request: Request) -> Response {
+    let mut results = Vec::new();
+    for resource in request.resources {
+        let (code, message) = Complaint::of(&alter(call, &resource, request.validate_only).await);
+        let result = AlterConfigsResourceResponse::default()
+            .with_error_code(code)
+            .with_error_message(message)
+            .with_resource_type(resource.resource_type)
+            .with_resource_name(resource.resource_name);
+        results.push(result);
+    }
+    Response::default().with_responses(results)
+}
+
+async fn alter(
+    call: &Call<'_>,
+    resource: &AlterConfigsResource,
+    only_judge: bool,
+) -> Result<(), Complaint> {
+    if resource.resource_type != topics::TOPIC {
+        return Err(Complaint::new(InvalidRequest, "only topics have settings"));
+    }
+    let name = resource.resource_name.to_string();
+    let unknown = || topics::rejected(Rejection::UnknownStream(name.clone()));
+    let mut retention = call.door.stream(&name).ok_or_else(unknown)?.retention;
+    for config in &resource.configs {
+        let value = match config.config_operation {
+            SET => config.value.as_deref(),
+            DELETE => None,
+            _ => return Err(Complaint::new(InvalidConfig, "no setting is a list")),
+        };
+        topics::set(&mut retention, &config.name, value)?;
+    }
+    topics::edit(call.door, Edit::SetRetention(name, retention), only_judge).await
+}

@@ -1,0 +1,26 @@
+//! ApiVersions: what is served here.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
+
+use super::{APIS, Call};
+
+pub async fn serve(_: &Call<'_>, _: ApiVersionsRequest) -> ApiVersionsResponse {
+    listing()
+}
+
+/// The answer to a version that is too new.
+pub fn refusal() -> ApiVersionsResponse {
+    listing().with_error_code(ResponseError::UnsupportedVersion.code())
+}
+
+fn listing() -> ApiVersionsResponse {
+    let apis = APIS.iter().map(|(key, versions)| {
+        ApiVersion::default()
+            .with_api_key(*key)
+            .with_min_version(*versions.start())
+            .with_max_version(*versions.end())
+    });
+    ApiVersionsResponse::default().with_api_keys(apis.collect())
+}

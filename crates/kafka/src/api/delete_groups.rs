@@ -1,0 +1,21 @@
+//! DeleteGroups: forgets groups that have no members, and their offsets.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::{DeleteGroupsRequest, DeleteGroupsResponse};
+
+use super::{Call, code_of};
+
+pub async fn serve(call: &Call<'_>, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+    let mut results = Vec::new();
+    for name in request.groups_names {
+        let code = code_of(&delete(call, &name).await);
+        results.push(DeletableGroupResult::default().with_group_id(name).with_error_code(code));
+    }
+    DeleteGroupsResponse::default().with_results(results)
+}
+
+async fn delete(call: &Call<'_>, name: &str) -> Result<(), ResponseError> {
+    let seat = call.door.seats.of_group(name)?;
+    seat.surely(|coordinator, now| coordinator.delete(now, name)).await?
+}

@@ -1,0 +1,58 @@
+//! JoinGroup: answered once the group's next generation has gathered.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, MemberIdRequired};
+use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse};
+
+use super::{Call, millis};
+use crate::groups::{Admission, Join, MemberView, Profile};
+
+pub async fn serve(call: &Call<'_>, request: JoinGroupRequest) -> JoinGroupResponse {
+    let response = JoinGroupResponse::default().with_protocol_name(Some("".into()));
+    match join(call, &request).await {
+        Err(error) => response.with_error_code(error.code()).with_member_id(request.member_id),
+        Ok(Admission::Invited(id)) => {
+            response.with_error_code(MemberIdRequired.code()).with_member_id(id.into())
+        }
+        Ok(Admission::Joined(joined)) => {
+            let member = |it: MemberView| {
+                JoinGroupResponseMember::default()
+                    .with_member_id(it.id.into())
+                    .with_group_instance_id(it.instance.map(Into::into))
+                    .with_metadata(it.metadata)
+            };
+            response
+                .with_generation_id(joined.generation)
+                .with_protocol_name(Some(joined.protocol.into()))
+                .with_leader(joined.leader.into())
+                .with_member_id(joined.member.into())
+                .with_members(joined.members.into_iter().map(member).collect())
+        }
+    }
+}
+
+async fn join(call: &Call<'_>, request: &JoinGroupRequest) -> Result<Admission, ResponseError> {
+    let rebalance_timeout_ms = match call.version() {
+        0 => request.session_timeout_ms,
+        _ => request.rebalance_timeout_ms,
+    };
+    // Metadata is copied, so that a member does not keep its connection's buffer in memory.
+    let protocols = request.protocols.iter();
+    let protocols = protocols.map(|it| (it.name.to_string(), Bytes::copy_from_slice(&it.metadata)));
+    let join = Join {
+        member: request.member_id.to_string(),
+        takes_invitation: call.version() >= 4,
+        protocol_type: request.protocol_type.to_string(),
+        profile: Profile {
+            instance: request.group_instance_id.as_deref().map(String::from),
+            client_id: call.header.client_id.as_deref().unwrap_or_default().into(),
+            host: format!("/{}", call.caller.address),
+            session_timeout: millis(request.session_timeout_ms),
+            rebalance_timeout: millis(rebalance_timeout_ms),
+            protocols: protocols.collect(),
+        },
+    };
+    let seat = call.door.seats.of_group(&request.group_id)?;
+    seat.eventually(|coordinator, now| coordinator.join(now, &request.group_id, join)).await
+}

@@ -1,0 +1,42 @@
+//! LeaveGroup: of one member before version 3, and of a list since.
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::leave_group_request::MemberIdentity;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
+use kafka_protocol::messages::{LeaveGroupRequest, LeaveGroupResponse};
+
+use super::{Call, code_of};
+
+pub async fn serve(call: &Call<'_>, request: LeaveGroupRequest) -> LeaveGroupResponse {
+    let is_single = call.version() < 3;
+    let members = match is_single {
+        true => vec![MemberIdentity::default().with_member_id(request.member_id)],
+        false => request.members,
+    };
+    let response = LeaveGroupResponse::default();
+    match leave(call, &request.group_id, members).await {
+        Err(error) => response.with_error_code(error.code()),
+        Ok(members) if is_single => response.with_error_code(members[0].error_code),
+        Ok(members) => response.with_members(members),
+    }
+}
+
+async fn leave(
+    call: &Call<'_>,
+    group: &str,
+    members: Vec<MemberIdentity>,
+) -> Result<Vec<MemberResponse>, ResponseError> {
+    let seat = call.door.seats.of_group(group)?;
+    seat.surely(|coordinator, now| {
+        let leave = |it: MemberIdentity| {
+            let left =
+                coordinator.leave(now, group, &it.member_id, it.group_instance_id.as_deref());
+            MemberResponse::default()
+                .with_error_code(code_of(&left))
+                .with_member_id(it.member_id)
+                .with_group_instance_id(it.group_instance_id)
+        };
+        members.into_iter().map(leave).collect()
+    })
+    .await
+}

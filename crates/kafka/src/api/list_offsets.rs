@@ -1,0 +1,84 @@
+//! ListOffsets: the earliest offset, the latest, or the first at a time.
+//!
+//! The shard's leader gives the answer, wherever it is, so any node can be asked.
+
+use std::collections::BTreeMap;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use kafka_protocol::ResponseError::{self, InvalidRequest, NotLeaderOrFollower};
+use kafka_protocol::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
+use tagline_log::{Client, ShardId, Tag, TagInfo};
+
+use super::{Call, code_of};
+use crate::door::tag_of;
+use crate::partitions::{first_at_or_after, first_offset};
+
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+const UNKNOWN: i64 = -1;
+
+const CONCURRENT_SEARCHES: usize = 32;
+
+pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsResponse {
+    let client = &call.door.host.client;
+    let mut questions = Vec::new();
+    for topic in &request.topics {
+        let stream = call.door.stream(&topic.name);
+        for partition in &topic.partitions {
+            let tag = tag_of(stream.as_deref(), partition.partition_index);
+            questions.push((tag, partition.timestamp));
+        }
+    }
+    let infos = describe(client, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+    let mut searches = Vec::new();
+    for (tag, timestamp) in questions {
+        let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
+        searches.push(async move { find(client, info?, timestamp).await });
+    }
+    let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
+    let mut found = found.collect::<Vec<_>>().await.into_iter();
+
+    let topics = request.topics.into_iter().map(|topic| {
+        let answers = topic.partitions.iter().zip(&mut found).map(|(partition, found)| {
+            let (offset, timestamp) = found.unwrap_or((UNKNOWN, UNKNOWN));
+            ListOffsetsPartitionResponse::default()
+                .with_partition_index(partition.partition_index)
+                .with_error_code(code_of(&found))
+                .with_offset(offset)
+                .with_timestamp(timestamp)
+        });
+        ListOffsetsTopicResponse::default().with_partitions(answers.collect()).with_name(topic.name)
+    });
+    ListOffsetsResponse::default().with_topics(topics.collect())
+}
+
+/// The state of those tags whose shards answer.
+async fn describe(client: &Client, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
+    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
+    for tag in tags {
+        shards.entry(tag.anchor()).or_default().push(tag);
+    }
+    let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
+    answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()
+}
+
+/// An offset, and its record's timestamp if that was the question.
+async fn find(
+    client: &Client,
+    info: &TagInfo,
+    timestamp: i64,
+) -> Result<(i64, i64), ResponseError> {
+    match timestamp {
+        LATEST => Ok((info.end_offset() as i64, UNKNOWN)),
+        EARLIEST => Ok((first_offset(client, info).await? as i64, UNKNOWN)),
+        0.. => {
+            let found = first_at_or_after(client, info, timestamp).await?;
+            Ok(found.map_or((UNKNOWN, UNKNOWN), |(offset, time)| (offset as i64, time)))
+        }
+        _ => Err(InvalidRequest),
+    }
+}

@@ -1,0 +1,118 @@
+//! Metadata: the nodes, the topics, and who leads each partition.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
+use tagline_control::{Catalog, Edit, Node, Retention, Stream};
+use tagline_log::{NodeId, ShardId};
+
+use super::{Call, Complaint, code_of, topics};
+use crate::Door;
+use crate::connection::Hangup;
+
+pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
+    let door = call.door;
+    // Version 0 cannot say null, so there an empty list means every topic.
+    let names: BTreeSet<TopicName> = match request.topics {
+        Some(topics) if call.version() > 0 || !topics.is_empty() => {
+            topics.into_iter().filter_map(|topic| topic.name).collect()
+        }
+        _ => door.catalog().streams.keys().map(|name| TopicName(name.clone().into())).collect(),
+    };
+    let mut may_create = request.allow_auto_topic_creation && door.catalog().settings.auto_create;
+    let mut streams = Vec::new();
+    for name in &names {
+        streams.push(match door.stream(name) {
+            Some(stream) => Ok(stream),
+            None if may_create => create(door, name).await,
+            None => Err(UnknownTopicOrPartition),
+        });
+        may_create &= !matches!(streams.last(), Some(Err(LeaderNotAvailable)));
+    }
+
+    let mut shards: BTreeSet<_> = streams.iter().flatten().flat_map(|it| &it.homes).collect();
+    shards.extend(streams.iter().any(Result::is_err).then_some(&ShardId::CONTROL));
+    let shards: Vec<_> = shards.into_iter().copied().collect();
+    let leaders = door.scout.leaders(&shards).await;
+
+    let catalog = door.catalog();
+    let mut alive: BTreeSet<_> = leaders.values().copied().chain([door.host.node]).collect();
+    alive.extend(catalog.nodes.keys().filter(|&&node| door.scout.seems_alive(node)));
+    // A node that reaches few others may be the one that is lost. It must not make clients forget
+    // the rest, and if it has nothing to offer, they should ask one of them.
+    let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
+    if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
+        return Err(Hangup::CutOff);
+    }
+    let brokers = catalog.nodes.iter().filter(|(id, _)| is_outnumbered || alive.contains(id));
+
+    let homes: BTreeMap<_, _> =
+        shards.iter().map(|&it| (it, home(&catalog, it, leaders.get(&it), &alive))).collect();
+    let topics = names.into_iter().zip(streams).map(|(name, stream)| {
+        // Out of touch with the control shard, this node cannot know that there is no such topic.
+        let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
+        let stream = stream.map_err(|error| if is_in_touch { error } else { LeaderNotAvailable });
+        let partitions = stream.iter().flat_map(|stream| &stream.homes).zip(0..);
+        let partitions =
+            partitions.map(|(it, index)| homes[it].clone().with_partition_index(index));
+        MetadataResponseTopic::default()
+            .with_name(Some(name))
+            .with_error_code(code_of(&stream))
+            .with_partitions(partitions.collect())
+    });
+    Ok(MetadataResponse::default()
+        .with_cluster_id(Some(catalog.cluster.to_string().into()))
+        // Every node passes changes on to the controller.
+        .with_controller_id(broker_id(door.host.node))
+        .with_brokers(brokers.map(|(&id, node)| broker(id, node)).collect())
+        .with_topics(topics.collect()))
+}
+
+async fn create(door: &Door, name: &str) -> Result<Arc<Stream>, ResponseError> {
+    let retention = Retention::DEFAULT;
+    let edit = Edit::CreateStream { name: name.into(), partitions: None, retention };
+    match topics::edit(door, edit, false).await {
+        Err(Complaint(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
+        _ => door.stream(name).ok_or(LeaderNotAvailable),
+    }
+}
+
+/// What is said of every partition on `shard`.
+fn home(
+    catalog: &Catalog,
+    shard: ShardId,
+    leader: Option<&NodeId>,
+    alive: &BTreeSet<NodeId>,
+) -> MetadataResponsePartition {
+    let mut replicas = catalog.shards.get(&shard).map(|it| it.replicas.clone()).unwrap_or_default();
+    replicas.extend(leader.filter(|leader| !replicas.contains(leader)));
+    let those = |are_alive| {
+        let those = replicas.iter().filter(|node| alive.contains(node) == are_alive);
+        those.copied().map(broker_id).collect()
+    };
+    MetadataResponsePartition::default()
+        .with_error_code(code_of(&leader.ok_or(LeaderNotAvailable)))
+        .with_leader_id(leader.copied().map_or(BrokerId(-1), broker_id))
+        .with_isr_nodes(those(true))
+        .with_offline_replicas(those(false))
+        .with_replica_nodes(replicas.into_iter().map(broker_id).collect())
+}
+
+/// A node as Kafka clients are told of it.
+pub fn broker(id: NodeId, node: &Node) -> MetadataResponseBroker {
+    let (host, port) = node.kafka_address.rsplit_once(':').unwrap_or((&node.kafka_address, ""));
+    MetadataResponseBroker::default()
+        .with_node_id(broker_id(id))
+        .with_host(host.trim_matches(['[', ']']).to_owned().into())
+        .with_port(port.parse().unwrap_or(9092))
+        .with_rack((!node.rack.is_empty()).then(|| node.rack.clone().into()))
+}
+
+fn broker_id(node: NodeId) -> BrokerId {
+    BrokerId(node.0 as i32)
+}

@@ -1,0 +1,213 @@
+//! Kafka's APIs, a file each, and the one place through which every request passes.
+//!
+//! Most are served up to their last version without topic ids or leader epochs, which we do not
+//! have. Old versions are kept because librdkafka looks for them to decide what a broker can do.
+
+mod alter_configs;
+mod api_versions;
+mod create_partitions;
+mod create_topics;
+mod delete_groups;
+mod delete_topics;
+mod describe_configs;
+mod describe_groups;
+mod fetch;
+mod find_coordinator;
+mod heartbeat;
+mod init_producer_id;
+mod join_group;
+mod leave_group;
+mod list_groups;
+mod list_offsets;
+mod metadata;
+mod offset_commit;
+mod offset_fetch;
+mod produce;
+mod sync_group;
+mod topics;
+
+use std::fmt::Display;
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use tokio::sync::Notify;
+
+pub use self::produce::MAX_BATCH_BYTES;
+use crate::Door;
+use crate::connection::Hangup;
+
+pub const PRODUCE: i16 = ProduceRequest::KEY;
+
+/// The client at the other end of a connection.
+pub struct Caller<'a> {
+    door: &'a Door,
+    address: IpAddr,
+    /// Notified when a partition that it has fetched grows.
+    news: Arc<Notify>,
+}
+
+impl<'a> Caller<'a> {
+    pub fn new(door: &'a Door, address: IpAddr) -> Self {
+        Self { door, address, news: Arc::default() }
+    }
+}
+
+/// One request, apart from its body.
+struct Call<'a> {
+    door: &'a Door,
+    caller: &'a Caller<'a>,
+    header: RequestHeader,
+}
+
+/// A framed answer, which is empty if the client wants none.
+pub type Answer<'a> = BoxFuture<'a, Result<BytesMut, Hangup>>;
+
+/// Declares the APIs that are served by a plain `async fn serve(&Call, Request) -> Response`.
+macro_rules! plain_apis {
+    ($($module:ident: $request:ty, $versions:expr;)*) => {
+        /// Every API's key, and the versions that are announced for it.
+        const APIS: &[(i16, RangeInclusive<i16>)] = &[
+            (PRODUCE, 0..=9),
+            (MetadataRequest::KEY, 0..=8),
+            $((<$request>::KEY, $versions)),*
+        ];
+
+        fn start_plain(call: Call<'_>, body: Bytes) -> Result<Answer<'_>, Hangup> {
+            match call.header.request_api_key {
+                $(<$request>::KEY => {
+                    let request: $request = call.decode(body)?;
+                    Ok(async move { call.encode(&$module::serve(&call, request).await) }.boxed())
+                })*
+                key => Err(Hangup::Unsupported { key, version: call.version() }),
+            }
+        }
+    };
+}
+
+plain_apis! {
+    fetch: FetchRequest, 4..=11;
+    list_offsets: ListOffsetsRequest, 1..=6;
+    offset_commit: OffsetCommitRequest, 2..=8;
+    offset_fetch: OffsetFetchRequest, 1..=7;
+    find_coordinator: FindCoordinatorRequest, 0..=3;
+    join_group: JoinGroupRequest, 0..=6;
+    heartbeat: HeartbeatRequest, 0..=4;
+    leave_group: LeaveGroupRequest, 0..=4;
+    sync_group: SyncGroupRequest, 0..=4;
+    describe_groups: DescribeGroupsRequest, 0..=5;
+    list_groups: ListGroupsRequest, 0..=4;
+    api_versions: ApiVersionsRequest, 0..=4;
+    create_topics: CreateTopicsRequest, 2..=4;
+    delete_topics: DeleteTopicsRequest, 1..=5;
+    init_producer_id: InitProducerIdRequest, 0..=4;
+    describe_configs: DescribeConfigsRequest, 1..=4;
+    create_partitions: CreatePartitionsRequest, 0..=3;
+    delete_groups: DeleteGroupsRequest, 0..=2;
+    alter_configs: IncrementalAlterConfigsRequest, 0..=1;
+}
+
+/// Starts on a request. By the time this returns, a produce request has its place in the log's
+/// queue, so batches are logged in the order in which they arrived.
+pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answer<'a>, Hangup> {
+    let mut start = frame.get(..8).ok_or_else(|| undecodable("it has no header"))?;
+    let (key, version, correlation_id) = (start.get_i16(), start.get_i16(), start.get_i32());
+    let is_served = APIS.iter().any(|(it, versions)| *it == key && versions.contains(&version));
+    let api = match ApiKey::try_from(key) {
+        Ok(api) if is_served => api,
+        // The client cannot have known better. It is told in a form that all versions can read.
+        Ok(ApiKey::ApiVersions) => {
+            return Ok(ready(encode(correlation_id, 0, &api_versions::refusal())).boxed());
+        }
+        _ => return Err(Hangup::Unsupported { key, version }),
+    };
+    let header = RequestHeader::decode(&mut frame, api.request_header_version(version));
+    let call = Call { door: caller.door, caller, header: header.map_err(undecodable)? };
+    match api {
+        ApiKey::Produce => {
+            let outcome = produce::start(call.door, call.decode(frame)?).await;
+            let answer = async move {
+                outcome.await?.map_or(Ok(BytesMut::new()), |response| call.encode(&response))
+            };
+            Ok(answer.boxed())
+        }
+        ApiKey::Metadata => {
+            let request = call.decode(frame)?;
+            Ok(async move { call.encode(&metadata::serve(&call, request).await?) }.boxed())
+        }
+        _ => start_plain(call, frame),
+    }
+}
+
+impl Call<'_> {
+    fn version(&self) -> i16 {
+        self.header.request_api_version
+    }
+
+    fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, Hangup> {
+        R::decode(&mut body, self.version()).map_err(undecodable)
+    }
+
+    fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, Hangup> {
+        encode(self.header.correlation_id, self.version(), response)
+    }
+}
+
+fn encode<R>(correlation_id: i32, version: i16, response: &R) -> Result<BytesMut, Hangup>
+where
+    R: Encodable + HeaderVersion,
+{
+    let header = ResponseHeader::default().with_correlation_id(correlation_id);
+    let header_version = R::header_version(version);
+    let frame = header.compute_size(header_version).and_then(|header_len| {
+        let len = header_len + response.compute_size(version)?;
+        let mut frame = BytesMut::with_capacity(4 + len);
+        frame.put_u32(len as u32);
+        header.encode(&mut frame, header_version)?;
+        response.encode(&mut frame, version)?;
+        Ok(frame)
+    });
+    frame.map_err(|error| Hangup::Unencodable(error.to_string()))
+}
+
+fn undecodable(reason: impl Display) -> Hangup {
+    Hangup::Undecodable(reason.to_string())
+}
+
+/// An error, with words for the versions that can carry them.
+#[derive(Clone, Debug)]
+struct Complaint(ResponseError, Option<StrBytes>);
+
+impl Complaint {
+    fn new(error: ResponseError, message: impl Display) -> Self {
+        // The message may quote the request, and must fit the protocol's short strings.
+        Self(error, Some(format!("{:.1000}", message.to_string()).into()))
+    }
+
+    /// The code and message with which a result goes on the wire.
+    fn of<T>(result: &Result<T, Self>) -> (i16, Option<StrBytes>) {
+        result.as_ref().err().map_or((0, None), |it| (it.0.code(), it.1.clone()))
+    }
+}
+
+impl From<ResponseError> for Complaint {
+    fn from(error: ResponseError) -> Self {
+        Self(error, None)
+    }
+}
+
+/// The code with which a result goes on the wire.
+fn code_of<T>(result: &Result<T, ResponseError>) -> i16 {
+    result.as_ref().err().map_or(0, ResponseError::code)
+}
+
+fn millis(ms: i32) -> Duration {
+    Duration::from_millis(ms.max(0) as u64)
+}

@@ -1,0 +1,61 @@
+//! OffsetCommit: answered once the offsets are on a majority of disks.
+
+use kafka_protocol::ResponseError::{self, OffsetMetadataTooLarge};
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
+
+use super::{Call, code_of};
+use crate::door::tag_of;
+use crate::groups::{Committed, Identity, Partition};
+
+const MAX_METADATA_BYTES: usize = 4096;
+
+pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
+    let (mut offsets, mut checks) = (Vec::new(), Vec::new());
+    for topic in &request.topics {
+        let stream = call.door.stream(&topic.name);
+        for partition in &topic.partitions {
+            let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
+            let tag = match metadata.len() {
+                ..=MAX_METADATA_BYTES => tag_of(stream.as_deref(), partition.partition_index),
+                _ => Err(OffsetMetadataTooLarge),
+            };
+            if let Ok(tag) = tag {
+                let (space, offset) = (tag.space(), partition.committed_offset);
+                let committed = Committed { space, offset, metadata: metadata.into() };
+                offsets.push(((topic.name.to_string(), partition.partition_index), committed));
+            }
+            checks.push(tag);
+        }
+    }
+    let committed = commit(call, &request, offsets).await;
+
+    let mut checks = checks.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let answers = topic.partitions.iter().zip(&mut checks).map(|(partition, check)| {
+            OffsetCommitResponsePartition::default()
+                .with_partition_index(partition.partition_index)
+                .with_error_code(code_of(&check.and(committed)))
+        });
+        OffsetCommitResponseTopic::default()
+            .with_partitions(answers.collect())
+            .with_name(topic.name)
+    });
+    OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+async fn commit(
+    call: &Call<'_>,
+    request: &OffsetCommitRequest,
+    offsets: Vec<(Partition, Committed)>,
+) -> Result<(), ResponseError> {
+    let who = Identity {
+        member: &request.member_id,
+        instance: request.group_instance_id.as_deref(),
+        generation: request.generation_id_or_member_epoch,
+    };
+    let seat = call.door.seats.of_group(&request.group_id)?;
+    seat.surely(|coordinator, now| coordinator.commit(now, &request.group_id, who, offsets)).await?
+}

@@ -1,0 +1,201 @@
+//! Produce: the batches of one request that share a shard become one record of the log.
+//!
+//! Each batch is validated in full and then stored as it came. Whatever `acks` says, an answer
+//! means that a majority has synced it. Retries are recognised by the log, not here.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
+use rustc_hash::FxHashSet;
+use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_control::Stream;
+use tagline_log::{Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
+
+use super::{Complaint, millis};
+use crate::connection::Hangup;
+use crate::door::{Door, tag_of};
+
+/// The most that one batch may take, as it is sent.
+pub const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// More than the log adds to each item of a record.
+const ITEM_OVERHEAD_BYTES: usize = 64;
+
+/// After decompressing this much, other connections get a turn.
+const TURN_BYTES: usize = 1 << 20;
+
+const MIN_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static UNPACKER: RefCell<Unpacker> = RefCell::default();
+}
+
+/// The indices of a topic in the request, and of a partition in that.
+type Place = (usize, usize);
+
+/// The items for one record.
+#[derive(Default)]
+struct Parcel {
+    items: Vec<Item>,
+    places: Vec<Place>,
+    bytes: usize,
+}
+
+/// Queues the request's batches in the log. What it returns waits for their fates.
+pub async fn start(
+    door: &Door,
+    request: ProduceRequest,
+) -> impl Future<Output = Result<Option<ProduceResponse>, Hangup>> + use<> {
+    let mut response = ProduceResponse::default();
+    let parcels = pack(door, &request, &mut response).await;
+    let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
+    let client = door.host.client.with_patience(patience);
+    let send = |(shard, parcel): (_, Parcel)| {
+        (parcel.places, client.publish(door.host.node, shard, parcel.items))
+    };
+    let sent: Vec<_> = parcels.into_iter().map(send).collect();
+    let wants_answer = request.acks != 0;
+
+    async move {
+        for (places, fates) in sent {
+            let fates = fates.await;
+            for (index, (topic, partition)) in places.into_iter().enumerate() {
+                let fate = fates.as_ref().map_err(|failure| *failure).and_then(|fates| {
+                    fates.get(index).ok_or(Failure::Unknown)?.map_err(Failure::from)
+                });
+                let result = fate.map(|published| published.offset as i64).map_err(explain);
+                report(&mut response.responses[topic].partition_responses[partition], result);
+            }
+        }
+        if wants_answer {
+            return Ok(Some(response));
+        }
+        // Hanging up is the only way to make such a producer look for the leader.
+        let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
+        let misdirected = [NotLeaderOrFollower.code(), UnknownTopicOrPartition.code()];
+        let is_misdirected = answers.any(|answer| misdirected.contains(&answer.error_code));
+        if is_misdirected { Err(Hangup::Misdirected) } else { Ok(None) }
+    }
+}
+
+/// Lays out the response, reports in it what is refused at once, and packs the rest.
+async fn pack(
+    door: &Door,
+    request: &ProduceRequest,
+    response: &mut ProduceResponse,
+) -> Vec<(ShardId, Parcel)> {
+    let (mut full, mut open) = (Vec::new(), BTreeMap::<ShardId, Parcel>::new());
+    let mut seen = FxHashSet::default();
+    let mut work_bytes = 0;
+    for (topic_index, topic) in request.topic_data.iter().enumerate() {
+        let stream = door.stream(&topic.name);
+        let mut answers = Vec::with_capacity(topic.partition_data.len());
+        for partition in &topic.partition_data {
+            let mut answer = PartitionProduceResponse::default().with_index(partition.index);
+            let item = destination(door, request, stream.as_deref(), partition.index)
+                .and_then(|tag| item(tag, partition.records.clone(), &mut work_bytes));
+            match item {
+                Ok(item) => {
+                    let (shard, bytes) = (item.tag.anchor(), item.data.len() + ITEM_OVERHEAD_BYTES);
+                    let parcel = open.entry(shard).or_default();
+                    // A record has at most one slice for each tag.
+                    if !seen.insert(item.tag) || parcel.bytes + bytes > MAX_RECORD_BYTES / 4 * 3 {
+                        full.push((shard, std::mem::take(parcel)));
+                    }
+                    parcel.items.push(item);
+                    parcel.places.push((topic_index, answers.len()));
+                    parcel.bytes += bytes;
+                }
+                Err(complaint) => report(&mut answer, Err(complaint)),
+            }
+            answers.push(answer);
+            if work_bytes >= TURN_BYTES {
+                work_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        let topic = TopicProduceResponse::default().with_name(topic.name.clone());
+        response.responses.push(topic.with_partition_responses(answers));
+    }
+    full.extend(open);
+    full
+}
+
+fn destination(
+    door: &Door,
+    request: &ProduceRequest,
+    stream: Option<&Stream>,
+    partition: i32,
+) -> Result<Tag, Complaint> {
+    let tag = tag_of(stream, partition)?;
+    if !(-1..=1).contains(&request.acks) {
+        Err(InvalidRequiredAcks.into())
+    } else if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
+        Err(invalid(BatchError::Transactional))
+    } else if stream.is_some_and(|stream| stream.owner.is_some()) {
+        Err(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
+    } else if !door.leads(tag.anchor()) {
+        Err(NotLeaderOrFollower.into())
+    } else {
+        Ok(tag)
+    }
+}
+
+/// Validates a batch, adding what that cost to `work_bytes`.
+fn item(tag: Tag, records: Option<Bytes>, work_bytes: &mut usize) -> Result<Item, Complaint> {
+    let data = records.unwrap_or_default();
+    if data.len() > MAX_BATCH_BYTES {
+        let message = format!("a batch may take {MAX_BATCH_BYTES} bytes, not {}", data.len());
+        return Err(Complaint::new(MessageTooLarge, message));
+    }
+    let batch = Batch::parse(&data).map_err(invalid)?;
+    let validated = UNPACKER.with_borrow_mut(|unpacker| unpacker.validate(batch));
+    *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
+    let time_ms = validated.map_err(invalid)?.max_timestamp_ms.max(0) as u64;
+    let serial = batch.producer().map(|producer| Serial {
+        source: producer.id as u64,
+        epoch: producer.epoch as u16,
+        first: producer.sequence as u32,
+    });
+    Ok(Item { tag, count: batch.count(), time_ms, serial, data })
+}
+
+fn invalid(error: BatchError) -> Complaint {
+    let code = match error {
+        // Clients send these again, which helps if the network did the damage.
+        BatchError::Truncated | BatchError::Checksum => CorruptMessage,
+        BatchError::OldFormat(_) => UnsupportedForMessageFormat,
+        BatchError::UnknownCompression(_) => UnsupportedCompressionType,
+        BatchError::TooLarge => MessageTooLarge,
+        BatchError::Transactional => TransactionalIdAuthorizationFailed,
+        BatchError::TrailingBytes | BatchError::Undecodable(_) | BatchError::Malformed(_) => {
+            InvalidRecord
+        }
+    };
+    Complaint::new(code, error)
+}
+
+fn explain(failure: Failure) -> Complaint {
+    let code = match failure {
+        // The one retriable error that no client takes as proof that nothing was stored.
+        Failure::Unknown => RequestTimedOut,
+        Failure::Refused(Refusal::NotLeader(_) | Refusal::ForeignTag(_)) => NotLeaderOrFollower,
+        Failure::Refused(Refusal::Busy) => NotEnoughReplicas,
+        Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
+        Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
+        Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
+        Failure::Refused(Refusal::TooManyTags) => PolicyViolation,
+    };
+    Complaint::new(code, failure)
+}
+
+fn report(answer: &mut PartitionProduceResponse, result: Result<i64, Complaint>) {
+    (answer.error_code, answer.error_message) = Complaint::of(&result);
+    answer.base_offset = result.unwrap_or(-1);
+}

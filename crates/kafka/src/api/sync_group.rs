@@ -1,0 +1,29 @@
+//! SyncGroup: answered once the leader's assignments are saved.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
+
+use super::{Call, code_of};
+use crate::groups::Identity;
+
+pub async fn serve(call: &Call<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
+    let assignment = sync(call, &request).await;
+    SyncGroupResponse::default()
+        .with_error_code(code_of(&assignment))
+        .with_assignment(assignment.unwrap_or_default())
+}
+
+async fn sync(call: &Call<'_>, request: &SyncGroupRequest) -> Result<Bytes, ResponseError> {
+    let who = Identity {
+        member: &request.member_id,
+        instance: request.group_instance_id.as_deref(),
+        generation: request.generation_id,
+    };
+    let shares = request.assignments.iter();
+    let shares =
+        shares.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment)));
+    let shares = shares.collect();
+    let seat = call.door.seats.of_group(&request.group_id)?;
+    seat.eventually(|coordinator, now| coordinator.sync(now, &request.group_id, who, shares)).await
+}

@@ -1,0 +1,119 @@
+//! What the APIs that administer topics share: edits of the catalog, and Kafka's names for a
+//! stream's settings.
+
+use kafka_protocol::ResponseError::*;
+use tagline_control::{AdminError, Edit, Rejection, Retention};
+
+use super::{Complaint, MAX_BATCH_BYTES};
+use crate::Door;
+
+/// The resource type by which requests about configs name a topic.
+pub const TOPIC: i8 = 2;
+
+/// Makes an edit, or only judges it. Once made, it shows in this node's metadata.
+pub async fn edit(door: &Door, edit: Edit, only_judge: bool) -> Result<(), Complaint> {
+    if only_judge {
+        return door.catalog().judge(&edit).map(drop).map_err(rejected);
+    }
+    match door.host.admin.edit(edit).await {
+        Ok(version) => {
+            door.await_catalog(version).await;
+            Ok(())
+        }
+        Err(AdminError::Rejected(rejection)) => Err(rejected(rejection)),
+        Err(unavailable) => Err(Complaint::new(RequestTimedOut, unavailable)),
+    }
+}
+
+pub fn rejected(rejection: Rejection) -> Complaint {
+    let code = match rejection {
+        Rejection::InvalidName(_) => InvalidTopicException,
+        Rejection::InvalidPartitions(_) => InvalidPartitions,
+        Rejection::StreamExists(_) => TopicAlreadyExists,
+        Rejection::UnknownStream(_) => UnknownTopicOrPartition,
+        _ => PolicyViolation,
+    };
+    Complaint::new(code, rejection)
+}
+
+pub fn placement_is_ours() -> Complaint {
+    Complaint::new(InvalidReplicaAssignment, "replicas are placed by shard, not by partition")
+}
+
+type Limit = fn(&mut Retention) -> &mut Option<u64>;
+
+/// The settings that can be changed. For each, -1 means no limit.
+const LIMITS: [(&str, Limit); 3] = [
+    ("retention.ms", |it| &mut it.ms),
+    ("retention.bytes", |it| &mut it.partition_bytes),
+    ("retention.topic.bytes", |it| &mut it.stream_bytes),
+];
+
+/// Settings that are accepted, whatever their value, because they tune only how Kafka stores or
+/// replicates a topic.
+const IGNORED: [&str; 13] = [
+    "compression.type",
+    "delete.retention.ms",
+    "file.delete.delay.ms",
+    "flush.messages",
+    "flush.ms",
+    "index.interval.bytes",
+    "min.insync.replicas",
+    "preallocate",
+    "segment.bytes",
+    "segment.index.bytes",
+    "segment.jitter.ms",
+    "segment.ms",
+    "unclean.leader.election.enable",
+];
+
+/// Settings that have one possible value.
+const FIXED: [(&str, &str); 2] =
+    [("cleanup.policy", "delete"), ("message.timestamp.type", "CreateTime")];
+
+const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
+
+/// One of a topic's settings.
+pub struct Setting {
+    pub name: &'static str,
+    pub value: String,
+    pub is_default: bool,
+    pub is_fixed: bool,
+}
+
+pub fn settings(mut retention: Retention) -> Vec<Setting> {
+    let limits = LIMITS.map(|(name, limit)| {
+        let (value, default) = (*limit(&mut retention), *limit(&mut Retention::default()));
+        let text = value.map_or("-1".into(), |value| value.to_string());
+        Setting { name, value: text, is_default: value == default, is_fixed: false }
+    });
+    let fixed = FIXED.map(|(name, value)| (name, value.to_owned()));
+    let fixed = fixed.into_iter().chain([(MAX_MESSAGE_BYTES, MAX_BATCH_BYTES.to_string())]);
+    let fixed =
+        fixed.map(|(name, value)| Setting { name, value, is_default: true, is_fixed: true });
+    limits.into_iter().chain(fixed).collect()
+}
+
+/// Changes one setting, to its default if there is no value.
+pub fn set(retention: &mut Retention, name: &str, value: Option<&str>) -> Result<(), Complaint> {
+    let invalid = |problem: &str| Err(Complaint::new(InvalidConfig, format!("{name} {problem}")));
+    let number = value.map(|value| value.trim().parse::<i64>());
+    if let Some((_, limit)) = LIMITS.iter().find(|(it, _)| *it == name) {
+        *limit(retention) = match number {
+            None => *limit(&mut Retention::default()),
+            Some(Ok(number @ -1..)) => number.try_into().ok(),
+            Some(_) => return invalid("must be a whole number, or -1 for no limit"),
+        };
+    } else if let Some((_, only)) = FIXED.iter().find(|(it, _)| *it == name) {
+        if value.is_some_and(|value| value != *only) {
+            return invalid(&format!("can only be {only}"));
+        }
+    } else if name == MAX_MESSAGE_BYTES {
+        if number.is_some_and(|it| !it.is_ok_and(|it| it <= MAX_BATCH_BYTES as i64)) {
+            return invalid(&format!("cannot be raised above {MAX_BATCH_BYTES}"));
+        }
+    } else if !IGNORED.contains(&name) {
+        return invalid("is not a topic setting that Tagline has");
+    }
+    Ok(())
+}

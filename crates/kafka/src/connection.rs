@@ -1,0 +1,146 @@
+//! One client's connection: frames in, answers out in the same order.
+//!
+//! Produce requests overlap, so that many share one fsync. Any other request waits for those
+//! before it and holds up those after it, as on a Kafka broker, so it sees all their effects.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, interval_at, timeout};
+
+use crate::api::{self, Caller};
+
+const LENGTH_BYTES: usize = 4;
+/// Large enough that an oversized batch gets its error rather than a closed connection.
+const MAX_PRODUCE_BYTES: usize = 64 << 20;
+const MAX_OTHER_REQUEST_BYTES: usize = 8 << 20;
+
+const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
+const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
+
+/// The input buffer grows by this much at least, and by what has arrived at most: a length alone
+/// reserves nothing.
+const READ_BYTES: usize = 32 << 10;
+
+/// A connection on which nothing happens is closed after one to two of these.
+const IDLE: Duration = Duration::from_secs(10 * 60);
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Hangup {
+    #[error("the client closed it")]
+    Closed,
+    #[error("it was idle, or its answers were not being read")]
+    Idle,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("this node cannot reach the rest of the cluster")]
+    CutOff,
+    #[error("a producer that takes no acknowledgements is using old metadata")]
+    Misdirected,
+    #[error("a request of {0} bytes is too large, or this is not Kafka's plaintext protocol")]
+    TooLarge(usize),
+    #[error("version {version} of API {key} is not supported")]
+    Unsupported { key: i16, version: i16 },
+    #[error("a request could not be decoded: {0}")]
+    Undecodable(String),
+    #[error("an answer could not be encoded: {0}")]
+    Unencodable(String),
+}
+
+impl Hangup {
+    /// Whether the client asked for something that can never be served.
+    pub fn blames_client(&self) -> bool {
+        use Hangup::*;
+        matches!(self, TooLarge(_) | Unsupported { .. } | Undecodable(_) | Unencodable(_))
+    }
+}
+
+/// Bytes that have arrived and are not yet being served.
+#[derive(Default)]
+struct Inbox(BytesMut);
+
+/// What is known of the next request before it is decoded.
+struct Frame {
+    len: usize,
+    is_produce: bool,
+}
+
+impl Inbox {
+    /// The next request, once all of it is here.
+    fn peek(&self) -> Result<Option<Frame>, Hangup> {
+        let Some(mut start) = self.0.get(..LENGTH_BYTES + 2) else { return Ok(None) };
+        let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
+        if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
+            return Err(Hangup::TooLarge(len));
+        }
+        Ok((self.0.len() >= LENGTH_BYTES + len).then_some(Frame { len, is_produce }))
+    }
+
+    fn take(&mut self, frame: &Frame) -> Bytes {
+        self.0.advance(LENGTH_BYTES);
+        self.0.split_to(frame.len).freeze()
+    }
+
+    /// False at the end of the stream. Cancel-safe.
+    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<bool> {
+        if self.0.capacity() - self.0.len() < READ_BYTES / 8 {
+            self.0.reserve(READ_BYTES.max(self.0.len()));
+        }
+        Ok(stream.read_buf(&mut self.0).await? > 0)
+    }
+}
+
+pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, caller: &Caller<'_>) -> Hangup {
+    let Err(hangup) = converse(stream, caller).await;
+    hangup
+}
+
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    caller: &Caller<'_>,
+) -> Result<std::convert::Infallible, Hangup> {
+    let mut inbox = Inbox::default();
+    let mut in_flight = FuturesOrdered::new();
+    let (mut bytes_in_flight, mut only_produces) = (0, true);
+    let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
+    let mut was_active = false;
+    loop {
+        let is_backed_up = loop {
+            let Some(frame) = inbox.peek()? else { break false };
+            let has_room =
+                in_flight.len() < MAX_REQUESTS_IN_FLIGHT && bytes_in_flight < MAX_BYTES_IN_FLIGHT;
+            if !(in_flight.is_empty() || frame.is_produce && only_produces && has_room) {
+                break true;
+            }
+            let answer = api::start(caller, inbox.take(&frame)).await?;
+            in_flight.push_back(answer.map(move |answer| (frame.len, answer)));
+            (bytes_in_flight, only_produces) = (bytes_in_flight + frame.len, frame.is_produce);
+            was_active = true;
+        };
+        tokio::select! {
+            biased;
+            Some(first) = in_flight.next() => {
+                let (mut output, mut next) = (BytesMut::new(), Some(first));
+                while let Some((len, answer)) = next {
+                    bytes_in_flight -= len;
+                    output.unsplit(answer?);
+                    next = in_flight.next().now_or_never().flatten();
+                }
+                let written = async { stream.write_all(&output).await.and(stream.flush().await) };
+                timeout(WRITE_PATIENCE, written).await.map_err(|_| Hangup::Idle)??;
+            }
+            is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {
+                return Err(Hangup::Closed);
+            },
+            _ = idle_check.tick() => if !std::mem::take(&mut was_active) && in_flight.is_empty() {
+                return Err(Hangup::Idle);
+            },
+        }
+    }
+}

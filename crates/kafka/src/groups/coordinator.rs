@@ -1,0 +1,195 @@
+//! All the groups of one shard. No I/O and no clock: `now` is monotonic time.
+//!
+//! Answers reflect changes that are not logged yet. Whoever drives this must save what
+//! [`Coordinator::take_changes`] gives before passing on any answer but a heartbeat's.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, *};
+use tokio::sync::oneshot;
+
+use super::group::Group;
+use super::member::answer;
+use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
+
+const MAX_GROUPS: usize = 50_000;
+const MAX_NAME_BYTES: usize = 1024;
+const MAX_PROTOCOLS: usize = 32;
+const SESSION_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(30 * 60);
+/// How long a group without members keeps its offsets. A new coordinator starts counting afresh.
+pub const OFFSET_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How long a group with neither members nor offsets is remembered.
+const VACANT_RETENTION: Duration = Duration::from_secs(10 * 60);
+
+/// An answer that comes when other members have done their part.
+pub type Pending<T> = oneshot::Receiver<Result<T, ResponseError>>;
+
+#[derive(Debug)]
+pub struct Coordinator {
+    /// The writer's instance, which makes member ids unique across coordinators.
+    instance: u64,
+    joins: u64,
+    groups: BTreeMap<String, Group>,
+    /// Includes `changes`.
+    ledger: Ledger,
+    changes: Vec<Change>,
+}
+
+impl Coordinator {
+    /// Takes over from what was logged. Every member gets a whole session to find its way here.
+    pub fn resume(now: Duration, instance: u64, ledger: Ledger) -> Self {
+        let resume =
+            |(name, it): (&String, &Roster)| (name.clone(), Group::resume(now, it.clone()));
+        let groups = ledger.rosters().map(resume).collect();
+        Self { instance, joins: 0, groups, ledger, changes: Vec::new() }
+    }
+
+    pub fn join(&mut self, now: Duration, name: &str, join: Join) -> Pending<Admission> {
+        let (reply, pending) = oneshot::channel();
+        self.joins += 1;
+        let fresh_id = format!("{:.100}-{}-{}", join.profile.client_id, self.instance, self.joins);
+        let group = if !SESSION_TIMEOUTS.contains(&join.profile.session_timeout) {
+            Err(InvalidSessionTimeout)
+        } else if join.profile.protocols.len() > MAX_PROTOCOLS {
+            Err(InconsistentGroupProtocol)
+        } else if join.member.is_empty() {
+            self.find_or_found(now, name)
+        } else {
+            self.find(name)
+        };
+        match group {
+            Ok(group) => group.join(now, join, fresh_id, reply),
+            Err(error) => answer(reply, Err(error)),
+        }
+        self.collect_roster(name);
+        pending
+    }
+
+    pub fn sync(
+        &mut self,
+        now: Duration,
+        name: &str,
+        who: Identity<'_>,
+        assignments: BTreeMap<String, Bytes>,
+    ) -> Pending<Bytes> {
+        let (reply, pending) = oneshot::channel();
+        match self.find(name) {
+            Ok(group) => group.sync(now, who, assignments, reply),
+            Err(error) => answer(reply, Err(error)),
+        }
+        self.collect_roster(name);
+        pending
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        now: Duration,
+        name: &str,
+        who: Identity<'_>,
+    ) -> Result<(), ResponseError> {
+        self.find(name)?.heartbeat(now, who)
+    }
+
+    pub fn leave(
+        &mut self,
+        now: Duration,
+        name: &str,
+        member: &str,
+        instance: Option<&str>,
+    ) -> Result<(), ResponseError> {
+        self.find(name)?.leave(now, member, instance)?;
+        self.collect_roster(name);
+        Ok(())
+    }
+
+    pub fn commit(
+        &mut self,
+        now: Duration,
+        name: &str,
+        who: Identity<'_>,
+        offsets: Vec<(Partition, Committed)>,
+    ) -> Result<(), ResponseError> {
+        let group =
+            if who.generation < 0 { self.find_or_found(now, name) } else { self.find(name) };
+        group?.allow_commit(now, who)?;
+        Change::committing(name, offsets).for_each(|change| self.record(change));
+        Ok(())
+    }
+
+    pub fn delete(&mut self, now: Duration, name: &str) -> Result<(), ResponseError> {
+        self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
+        self.remove(name.into());
+        Ok(())
+    }
+
+    pub fn describe(&self, name: &str) -> Option<GroupView> {
+        self.groups.get(name).map(Group::view)
+    }
+
+    pub fn list(&self) -> Vec<(String, GroupView)> {
+        self.groups.iter().map(|(name, group)| (name.clone(), group.view())).collect()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The whole ledger as changes, less the offsets in streams that are gone.
+    pub fn snapshot(&mut self, is_dead_space: impl Fn(u32) -> bool) -> Vec<Change> {
+        self.ledger.forget_spaces(is_dead_space);
+        self.ledger.snapshot()
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        let (mut rosters, mut expired) = (Vec::new(), Vec::new());
+        for (name, group) in &mut self.groups {
+            group.handle_tick(now);
+            rosters.extend(group.take_unsaved().map(|it| Change::Roster(name.clone(), it)));
+            let is_vacant = || self.ledger.offsets(name).is_none_or(BTreeMap::is_empty);
+            let unused = group.unused_for(now).unwrap_or_default();
+            if unused > OFFSET_RETENTION || unused > VACANT_RETENTION && is_vacant() {
+                expired.push(name.clone());
+            }
+        }
+        rosters.into_iter().for_each(|change| self.record(change));
+        expired.into_iter().for_each(|name| self.remove(name));
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn find(&mut self, name: &str) -> Result<&mut Group, ResponseError> {
+        self.groups.get_mut(name).ok_or(UnknownMemberId)
+    }
+
+    fn find_or_found(&mut self, now: Duration, name: &str) -> Result<&mut Group, ResponseError> {
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            return Err(InvalidGroupId);
+        }
+        if self.groups.len() >= MAX_GROUPS && !self.groups.contains_key(name) {
+            return Err(GroupMaxSizeReached);
+        }
+        Ok(self.groups.entry(name.into()).or_insert_with(|| Group::resume(now, Roster::default())))
+    }
+
+    fn remove(&mut self, name: String) {
+        self.groups.remove(&name);
+        self.record(Change::Deleted(name));
+    }
+
+    fn collect_roster(&mut self, name: &str) {
+        if let Some(roster) = self.groups.get_mut(name).and_then(Group::take_unsaved) {
+            self.record(Change::Roster(name.into(), roster));
+        }
+    }
+
+    fn record(&mut self, change: Change) {
+        self.ledger.apply(change.clone());
+        self.changes.push(change);
+    }
+}

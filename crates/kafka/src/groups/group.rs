@@ -1,0 +1,372 @@
+//! One group under Kafka's classic protocol.
+//!
+//! ```text
+//! Empty ──join──► Joining ──all have joined──► Syncing ──leader assigns──► Stable
+//!                    ▲────── a member joins, leaves or falls silent ──────────┘
+//! ```
+//!
+//! Only `Empty` and `Stable` are ever saved. A coordinator that takes over in between resumes the
+//! generation before, which is safe because no assignment of the new one had been handed out.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, *};
+
+use super::member::{Member, Reply, answer};
+use super::{Admission, Identity, Join, Joined, MemberView, Roster};
+
+/// How long the first member waits for others that were started with it.
+pub const GATHERING: Duration = Duration::from_millis(250);
+
+const MAX_MEMBERS: usize = 2000;
+/// The limit on all profiles, and again on all assignments, so that a roster fits in one record.
+const MAX_ROSTER_PART_BYTES: usize = 3 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Empty,
+    Joining { not_before: Duration, deadline: Duration },
+    Syncing { deadline: Duration },
+    Stable,
+}
+
+/// A group as an operator sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupView {
+    /// Kafka's name for its phase.
+    pub state: &'static str,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub members: Vec<MemberView>,
+}
+
+#[derive(Debug)]
+pub struct Group {
+    phase: Phase,
+    generation: i32,
+    protocol_type: String,
+    protocol: String,
+    leader: String,
+    members: BTreeMap<String, Member>,
+    /// Ids that were handed to newcomers, and when each lapses.
+    invited: BTreeMap<String, Duration>,
+    /// When it last had a member or a commit.
+    used: Duration,
+    /// A roster that must be logged before anyone hears of it.
+    unsaved: Option<Roster>,
+}
+
+impl Group {
+    pub fn resume(now: Duration, roster: Roster) -> Self {
+        let Roster { generation, protocol_type, protocol, leader, members } = roster;
+        let member = |(id, (profile, assignment))| (id, Member::new(now, profile, assignment));
+        Self {
+            phase: if members.is_empty() { Phase::Empty } else { Phase::Stable },
+            generation,
+            protocol_type,
+            protocol,
+            leader,
+            members: members.into_iter().map(member).collect(),
+            invited: BTreeMap::new(),
+            used: now,
+            unsaved: None,
+        }
+    }
+
+    /// `fresh_id` is used if the member has none.
+    pub fn join(&mut self, now: Duration, join: Join, fresh_id: String, reply: Reply<Admission>) {
+        let former = match self.check_join(&join) {
+            Ok(former) => former,
+            Err(error) => return answer(reply, Err(error)),
+        };
+        let Join { member, takes_invitation, protocol_type, profile } = join;
+        if member.is_empty() && takes_invitation && profile.instance.is_none() {
+            self.invited.insert(fresh_id.clone(), now + profile.session_timeout);
+            return answer(reply, Ok(Admission::Invited(fresh_id)));
+        }
+        let is_restart = member.is_empty() && former.is_some();
+        let id = if member.is_empty() { fresh_id } else { member };
+        self.invited.remove(&id);
+
+        let mut member = Member::new(now, profile, Bytes::new());
+        let mut keeps_place = false;
+        if let Some(mut earlier) = former.as_ref().and_then(|id| self.members.remove(id)) {
+            earlier.interrupt(if is_restart { FencedInstanceId } else { RebalanceInProgress });
+            let is_unchanged = earlier.profile.protocols == member.profile.protocols;
+            keeps_place = match self.phase {
+                Phase::Stable if is_restart => member.profile.metadata(&self.protocol).is_some(),
+                // The leader joins again when it sees a reason to make new assignments.
+                Phase::Stable => is_unchanged && id != self.leader,
+                Phase::Syncing { .. } => is_unchanged && !is_restart,
+                Phase::Empty | Phase::Joining { .. } => false,
+            };
+            member.assignment = earlier.assignment;
+        }
+        self.protocol_type = protocol_type;
+
+        if keeps_place {
+            self.members.insert(id.clone(), member);
+            // A restarted leader is told its former id as the leader's, so it assigns nothing.
+            answer(reply, Ok(self.admission(&id)));
+            if is_restart {
+                if former.as_ref() == Some(&self.leader) {
+                    self.leader = id;
+                }
+                self.save();
+            }
+        } else {
+            member.joining = Some(reply);
+            self.members.insert(id, member);
+            self.rebalance(now);
+        }
+    }
+
+    /// Gives the id under which the joiner is a member already, if it is one.
+    fn check_join(&self, join: &Join) -> Result<Option<String>, ResponseError> {
+        let instance = join.profile.instance.as_deref();
+        let former = if join.member.is_empty() {
+            self.holder_of(instance)
+        } else if instance.is_none() && self.invited.contains_key(&join.member) {
+            None
+        } else {
+            self.check_member(&join.member, instance)?;
+            Some(&join.member)
+        };
+        let others = || self.members.iter().filter(|&(id, _)| Some(id) != former);
+        let all_speak = |name| others().all(|(_, other)| other.profile.metadata(name).is_some());
+        let is_compatible = !join.protocol_type.is_empty()
+            && (self.members.is_empty() || join.protocol_type == self.protocol_type)
+            && join.profile.protocols.iter().any(|(name, _)| all_speak(name));
+        let weight: usize = others().map(|(id, other)| id.len() + other.profile.weight()).sum();
+        let is_full = weight + join.profile.weight() > MAX_ROSTER_PART_BYTES
+            || join.member.is_empty() && others().count() + self.invited.len() >= MAX_MEMBERS;
+        match (is_compatible, is_full) {
+            (false, _) => Err(InconsistentGroupProtocol),
+            (true, true) => Err(GroupMaxSizeReached),
+            (true, false) => Ok(former.cloned()),
+        }
+    }
+
+    pub fn sync(
+        &mut self,
+        now: Duration,
+        who: Identity<'_>,
+        assignments: BTreeMap<String, Bytes>,
+        reply: Reply<Bytes>,
+    ) {
+        let phase = self.phase;
+        let member = match self.hear_from(now, who) {
+            Ok(member) => member,
+            Err(error) => return answer(reply, Err(error)),
+        };
+        match phase {
+            Phase::Empty | Phase::Joining { .. } => answer(reply, Err(RebalanceInProgress)),
+            Phase::Stable => answer(reply, Ok(member.assignment.clone())),
+            Phase::Syncing { .. } => {
+                member.interrupt(RebalanceInProgress);
+                if assignments.values().map(Bytes::len).sum::<usize>() > MAX_ROSTER_PART_BYTES {
+                    return answer(reply, Err(GroupMaxSizeReached));
+                }
+                member.syncing = Some(reply);
+                if who.member == self.leader {
+                    self.assign(now, &assignments);
+                }
+            }
+        }
+    }
+
+    pub fn heartbeat(&mut self, now: Duration, who: Identity<'_>) -> Result<(), ResponseError> {
+        self.hear_from(now, who)?;
+        if matches!(self.phase, Phase::Joining { .. }) { Err(RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// A static member may be named by its instance alone.
+    pub fn leave(
+        &mut self,
+        now: Duration,
+        member: &str,
+        instance: Option<&str>,
+    ) -> Result<(), ResponseError> {
+        if self.invited.remove(member).is_some() {
+            return Ok(());
+        }
+        let holder = self.holder_of(instance).filter(|_| member.is_empty());
+        let id = holder.map_or(member, String::as_str).to_owned();
+        self.check_member(&id, instance)?;
+        self.dismiss(now, |other, _| other == id);
+        Ok(())
+    }
+
+    /// Offsets are taken from the current generation, or from anyone while there are no members.
+    pub fn allow_commit(&mut self, now: Duration, who: Identity<'_>) -> Result<(), ResponseError> {
+        if who.generation >= 0 || !self.members.is_empty() {
+            self.hear_from(now, who)?;
+        }
+        self.used = now;
+        if matches!(self.phase, Phase::Syncing { .. }) { Err(RebalanceInProgress) } else { Ok(()) }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.invited.retain(|_, lapses| now < *lapses);
+        let is_overdue = matches!(
+            self.phase,
+            Phase::Joining { deadline, .. } | Phase::Syncing { deadline } if now >= deadline
+        );
+        self.dismiss(now, |_, it| !it.is_waiting() && (is_overdue || it.is_silent(now)));
+        self.start_generation_if_ready(now);
+    }
+
+    /// For how long it has had no members and no commits.
+    pub fn unused_for(&self, now: Duration) -> Option<Duration> {
+        let is_empty = self.phase == Phase::Empty && self.invited.is_empty();
+        is_empty.then(|| now.saturating_sub(self.used))
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<Roster> {
+        self.unsaved.take()
+    }
+
+    pub fn view(&self) -> GroupView {
+        GroupView {
+            state: match self.phase {
+                Phase::Empty => "Empty",
+                Phase::Joining { .. } => "PreparingRebalance",
+                Phase::Syncing { .. } => "CompletingRebalance",
+                Phase::Stable => "Stable",
+            },
+            protocol_type: self.protocol_type.clone(),
+            protocol: self.protocol.clone(),
+            members: self.member_views(),
+        }
+    }
+
+    fn member_views(&self) -> Vec<MemberView> {
+        self.members.iter().map(|(id, member)| member.view(id, &self.protocol)).collect()
+    }
+
+    fn holder_of(&self, instance: Option<&str>) -> Option<&String> {
+        let instance = Some(instance?);
+        let mut members = self.members.iter();
+        members.find(|(_, it)| it.profile.instance.as_deref() == instance).map(|(id, _)| id)
+    }
+
+    fn check_member(&self, id: &str, instance: Option<&str>) -> Result<(), ResponseError> {
+        match self.holder_of(instance) {
+            Some(holder) if holder != id => Err(FencedInstanceId),
+            _ if self.members.contains_key(id) => Ok(()),
+            _ => Err(UnknownMemberId),
+        }
+    }
+
+    fn hear_from(&mut self, now: Duration, who: Identity) -> Result<&mut Member, ResponseError> {
+        self.check_member(who.member, who.instance)?;
+        if who.generation != self.generation {
+            return Err(IllegalGeneration);
+        }
+        let member = self.members.get_mut(who.member).ok_or(UnknownMemberId)?;
+        member.heard = now;
+        Ok(member)
+    }
+
+    fn dismiss(&mut self, now: Duration, goes: impl Fn(&str, &Member) -> bool) {
+        let gone = self.members.extract_if(.., |id, member| goes(id, member));
+        if gone.map(|(_, mut member)| member.interrupt(UnknownMemberId)).count() > 0 {
+            self.rebalance(now);
+        }
+    }
+
+    fn rebalance(&mut self, now: Duration) {
+        if !matches!(self.phase, Phase::Joining { .. }) {
+            let not_before = if self.phase == Phase::Empty { now + GATHERING } else { now };
+            self.phase = Phase::Joining { not_before, deadline: self.deadline(now) };
+            for member in self.members.values_mut() {
+                if let Some(reply) = member.syncing.take() {
+                    member.heard = now;
+                    answer(reply, Err(RebalanceInProgress));
+                }
+            }
+        }
+        self.start_generation_if_ready(now);
+    }
+
+    fn deadline(&self, now: Duration) -> Duration {
+        let timeouts = self.members.values().map(|member| member.profile.rebalance_timeout);
+        now + timeouts.max().unwrap_or_default()
+    }
+
+    fn start_generation_if_ready(&mut self, now: Duration) {
+        let Phase::Joining { not_before, .. } = self.phase else { return };
+        if now < not_before || self.members.values().any(|member| member.joining.is_none()) {
+            return;
+        }
+        self.generation = self.generation.checked_add(1).unwrap_or(1);
+        self.used = now;
+        self.protocol = self.elect_protocol().unwrap_or_default();
+        if !self.members.contains_key(&self.leader) {
+            self.leader = self.members.keys().next().cloned().unwrap_or_default();
+        }
+        if self.members.is_empty() {
+            self.phase = Phase::Empty;
+            return self.save();
+        }
+        self.phase = Phase::Syncing { deadline: self.deadline(now) };
+        let admissions: Vec<_> = self.members.keys().map(|id| self.admission(id)).collect();
+        for (member, admission) in self.members.values_mut().zip(admissions) {
+            member.heard = now;
+            if let Some(reply) = member.joining.take() {
+                answer(reply, Ok(admission));
+            }
+        }
+    }
+
+    /// Each member votes for its favourite among the protocols that all of them speak.
+    fn elect_protocol(&self) -> Option<String> {
+        let profiles = || self.members.values().map(|member| &member.profile);
+        let names = profiles().next()?.protocols.iter().map(|(name, _)| name);
+        let common: Vec<_> =
+            names.filter(|name| profiles().all(|it| it.metadata(name).is_some())).collect();
+        let favourites: Vec<_> = profiles()
+            .filter_map(|it| it.protocols.iter().find(|(name, _)| common.contains(&name)))
+            .collect();
+        let votes = |name: &String| favourites.iter().filter(|(it, _)| it == name).count();
+        common.into_iter().min_by_key(|name| Reverse(votes(name))).cloned()
+    }
+
+    fn admission(&self, id: &str) -> Admission {
+        Admission::Joined(Joined {
+            generation: self.generation,
+            protocol: self.protocol.clone(),
+            leader: self.leader.clone(),
+            member: id.into(),
+            members: if id == self.leader { self.member_views() } else { Vec::new() },
+        })
+    }
+
+    fn assign(&mut self, now: Duration, assignments: &BTreeMap<String, Bytes>) {
+        self.phase = Phase::Stable;
+        for (id, member) in &mut self.members {
+            member.assignment = assignments.get(id).cloned().unwrap_or_default();
+            if let Some(reply) = member.syncing.take() {
+                member.heard = now;
+                answer(reply, Ok(member.assignment.clone()));
+            }
+        }
+        self.save();
+    }
+
+    fn save(&mut self) {
+        let entry = |(id, it): (&String, &Member)| {
+            (id.clone(), (it.profile.clone(), it.assignment.clone()))
+        };
+        self.unsaved = Some(Roster {
+            generation: self.generation,
+            protocol_type: self.protocol_type.clone(),
+            protocol: self.protocol.clone(),
+            leader: self.leader.clone(),
+            members: self.members.iter().map(entry).collect(),
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! A shard's [`Ledger`] in the log: a local tag of [`Change`]s, with one fenced writer.
+
+use tagline_log::{
+    Client, Failure, Order, Position, ReadError, ReadSpec, Record, RecordError, ShardId, Tag,
+    Writer, WriterId, WriterSpec,
+};
+
+use super::{Change, Ledger};
+
+const SPACE: u32 = 1;
+const WRITER: WriterId = WriterId(101);
+
+/// A record takes further changes until it has this size.
+const RECORD_BYTES: usize = 512 << 10;
+/// What a record costs the log besides its bytes.
+const RECORD_OVERHEAD_BYTES: usize = 64;
+/// A snapshot is due once the tag holds this much more than twice the last one.
+const SLACK_BYTES: usize = 256 << 10;
+
+/// Why a journal cannot be used any more.
+#[derive(Debug, thiserror::Error)]
+pub enum JournalError {
+    #[error(transparent)]
+    Log(#[from] Failure),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error("a change to a group cannot be encoded or decoded: {0}")]
+    Format(#[from] postcard::Error),
+}
+
+pub struct Journal {
+    client: Client,
+    tag: Tag,
+    writer: Writer,
+    retained_bytes: usize,
+    snapshot_bytes: usize,
+}
+
+impl Journal {
+    /// Ends all earlier coordinators of `shard`, and then reads all that they wrote.
+    pub async fn take_over(
+        client: Client,
+        shard: ShardId,
+        term: u64,
+    ) -> Result<(Self, Ledger), JournalError> {
+        let tag = Tag::local(shard, SPACE, 0);
+        let spec = WriterSpec { id: WRITER, home: shard, claim: term, reserved: true };
+        let writer = client.writer(spec).await?;
+        let (mut ledger, mut retained_bytes) = (Ledger::default(), 0);
+        if let Some(last) = writer.fence().last {
+            let (through, order) = (Some(last.stamp), Order::Ahead);
+            let mut reader = client.reader(ReadSpec { through, order, ..ReadSpec::new([tag]) });
+            while let Some(batch) = reader.next().await? {
+                for slice in batch.slices {
+                    retained_bytes += slice.data.len() + RECORD_OVERHEAD_BYTES;
+                    let mut rest = &slice.data[..];
+                    while !rest.is_empty() {
+                        let change;
+                        (change, rest) = postcard::take_from_bytes(rest)?;
+                        ledger.apply(change);
+                    }
+                }
+            }
+        }
+        Ok((Self { client, tag, writer, retained_bytes, snapshot_bytes: 0 }, ledger))
+    }
+
+    pub fn instance(&self) -> u64 {
+        self.writer.fence().instance
+    }
+
+    /// Saves changes in order, and gives the position of the first. Even with none, success
+    /// proves that no other coordinator had taken over when this was called.
+    pub async fn save(&mut self, changes: &[Change]) -> Result<Position, JournalError> {
+        let mut records = vec![Vec::new()];
+        for change in changes {
+            let open = records.pop_if(|record| record.len() < RECORD_BYTES).unwrap_or_default();
+            records.push(postcard::to_extend(change, open)?);
+        }
+        let mut appends = Vec::new();
+        for data in records {
+            self.retained_bytes += data.len() + RECORD_OVERHEAD_BYTES;
+            appends.push(self.writer.append(Record::new().with(self.tag, data)).await?);
+        }
+        Ok(futures::future::try_join_all(appends).await?[0])
+    }
+
+    pub fn wants_snapshot(&self) -> bool {
+        self.retained_bytes > 2 * self.snapshot_bytes + SLACK_BYTES
+    }
+
+    /// Saves the whole ledger, and only then trims what came before it.
+    pub async fn replace_with(&mut self, snapshot: &[Change]) -> Result<(), JournalError> {
+        self.retained_bytes = 0;
+        let start = self.save(snapshot).await?;
+        self.snapshot_bytes = self.retained_bytes;
+        Ok(self.client.trim(self.tag, start.stamp.previous()).await?)
+    }
+}

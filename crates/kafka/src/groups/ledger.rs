@@ -1,0 +1,135 @@
+//! What outlives a coordinator: each group's last settled roster, and its committed offsets.
+//!
+//! Every [`Change`] overwrites, so a snapshot needs no format of its own. It is the whole ledger
+//! written out again as changes, and one that a crash cuts short does no harm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Offsets in one change. With the limit on their metadata, this keeps a change to about a MiB.
+const OFFSETS_PER_CHANGE: usize = 256;
+
+/// A topic's name and a partition of it.
+pub type Partition = (String, i32);
+
+/// How far a group has come in one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The stream's space, which tells it from a later stream of the same name.
+    pub space: u32,
+    pub offset: i64,
+    pub metadata: String,
+}
+
+/// A group's members, once they have all been given their assignments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub generation: i32,
+    pub protocol_type: String,
+    pub protocol: String,
+    pub leader: String,
+    pub members: BTreeMap<String, (Profile, Bytes)>,
+}
+
+/// What a member said of itself when it joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    /// Set by a static member, which keeps its place across its own restarts.
+    pub instance: Option<String>,
+    pub client_id: String,
+    pub host: String,
+    pub session_timeout: Duration,
+    pub rebalance_timeout: Duration,
+    /// Names and metadata, the preferred first.
+    pub protocols: Vec<(String, Bytes)>,
+}
+
+impl Profile {
+    /// The member's metadata for a protocol, if it speaks that one.
+    pub fn metadata(&self, protocol: &str) -> Option<&Bytes> {
+        self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
+    }
+
+    /// About how many bytes it takes in the log.
+    pub fn weight(&self) -> usize {
+        let protocols = self.protocols.iter().map(|(name, data)| name.len() + data.len() + 8);
+        let instance = self.instance.as_ref().map_or(0, String::len);
+        64 + instance + self.client_id.len() + self.host.len() + protocols.sum::<usize>()
+    }
+}
+
+/// One step of the ledger, as it is logged. Each names its group first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Roster(String, Roster),
+    Offsets(String, Vec<(Partition, Committed)>),
+    Deleted(String),
+}
+
+impl Change {
+    /// Changes of bounded size that together commit all these offsets.
+    pub fn committing(
+        group: &str,
+        offsets: impl IntoIterator<Item = (Partition, Committed)>,
+    ) -> impl Iterator<Item = Self> {
+        let mut offsets = offsets.into_iter();
+        std::iter::from_fn(move || {
+            let some: Vec<_> = offsets.by_ref().take(OFFSETS_PER_CHANGE).collect();
+            (!some.is_empty()).then(|| Self::Offsets(group.into(), some))
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Account {
+    roster: Roster,
+    offsets: BTreeMap<Partition, Committed>,
+}
+
+/// The lasting state of all the groups of one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ledger {
+    accounts: BTreeMap<String, Account>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Roster(group, roster) => {
+                self.accounts.entry(group).or_default().roster = roster;
+            }
+            Change::Offsets(group, offsets) => {
+                self.accounts.entry(group).or_default().offsets.extend(offsets);
+            }
+            Change::Deleted(group) => drop(self.accounts.remove(&group)),
+        }
+    }
+
+    pub fn rosters(&self) -> impl Iterator<Item = (&String, &Roster)> {
+        self.accounts.iter().map(|(group, account)| (group, &account.roster))
+    }
+
+    pub fn offsets(&self, group: &str) -> Option<&BTreeMap<Partition, Committed>> {
+        self.accounts.get(group).map(|account| &account.offsets)
+    }
+
+    /// Forgets the offsets in streams that are gone. This need not be logged: they stay gone.
+    pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
+        for account in self.accounts.values_mut() {
+            account.offsets.retain(|_, committed| !is_dead(committed.space));
+        }
+    }
+
+    /// Changes that rebuild this ledger from nothing.
+    pub fn snapshot(&self) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (group, account) in &self.accounts {
+            changes.push(Change::Roster(group.clone(), account.roster.clone()));
+            changes.extend(Change::committing(group, account.offsets.clone()));
+        }
+        changes
+    }
+}

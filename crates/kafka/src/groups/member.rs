@@ -1,0 +1,113 @@
+//! One member of a group, and what it sends and is told while it joins.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use tokio::sync::oneshot;
+
+use super::Profile;
+
+/// Where an answer goes that must wait for other members.
+pub type Reply<T> = oneshot::Sender<Result<T, ResponseError>>;
+
+/// Gives an answer. Whoever has hung up will ask again, or time out.
+pub fn answer<T>(reply: Reply<T>, result: Result<T, ResponseError>) {
+    let _ = reply.send(result);
+}
+
+/// Who a request says it is from.
+#[derive(Clone, Copy, Debug)]
+pub struct Identity<'a> {
+    pub member: &'a str,
+    pub instance: Option<&'a str>,
+    pub generation: i32,
+}
+
+/// A wish to be in a group's next generation.
+#[derive(Clone, Debug)]
+pub struct Join {
+    /// Empty for a newcomer.
+    pub member: String,
+    /// Whether a newcomer can be sent back with an id, so that its retries add no ghosts.
+    pub takes_invitation: bool,
+    pub protocol_type: String,
+    pub profile: Profile,
+}
+
+/// The answer to a [`Join`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Ask again, with this member id.
+    Invited(String),
+    Joined(Joined),
+}
+
+/// A member's place in a generation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Joined {
+    pub generation: i32,
+    pub protocol: String,
+    pub leader: String,
+    pub member: String,
+    /// For the leader alone: everyone, so that it can make their assignments.
+    pub members: Vec<MemberView>,
+}
+
+/// A member as others see it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberView {
+    pub id: String,
+    pub instance: Option<String>,
+    pub client_id: String,
+    pub host: String,
+    pub metadata: Bytes,
+    pub assignment: Bytes,
+}
+
+#[derive(Debug)]
+pub struct Member {
+    pub profile: Profile,
+    pub assignment: Bytes,
+    pub heard: Duration,
+    /// Its join, while that waits for the other members'.
+    pub joining: Option<Reply<Admission>>,
+    /// Its sync, while that waits for the leader's.
+    pub syncing: Option<Reply<Bytes>>,
+}
+
+impl Member {
+    pub fn new(now: Duration, profile: Profile, assignment: Bytes) -> Self {
+        Self { profile, assignment, heard: now, joining: None, syncing: None }
+    }
+
+    /// A member that is waiting for an answer sends no heartbeats, and is not expected to.
+    pub fn is_waiting(&self) -> bool {
+        self.joining.is_some() || self.syncing.is_some()
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        now > self.heard + self.profile.session_timeout
+    }
+
+    /// Refuses whatever it is waiting for.
+    pub fn interrupt(&mut self, error: ResponseError) {
+        if let Some(reply) = self.joining.take() {
+            answer(reply, Err(error));
+        }
+        if let Some(reply) = self.syncing.take() {
+            answer(reply, Err(error));
+        }
+    }
+
+    pub fn view(&self, id: &str, protocol: &str) -> MemberView {
+        MemberView {
+            id: id.into(),
+            instance: self.profile.instance.clone(),
+            client_id: self.profile.client_id.clone(),
+            host: self.profile.host.clone(),
+            metadata: self.profile.metadata(protocol).cloned().unwrap_or_default(),
+            assignment: self.assignment.clone(),
+        }
+    }
+}

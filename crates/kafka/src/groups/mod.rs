@@ -1,0 +1,28 @@
+//! Consumer groups, under Kafka's classic protocol.
+//!
+//! A group belongs to one data shard, and its coordinator is that shard's leader. [`Coordinator`]
+//! is the whole logic, without I/O. A `seat` runs one, and its `journal` keeps the [`Ledger`] in
+//! the log as a fenced writer, so two coordinators can never both be answering.
+
+mod coordinator;
+mod group;
+mod journal;
+mod ledger;
+mod member;
+mod seat;
+#[cfg(test)]
+mod tests;
+
+pub use coordinator::Coordinator;
+pub use group::GroupView;
+pub use ledger::{Change, Committed, Ledger, Partition, Profile, Roster};
+pub use member::{Admission, Identity, Join, Joined, MemberView};
+pub use seat::Seats;
+use tagline_control::Catalog;
+use tagline_log::ShardId;
+
+/// The shard that keeps a group. It never changes, as a cluster's shards are fixed at its birth.
+pub fn shard_of(catalog: &Catalog, group: &str) -> ShardId {
+    let shards = catalog.data_shards();
+    shards[crc_fast::crc32_iscsi(group.as_bytes()) as usize % shards.len()]
+}

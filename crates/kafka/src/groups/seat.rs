@@ -1,0 +1,187 @@
+//! Running a coordinator for each data shard that this node leads.
+//!
+//! An answer is held until a record appended after it was made is saved. That makes what it reports
+//! durable, and proves that it came from the current coordinator. Answers that wait together share
+//! one record.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, NotCoordinator};
+use parking_lot::Mutex;
+use tagline_log::ShardId;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::coordinator::Pending;
+use super::journal::{Journal, JournalError};
+use super::{Change, Coordinator, shard_of};
+use crate::Host;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// This node's coordinators.
+#[derive(Clone)]
+pub struct Seats {
+    host: Host,
+    seats: Arc<Mutex<BTreeMap<ShardId, Arc<Seat>>>>,
+}
+
+/// One coordinator, for as long as it lasts.
+pub struct Seat {
+    /// None once it has ended, which fails all that waited for it.
+    desk: Mutex<Option<Desk>>,
+    has_waiters: Notify,
+    epoch: Instant,
+}
+
+struct Desk {
+    coordinator: Coordinator,
+    /// Told when the next record is saved.
+    waiters: Vec<oneshot::Sender<()>>,
+}
+
+impl Seats {
+    pub fn start(host: Host) -> Self {
+        let seats = Self { host, seats: Arc::default() };
+        tokio::spawn(seats.clone().follow_leadership());
+        seats
+    }
+
+    /// The coordinator of `group`, if that is here.
+    pub fn of_group(&self, group: &str) -> Result<Arc<Seat>, ResponseError> {
+        let shard = shard_of(&self.host.catalog.borrow(), group);
+        self.of_shard(shard)
+    }
+
+    /// The coordinator of the groups of `shard`, if that is here.
+    pub fn of_shard(&self, shard: ShardId) -> Result<Arc<Seat>, ResponseError> {
+        if !self.host.leading.borrow().contains_key(&shard) {
+            return Err(NotCoordinator);
+        }
+        self.seats.lock().get(&shard).cloned().ok_or(CoordinatorLoadInProgress)
+    }
+
+    async fn follow_leadership(mut self) {
+        if self.host.catalog.wait_for(|catalog| catalog.version > 0).await.is_err() {
+            return;
+        }
+        let mut terms: BTreeMap<(ShardId, u64), JoinHandle<()>> = BTreeMap::new();
+        loop {
+            let mut leading = self.host.leading.borrow_and_update().clone();
+            let data_shards = self.host.catalog.borrow().data_shards();
+            leading.retain(|shard, _| data_shards.contains(shard));
+            let is_over = |&(shard, term): &_, _: &mut _| leading.get(&shard) != Some(&term);
+            for ((shard, _), task) in terms.extract_if(.., is_over).collect::<Vec<_>>() {
+                task.abort();
+                drop(task.await);
+                self.vacate(shard);
+            }
+            for (shard, term) in leading {
+                let start = || tokio::spawn(self.clone().serve_term(shard, term));
+                terms.entry((shard, term)).or_insert_with(start);
+            }
+            if self.host.leading.changed().await.is_err() {
+                return terms.values().for_each(JoinHandle::abort);
+            }
+        }
+    }
+
+    async fn serve_term(self, shard: ShardId, term: u64) {
+        loop {
+            let Err(error) = self.coordinate(shard, term).await;
+            tracing::debug!(%shard, "the group coordinator starts afresh: {error}");
+            self.vacate(shard);
+            sleep(TICK).await;
+        }
+    }
+
+    async fn coordinate(&self, shard: ShardId, term: u64) -> Result<Infallible, JournalError> {
+        let client = self.host.client.clone();
+        let (mut journal, ledger) = Journal::take_over(client, shard, term).await?;
+        let coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger);
+        let seat = Arc::new(Seat {
+            desk: Mutex::new(Some(Desk { coordinator, waiters: Vec::new() })),
+            has_waiters: Notify::new(),
+            epoch: Instant::now(),
+        });
+        self.seats.lock().insert(shard, seat.clone());
+        let mut next_tick = Duration::ZERO;
+        loop {
+            drop(timeout(TICK, seat.has_waiters.notified()).await);
+            let (changes, waiters, snapshot) = {
+                let mut desk = seat.desk.lock();
+                let Desk { coordinator, waiters } = desk.as_mut().expect("vacated only after this");
+                let now = seat.epoch.elapsed();
+                if now >= next_tick {
+                    coordinator.handle_tick(now);
+                    next_tick = now + TICK;
+                }
+                let snapshot = journal.wants_snapshot().then(|| self.snapshot(coordinator));
+                (coordinator.take_changes(), std::mem::take(waiters), snapshot)
+            };
+            if !changes.is_empty() || !waiters.is_empty() {
+                journal.save(&changes).await?;
+            }
+            for waiter in waiters {
+                let _ = waiter.send(());
+            }
+            if let Some(snapshot) = snapshot {
+                journal.replace_with(&snapshot).await?;
+            }
+        }
+    }
+
+    fn snapshot(&self, coordinator: &mut Coordinator) -> Vec<Change> {
+        let catalog = self.host.catalog.borrow().clone();
+        coordinator.snapshot(|space| catalog.is_dead_space(space))
+    }
+
+    fn vacate(&self, shard: ShardId) {
+        if let Some(seat) = self.seats.lock().remove(&shard) {
+            *seat.desk.lock() = None;
+        }
+    }
+}
+
+impl Seat {
+    /// Consults the coordinator, whose answer may be neither durable nor current.
+    pub fn hastily<T>(
+        &self,
+        consult: impl FnOnce(&mut Coordinator, Duration) -> T,
+    ) -> Result<T, ResponseError> {
+        let mut desk = self.desk.lock();
+        let desk = desk.as_mut().ok_or(NotCoordinator)?;
+        Ok(consult(&mut desk.coordinator, self.epoch.elapsed()))
+    }
+
+    /// Consults the coordinator, and holds its answer until that is safe to pass on.
+    pub async fn surely<T>(
+        &self,
+        consult: impl FnOnce(&mut Coordinator, Duration) -> T,
+    ) -> Result<T, ResponseError> {
+        let answer = self.hastily(consult)?;
+        self.confirm().await?;
+        Ok(answer)
+    }
+
+    /// The same, for an answer that waits for other members.
+    pub async fn eventually<T>(
+        &self,
+        consult: impl FnOnce(&mut Coordinator, Duration) -> Pending<T>,
+    ) -> Result<T, ResponseError> {
+        let answer = self.hastily(consult)?.await.map_err(|_| NotCoordinator)?;
+        self.confirm().await?;
+        answer
+    }
+
+    async fn confirm(&self) -> Result<(), ResponseError> {
+        let (waiter, saved) = oneshot::channel();
+        self.desk.lock().as_mut().ok_or(NotCoordinator)?.waiters.push(waiter);
+        self.has_waiters.notify_one();
+        saved.await.map_err(|_| NotCoordinator)
+    }
+}

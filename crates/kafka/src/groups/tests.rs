@@ -1,0 +1,238 @@
+//! The coordinator, driven by hand.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, *};
+
+use super::coordinator::{OFFSET_RETENTION, Pending};
+use super::group::GATHERING;
+use super::*;
+
+const SESSION: Duration = Duration::from_secs(10);
+const REBALANCE: Duration = Duration::from_secs(60);
+const GROUP: &str = "readers";
+const OUTSIDER: Identity = Identity { member: "", instance: None, generation: -1 };
+
+/// A coordinator, a clock, and everything that was logged.
+struct Scene {
+    coordinator: Coordinator,
+    now: Duration,
+    log: Vec<Change>,
+}
+
+fn request(member: &str, instance: Option<&str>, protocols: &[&str]) -> Join {
+    let profile = Profile {
+        instance: instance.map(String::from),
+        session_timeout: SESSION,
+        rebalance_timeout: REBALANCE,
+        protocols: protocols.iter().map(|&name| (name.into(), Bytes::new())).collect(),
+        ..Profile::default()
+    };
+    Join {
+        member: member.into(),
+        takes_invitation: false,
+        protocol_type: "consumer".into(),
+        profile,
+    }
+}
+
+fn joined(mut pending: Pending<Admission>) -> Joined {
+    match pending.try_recv() {
+        Ok(Ok(Admission::Joined(joined))) => joined,
+        other => panic!("expected a place in a generation, got {other:?}"),
+    }
+}
+
+fn who(joined: &Joined) -> Identity<'_> {
+    Identity { member: &joined.member, instance: None, generation: joined.generation }
+}
+
+impl Scene {
+    fn new() -> Self {
+        let coordinator = Coordinator::resume(Duration::ZERO, 1, Ledger::default());
+        Self { coordinator, now: Duration::ZERO, log: Vec::new() }
+    }
+
+    /// A stable group of a leader and one other, each assigned its own id.
+    fn with_pair(instances: [Option<&str>; 2]) -> (Self, Joined, Joined) {
+        let mut scene = Self::new();
+        let pending = instances.map(|instance| scene.send(request("", instance, &["range"])));
+        scene.wait(GATHERING);
+        let [leader, other] = pending.map(joined);
+        scene.sync(&leader);
+        (scene, leader, other)
+    }
+
+    fn send(&mut self, join: Join) -> Pending<Admission> {
+        self.coordinator.join(self.now, GROUP, join)
+    }
+
+    fn join(&mut self, member: &str) -> Pending<Admission> {
+        self.send(request(member, None, &["range"]))
+    }
+
+    fn sync(&mut self, joined: &Joined) -> Pending<Bytes> {
+        let shares = joined.members.iter().map(|it| (it.id.clone(), it.id.clone().into()));
+        self.coordinator.sync(self.now, GROUP, who(joined), shares.collect())
+    }
+
+    fn heartbeat(&mut self, joined: &Joined) -> Result<(), ResponseError> {
+        self.coordinator.heartbeat(self.now, GROUP, who(joined))
+    }
+
+    fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
+        let committed = Committed { space: 64, offset, metadata: "note".into() };
+        self.coordinator.commit(self.now, GROUP, who, vec![(("clicks".into(), 0), committed)])
+    }
+
+    fn offset(&self) -> Option<i64> {
+        self.coordinator.ledger().offsets(GROUP)?.values().next().map(|it| it.offset)
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.coordinator.handle_tick(self.now);
+    }
+
+    fn fail_over(&mut self) {
+        self.log.extend(self.coordinator.take_changes());
+        let mut ledger = Ledger::default();
+        self.log.iter().for_each(|change| ledger.apply(change.clone()));
+        self.coordinator = Coordinator::resume(self.now, 2, ledger);
+    }
+}
+
+#[test]
+fn members_started_together_share_the_first_generation() {
+    let (mut scene, leader, other) = Scene::with_pair([None, None]);
+    assert_eq!((leader.generation, leader.members.len(), other.members.len()), (1, 2, 0));
+    assert_eq!(scene.sync(&other).try_recv(), Ok(Ok(other.member.clone().into())));
+}
+
+#[test]
+fn a_newcomer_waits_until_everyone_has_joined_again() {
+    let (mut scene, leader, other) = Scene::with_pair([None, None]);
+    let mut newcomer = scene.join("");
+    assert_eq!(scene.heartbeat(&leader), Err(RebalanceInProgress));
+    assert_eq!(scene.commit(who(&leader), 5), Ok(()), "members commit before they let go");
+    let again = scene.join(&leader.member);
+    assert!(newcomer.try_recv().is_err());
+    scene.join(&other.member);
+    assert_eq!(joined(again).members.len(), 3);
+
+    let newcomer = joined(newcomer);
+    assert_eq!(scene.commit(who(&leader), 6), Err(IllegalGeneration));
+    assert_eq!(scene.commit(who(&newcomer), 6), Err(RebalanceInProgress));
+    assert_eq!(scene.offset(), Some(5));
+}
+
+#[test]
+fn a_silent_member_is_dismissed_and_can_commit_no_more() {
+    let (mut scene, leader, other) = Scene::with_pair([None, None]);
+    scene.wait(SESSION);
+    assert_eq!(scene.heartbeat(&other), Ok(()));
+    scene.wait(SESSION);
+    assert_eq!(scene.commit(who(&leader), 1), Err(UnknownMemberId));
+    assert_eq!(joined(scene.join(&other.member)).leader, other.member);
+}
+
+#[test]
+fn a_leader_that_beats_but_never_assigns_is_dismissed() {
+    let mut scene = Scene::new();
+    let pending = [scene.join(""), scene.join("")];
+    scene.wait(GATHERING);
+    let [leader, other] = pending.map(joined);
+    let mut share = scene.sync(&other);
+    for _ in 0..6 {
+        assert_eq!(scene.heartbeat(&leader), Ok(()));
+        scene.wait(SESSION);
+    }
+    assert_eq!(share.try_recv(), Ok(Err(RebalanceInProgress)));
+    assert_eq!(joined(scene.join(&other.member)).members.len(), 1);
+}
+
+#[test]
+fn an_invitation_that_is_never_taken_up_holds_no_one_back() {
+    let mut scene = Scene::new();
+    let ask = Join { takes_invitation: true, ..request("", None, &["range"]) };
+    scene.send(ask.clone());
+    let Ok(Ok(Admission::Invited(id))) = scene.send(ask).try_recv() else { panic!("no id") };
+    let pending = scene.join(&id);
+    scene.wait(GATHERING);
+    assert_eq!(joined(pending).members.len(), 1);
+    assert_eq!(scene.join("stranger").try_recv(), Ok(Err(UnknownMemberId)));
+}
+
+#[test]
+fn the_protocol_is_the_favourite_among_those_that_all_speak() {
+    let mut scene = Scene::new();
+    let first = scene.send(request("", None, &["own", "range", "sticky"]));
+    scene.send(request("", None, &["sticky", "range"]));
+    scene.send(request("", None, &["sticky", "range"]));
+    let mut odd = scene.send(request("", None, &["own"]));
+    assert_eq!(odd.try_recv(), Ok(Err(InconsistentGroupProtocol)));
+    scene.wait(GATHERING);
+    assert_eq!(joined(first).protocol, "sticky");
+}
+
+#[test]
+fn a_static_member_restarts_without_a_rebalance_and_fences_its_former_self() {
+    let (mut scene, leader, other) = Scene::with_pair([Some("a"), Some("b")]);
+    let reborn = joined(scene.send(request("", Some("a"), &["range"])));
+    assert_eq!(scene.sync(&reborn).try_recv(), Ok(Ok(leader.member.clone().into())));
+    scene.fail_over();
+    assert_eq!(scene.heartbeat(&other), Ok(()));
+    let former = Identity { instance: Some("a"), ..who(&leader) };
+    assert_eq!(scene.commit(former, 1), Err(FencedInstanceId));
+}
+
+#[test]
+fn members_and_offsets_survive_their_coordinator() {
+    let (mut scene, leader, other) = Scene::with_pair([None, None]);
+    scene.commit(who(&other), 7).unwrap();
+    scene.fail_over();
+    assert_eq!((scene.heartbeat(&leader), scene.offset()), (Ok(()), Some(7)));
+}
+
+#[test]
+fn an_outsider_commits_or_deletes_only_once_the_members_have_left() {
+    let (mut scene, leader, other) = Scene::with_pair([None, None]);
+    assert_eq!(scene.commit(OUTSIDER, 3), Err(UnknownMemberId));
+    assert_eq!(scene.coordinator.delete(scene.now, GROUP), Err(NonEmptyGroup));
+    for it in [leader, other] {
+        scene.coordinator.leave(scene.now, GROUP, &it.member, None).unwrap();
+    }
+    assert_eq!(scene.commit(OUTSIDER, 3), Ok(()));
+    assert_eq!(scene.coordinator.delete(scene.now, GROUP), Ok(()));
+    scene.fail_over();
+    assert_eq!(scene.offset(), None);
+}
+
+#[test]
+fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
+    let (mut scene, leader, _) = Scene::with_pair([None, None]);
+    let stray = (("bids".into(), 0), Committed { space: 65, offset: 1, metadata: String::new() });
+    scene.coordinator.commit(scene.now, "gone", OUTSIDER, vec![stray]).unwrap();
+    scene.fail_over();
+    scene.commit(who(&leader), 9).unwrap();
+    scene.coordinator.delete(scene.now, "gone").unwrap();
+    scene.log.extend(scene.coordinator.take_changes());
+    let (snapshot, expected) = (scene.coordinator.snapshot(|_| false), scene.coordinator.ledger());
+    for log in [[scene.log, snapshot.clone()].concat(), snapshot] {
+        let mut ledger = Ledger::default();
+        log.into_iter().for_each(|change| ledger.apply(change));
+        assert_eq!(&ledger, expected);
+    }
+}
+
+#[test]
+fn offsets_lapse_a_week_after_their_group_was_last_used() {
+    let mut scene = Scene::new();
+    scene.commit(OUTSIDER, 3).unwrap();
+    scene.wait(OFFSET_RETENTION);
+    assert_eq!(scene.offset(), Some(3));
+    scene.wait(Duration::from_secs(1));
+    assert_eq!(scene.coordinator.ledger().offsets(GROUP), None::<&BTreeMap<_, _>>);
+}

@@ -1,0 +1,19 @@
+//! The front door: Kafka's protocol, served from the tagged log.
+//!
+//! A topic is a stream of the catalog. A partition is a local tag, each of whose slices is one
+//! record batch, and its Kafka leader is the leader of that tag's shard. The door is an ordinary
+//! client of the log and keeps nothing that matters: offsets, idempotence and fencing are all
+//! judged by the log, so a door that is deposed or cut off can only fail to answer.
+//!
+//! A request goes from `connection` to `api`, which has a file for each kind of request.
+
+mod api;
+mod connection;
+mod door;
+mod groups;
+mod partitions;
+mod producer_ids;
+mod scout;
+
+pub use api::MAX_BATCH_BYTES;
+pub use door::{Door, Host};

@@ -1,0 +1,164 @@
+//! A partition's newest batches, laid end to end as a fetch returns them.
+//!
+//! They are copied in, because a slice shares its memory with the whole record that it came in.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tagline_batch::set_base_offset;
+use tagline_log::Slice;
+
+use super::Allowance;
+
+/// A boundary between batches.
+#[derive(Clone, Copy, Debug)]
+struct Edge {
+    offset: u64,
+    /// How many bytes were pushed before it.
+    byte: usize,
+}
+
+#[derive(Debug)]
+pub struct Buffer {
+    bytes: Vec<u8>,
+    /// The [`Edge::byte`] of `bytes[0]`. Dropped batches are cut off only now and then.
+    base: usize,
+    start: Edge,
+    /// Where each batch ends.
+    ends: VecDeque<Edge>,
+}
+
+impl Buffer {
+    pub fn starting_at(offset: u64) -> Self {
+        Self { bytes: Vec::new(), base: 0, start: Edge { offset, byte: 0 }, ends: VecDeque::new() }
+    }
+
+    pub fn start_offset(&self) -> u64 {
+        self.start.offset
+    }
+
+    pub fn end_offset(&self) -> u64 {
+        self.end().offset
+    }
+
+    /// Adds the tag's next slice, and drops the oldest batches that do not fit in `capacity`.
+    pub fn push(&mut self, slice: &Slice, capacity: usize) {
+        assert_eq!(slice.mark.offset, self.end_offset(), "a read never skips or repeats");
+        if slice.data.len() > capacity {
+            *self = Self::starting_at(slice.mark.end_offset());
+            return;
+        }
+        let at = self.bytes.len();
+        self.bytes.extend_from_slice(&slice.data);
+        set_base_offset(&mut self.bytes[at..], slice.mark.offset as i64);
+        let end = Edge { offset: slice.mark.end_offset(), byte: self.base + self.bytes.len() };
+        self.ends.push_back(end);
+        self.drop_while(|start| end.byte - start.byte > capacity);
+    }
+
+    /// Drops the batches that start before `offset`, and gives back memory that lies unused.
+    pub fn drop_before(&mut self, offset: u64) {
+        self.drop_while(|start| start.offset < offset);
+        self.bytes.shrink_to(4 * self.bytes.len());
+        self.ends.shrink_to(4 * self.ends.len());
+    }
+
+    /// How many bytes there are from the batch that holds `offset` on.
+    pub fn bytes_from(&self, offset: u64) -> usize {
+        self.end().byte - self.batch_holding(offset).1
+    }
+
+    /// Whole batches, from the one that holds `offset` on. It must not be before the start.
+    pub fn copy_from(&self, offset: u64, allowance: Allowance) -> Bytes {
+        let (index, from) = self.batch_holding(offset);
+        let mut to = from;
+        for end in self.ends.range(index..) {
+            if !allowance.admits(to - from, end.byte - to) {
+                break;
+            }
+            to = end.byte;
+        }
+        Bytes::copy_from_slice(&self.bytes[from - self.base..to - self.base])
+    }
+
+    /// The batch's index and first byte.
+    fn batch_holding(&self, offset: u64) -> (usize, usize) {
+        if offset >= self.end_offset() {
+            return (self.ends.len(), self.end().byte);
+        }
+        let index = self.ends.partition_point(|end| end.offset <= offset);
+        (index, index.checked_sub(1).map_or(self.start, |before| self.ends[before]).byte)
+    }
+
+    fn end(&self) -> Edge {
+        self.ends.back().copied().unwrap_or(self.start)
+    }
+
+    fn drop_while(&mut self, is_unwanted: impl Fn(Edge) -> bool) {
+        while is_unwanted(self.start)
+            && let Some(end) = self.ends.pop_front()
+        {
+            self.start = end;
+        }
+        let dropped = self.start.byte - self.base;
+        if 2 * dropped >= self.bytes.len() {
+            self.bytes.drain(..dropped);
+            self.base = self.start.byte;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_batch::{BatchBuilder, batches};
+    use tagline_log::{Mark, ShardId, Tag};
+
+    use super::*;
+
+    const BATCH_BYTES: usize = 75;
+    const PLENTY: Allowance = Allowance { bytes: usize::MAX, first_batch_bytes: usize::MAX };
+
+    /// Twenty batches of two records, from offset 100.
+    fn filled(capacity: usize) -> Buffer {
+        let (mut buffer, mut builder) = (Buffer::starting_at(100), BatchBuilder::default());
+        for offset in (100..140).step_by(2) {
+            let mut data = Vec::new();
+            builder.push(0, None, None);
+            builder.push(0, None, None);
+            builder.finish(None, &mut data);
+            let (tag, shard) = (Tag::from_bits(0), ShardId(0));
+            let mark = Mark { offset, count: 2, ..Mark::default() };
+            buffer.push(&Slice { tag, shard, mark, data: data.into() }, capacity);
+        }
+        buffer
+    }
+
+    fn offsets(buffer: &Buffer, from: u64, allowance: Allowance) -> Vec<i64> {
+        batches(&buffer.copy_from(from, allowance)).map(|batch| batch.base_offset()).collect()
+    }
+
+    #[test]
+    fn a_read_from_the_middle_of_a_batch_gets_that_batch() {
+        let buffer = filled(usize::MAX);
+        assert_eq!(offsets(&buffer, 137, PLENTY), [136, 138]);
+        assert_eq!((buffer.bytes_from(137), buffer.bytes_from(140)), (2 * BATCH_BYTES, 0));
+    }
+
+    #[test]
+    fn only_the_first_batch_may_pass_the_limit() {
+        let buffer = filled(usize::MAX);
+        assert_eq!(offsets(&buffer, 100, Allowance { bytes: 1, ..PLENTY }), [100]);
+        assert_eq!(offsets(&buffer, 100, Allowance { bytes: 200, ..PLENTY }), [100, 102]);
+        assert_eq!(offsets(&buffer, 100, Allowance { bytes: 1, first_batch_bytes: 1 }), [0; 0]);
+    }
+
+    #[test]
+    fn old_batches_make_way_for_new_ones() {
+        let mut buffer = filled(3 * BATCH_BYTES);
+        assert_eq!(offsets(&buffer, buffer.start_offset(), PLENTY), [134, 136, 138]);
+        assert!(buffer.bytes.len() <= 6 * BATCH_BYTES);
+        buffer.drop_before(140);
+        assert_eq!((buffer.start_offset(), buffer.bytes.capacity()), (140, 0));
+        assert_eq!(filled(BATCH_BYTES - 1).start_offset(), 140);
+    }
+}
