@@ -62,13 +62,19 @@ impl Admin {
 
     /// The controller's catalog or, while there is no controller, the newest that a node has.
     pub async fn catalog(&self) -> Result<Catalog, AdminError> {
+        self.catalog_with(1).await
+    }
+
+    /// A catalog of at least this version, such as one that [`Admin::edit`] returned.
+    pub async fn catalog_with(&self, version: u64) -> Result<Catalog, AdminError> {
         persist(|| async {
             let topology = self.client.topology().await;
             let control = topology.shards.get(&ShardId::CONTROL)?;
-            match self.newest_catalog(control.holders().collect()).await {
+            let catalog = match self.newest_catalog(control.holders().collect()).await {
                 Some(catalog) => Some(catalog),
                 None => self.newest_catalog(topology.nodes.keys().copied().collect()).await,
-            }
+            };
+            catalog.filter(|it| it.version >= version)
         })
         .await
     }

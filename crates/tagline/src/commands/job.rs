@@ -1,0 +1,110 @@
+//! `tagline job`: starting, watching and stopping jobs.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use tagline_control::status::JobStatus;
+use tagline_control::{Admin, Edit, Rejection};
+
+use crate::ClusterArg;
+use crate::output::{self, line, list, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the jobs
+    List {
+        /// Print a JSON array
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show a job and its tasks
+    Show {
+        name: String,
+        /// Print a JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop a job. It keeps its state and its unread input, and `job start` resumes it
+    Stop { name: String },
+    /// Stop a job and discard its state. Its streams stay
+    Remove { name: String },
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let admin = args.cluster.connect().await?;
+    match args.action {
+        Action::List { json: true } => output::json(&admin.status().await.jobs)?,
+        Action::List { json: false } => print_jobs(&admin.status().await.jobs)?,
+        Action::Show { name, json } => show(&admin, &name, json).await?,
+        Action::Stop { name } => {
+            admin.edit(Edit::StopJob(name.clone())).await?;
+            line(format_args!("stopped {name}"))?;
+        }
+        Action::Remove { name } => {
+            admin.edit(Edit::RemoveJob(name.clone())).await?;
+            line(format_args!("removed {name}"))?;
+        }
+    }
+    Ok(())
+}
+
+pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io::Result<()> {
+    let rows = jobs.into_iter().map(|job| {
+        [
+            job.name.clone(),
+            if job.running { "running" } else { "stopped" }.into(),
+            format!("{}/{}", job.tasks_running, job.tasks),
+            job.standbys.to_string(),
+            job.lag.to_string(),
+            list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
+        ]
+    });
+    table(["JOB", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
+}
+
+async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
+    let mut status = admin.status().await;
+    let job = status.jobs.iter().find(|job| job.name == name);
+    let job = job.ok_or_else(|| Rejection::UnknownJob(name.into()))?;
+    status.tasks.retain(|task| task.job == name);
+    if json {
+        return Ok(output::json(&serde_json::json!({ "job": job, "tasks": status.tasks }))?);
+    }
+    print_jobs([job])?;
+    line("")?;
+    let rows = status.tasks.iter().map(|task| {
+        [
+            task.name.clone(),
+            list(task.worker),
+            list(&task.standbys),
+            format!("{:?}", task.report.phase).to_lowercase(),
+            task.report.instance.to_string(),
+            task.report.lag.to_string(),
+            list(task.report.watermark_ms.map(time)),
+            task.report.error.clone().unwrap_or_default(),
+        ]
+    });
+    table(["TASK", "WORKER", "STANDBYS", "PHASE", "INSTANCE", "LAG", "WATERMARK", "ERROR"], rows)?;
+    let held = status.tasks.iter().filter(|task| task.report.held_by.is_some());
+    if let Some(slowest) = held.min_by_key(|task| task.report.watermark_ms) {
+        line(format_args!("\nevent time is held back by {}", list(&slowest.report.held_by)))?;
+    }
+    Ok(())
+}
+
+/// A date if the time is within the years 1970 to 9999, else the number.
+fn time(ms: i64) -> String {
+    match u64::try_from(ms) {
+        Ok(ms @ ..253_402_300_800_000) => {
+            humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms)).to_string()
+        }
+        _ => ms.to_string(),
+    }
+}

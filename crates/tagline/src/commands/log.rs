@@ -1,0 +1,197 @@
+//! `tagline log`: the raw tagged log, with tags that have names.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use tagline_control::{Admin, Catalog, Edit};
+use tagline_log::{
+    Cursor, Order, Position, ReadSpec, Record, ShardId, Slice, Stamp, Start, Tag, WriterId,
+    WriterSpec,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::mpsc;
+
+use crate::ClusterArg;
+use crate::output::{self, line};
+
+/// How many appends may be waiting for their position.
+const PIPELINE: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print slices as JSON objects, one a line
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Append records, each to all of the tags at once, and print their positions
+    Append(Append),
+    /// Print the slices of some tags, in the log's one order
+    Read(Read),
+    /// Print a tag's last slice
+    Last { tag: String },
+    /// Drop a tag's slices up to a position
+    Trim {
+        tag: String,
+        #[arg(long, value_name = "POSITION")]
+        through: Position,
+    },
+    /// List the tags' names
+    Tags,
+}
+
+#[derive(clap::Args)]
+struct Append {
+    /// A tag, created if it is new. Repeat it, or give several with commas between
+    #[arg(long = "tag", short, required = true, value_delimiter = ',', value_name = "NAME")]
+    tags: Vec<String>,
+    /// The shard that stores the records [default: the first tag's]
+    #[arg(long)]
+    shard: Option<u16>,
+    /// The records [default: the lines of standard input]
+    records: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct Read {
+    /// A tag. Repeat it, or give several with commas between
+    #[arg(long = "tag", short, required = true, value_delimiter = ',', value_name = "NAME")]
+    tags: Vec<String>,
+    /// Start at this position [default: the oldest slice that is kept]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<Position>,
+    /// Keep waiting for more
+    #[arg(long, short)]
+    follow: bool,
+    /// Take each shard's slices as they come, without waiting to order them among shards
+    #[arg(long)]
+    ahead: bool,
+    /// Stop after so many slices
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let admin = args.cluster.connect().await?;
+    let catalog = admin.catalog().await?;
+    match args.action {
+        Action::Append(it) => append(&admin, catalog, it).await,
+        Action::Read(it) => read(&admin, catalog, it, args.json).await,
+        Action::Last { tag } => {
+            let last = admin.client().last(known(&catalog, &tag)?).await?;
+            Ok(last.iter().try_for_each(|slice| print(&tag, slice, args.json))?)
+        }
+        Action::Trim { tag, through } => {
+            let (tag, cursor) = (known(&catalog, &tag)?, Cursor::after(through));
+            for shard in admin.client().shards_of(tag).await? {
+                let trim = tagline_log::Command::Trim(vec![(tag, cursor.on(shard))]);
+                admin.client().call(shard, trim).await?;
+            }
+            Ok(())
+        }
+        Action::Tags if args.json => Ok(output::json(&Vec::from_iter(catalog.tags.keys()))?),
+        Action::Tags => Ok(catalog.tags.keys().try_for_each(line)?),
+    }
+}
+
+fn known(catalog: &Catalog, name: &str) -> anyhow::Result<Tag> {
+    catalog.tags.get(name).copied().with_context(|| format!("there is no tag named {name}"))
+}
+
+/// The catalog, once all of `names` are in it.
+async fn naming(admin: &Admin, catalog: Catalog, names: &[String]) -> anyhow::Result<Catalog> {
+    if names.iter().all(|name| catalog.tags.contains_key(name)) {
+        return Ok(catalog);
+    }
+    let version = admin.edit(Edit::NameTags(names.to_vec())).await?;
+    Ok(admin.catalog_with(version).await?)
+}
+
+async fn append(admin: &Admin, catalog: Catalog, args: Append) -> anyhow::Result<()> {
+    let catalog = naming(admin, catalog, &args.tags).await?;
+    let tags: Vec<_> = args.tags.iter().map(|it| known(&catalog, it)).collect::<Result<_, _>>()?;
+    let home = args.shard.map_or(tags[0].anchor(), ShardId);
+    ensure!(catalog.data_shards().contains(&home), "shard {home} is not a data shard");
+    // With the top bit set, the name cannot be a task's.
+    let id = WriterId(rand::random::<u64>() | 1 << 63);
+    let writer = admin.client().writer(WriterSpec { id, home, claim: 0, reserved: false }).await?;
+
+    let (pending, mut fates) = mpsc::channel(PIPELINE);
+    let sending = async move {
+        let send = async |data: Vec<u8>| {
+            let record = tags.iter().fold(Record::new(), |it, &tag| it.with(tag, data.clone()));
+            anyhow::Ok(pending.send(writer.append(record).await?).await.is_ok())
+        };
+        if args.records.is_empty() {
+            let mut lines = BufReader::new(tokio::io::stdin()).split(b'\n');
+            while let Some(data) = lines.next_segment().await?
+                && send(data).await?
+            {}
+        }
+        for record in args.records {
+            send(record.into_bytes()).await?;
+        }
+        // Dropping the writer would abandon what is still unsaved.
+        anyhow::Ok(writer)
+    };
+    let printing = async {
+        while let Some(fate) = fates.recv().await {
+            line(fate.await?)?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(sending, printing).map(drop)
+}
+
+async fn read(admin: &Admin, mut catalog: Catalog, args: Read, json: bool) -> anyhow::Result<()> {
+    if args.follow {
+        catalog = naming(admin, catalog, &args.tags).await?;
+    }
+    let names = args.tags.iter().map(|name| Ok((known(&catalog, name)?, name)));
+    let names: BTreeMap<_, _> = names.collect::<anyhow::Result<_>>()?;
+    let mut spec = ReadSpec::new(names.keys().copied());
+    if args.ahead {
+        spec.order = Order::Ahead;
+    }
+    if let Some(from) = args.from {
+        let before = match from.shard.0.checked_sub(1) {
+            Some(shard) => Position { shard: ShardId(shard), ..from },
+            None => Position { stamp: from.stamp.previous(), shard: ShardId::MAX },
+        };
+        spec.from = Start::After(Cursor::after(before));
+    }
+    if !args.follow {
+        let lasts = try_join_all(names.keys().map(|&tag| admin.client().last(tag))).await?;
+        let end = lasts.into_iter().flatten().map(|slice| slice.mark.stamp).max();
+        spec.through = Some(end.unwrap_or(Stamp::ZERO));
+    }
+    let mut reader = admin.client().reader(spec);
+    let mut left = args.limit.unwrap_or(usize::MAX);
+    while left > 0
+        && let Some(batch) = reader.next().await?
+    {
+        for slice in batch.slices.iter().take(left) {
+            print(names[&slice.tag], slice, json)?;
+            left -= 1;
+        }
+    }
+    Ok(())
+}
+
+fn print(tag: &str, slice: &Slice, json: bool) -> std::io::Result<()> {
+    let (position, data) = (slice.position().to_string(), String::from_utf8_lossy(&slice.data));
+    if !json {
+        return line(format_args!("{position}\t{tag}\t{data}"));
+    }
+    let logged_ms = slice.mark.logged_ms;
+    output::json(&serde_json::json!({
+        "position": position, "tag": tag, "logged_ms": logged_ms, "data": data,
+    }))
+}

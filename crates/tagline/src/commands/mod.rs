@@ -1,0 +1,48 @@
+//! The subcommands, a file each.
+
+mod job;
+mod log;
+mod settings;
+mod status;
+mod up;
+
+use clap::CommandFactory;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine, a process for each node and worker
+    Up(up::Args),
+    /// Show nodes, shards and tasks
+    Status(status::Args),
+    /// Start, watch and stop jobs
+    Job(job::Args),
+    /// Append to and read the raw tagged log
+    Log(log::Args),
+    /// Show or change the cluster's settings
+    Settings(settings::Args),
+    /// Print a script that completes this program's arguments
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    /// Whether it needs a runtime with a thread for each core. Most commands need only one thread,
+    /// or start their own.
+    pub fn is_parallel(&self) -> bool {
+        matches!(self, Self::Log(_))
+    }
+
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Up(args) => up::run(args).await,
+            Self::Status(args) => status::run(args).await,
+            Self::Job(args) => job::run(args).await,
+            Self::Log(args) => log::run(args).await,
+            Self::Settings(args) => settings::run(args).await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Cli::command(), "tagline", &mut script);
+                Ok(crate::output::line(String::from_utf8(script)?)?)
+            }
+        }
+    }
+}

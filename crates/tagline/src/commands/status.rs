@@ -1,0 +1,53 @@
+//! `tagline status`: what the nodes say of themselves just now.
+
+use bytesize::ByteSize;
+use tagline_control::status::{Role, Status};
+
+use super::job::print_jobs;
+use crate::ClusterArg;
+use crate::output::{self, line, list, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print one JSON object, which also lists every task
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let status = args.cluster.connect().await?.status().await;
+    Ok(if args.json { output::json(&status) } else { print(&status) }?)
+}
+
+fn print(status: &Status) -> std::io::Result<()> {
+    line(format_args!("cluster {}, controller {}\n", status.cluster, list(status.controller)))?;
+    let nodes = status.nodes.iter().map(|node| {
+        let tasks =
+            status.tasks.iter().filter(|task| task.worker.is_some_and(|it| it.0 == node.id));
+        let (role, load) = match node.role {
+            Role::Log => ("log", ByteSize(node.disk_bytes).to_string()),
+            Role::Worker => ("worker", format!("{} tasks", tasks.count())),
+        };
+        let state = if node.up { "up" } else { "DOWN" };
+        let (rack, address) = (node.rack.clone(), node.address.clone());
+        [node.id.to_string(), role.into(), state.into(), rack, address, node.pid.to_string(), load]
+    });
+    table(["NODE", "ROLE", "STATE", "RACK", "ADDRESS", "PID", "HOLDS"], nodes)?;
+    line("")?;
+    let shards = status.shards.iter().map(|shard| {
+        let (replicas, in_sync) = (list(&shard.replicas), list(&shard.in_sync));
+        [shard.id.to_string(), list(shard.leader), replicas, in_sync, shard.records.to_string()]
+    });
+    table(["SHARD", "LEADER", "REPLICAS", "IN SYNC", "RECORDS"], shards)?;
+    if !status.jobs.is_empty() {
+        line("")?;
+        print_jobs(&status.jobs)?;
+    }
+    let failures = status.tasks.iter().filter_map(|task| {
+        Some(format!("task {} of {} failed: {}", task.name, task.job, task.report.error.as_ref()?))
+    });
+    let mut warnings = status.warnings.iter().cloned().chain(failures);
+    warnings.try_for_each(|warning| line(format_args!("\nwarning: {warning}")))
+}

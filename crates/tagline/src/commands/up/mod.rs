@@ -1,0 +1,167 @@
+//! `tagline up`: a cluster of real processes on this machine.
+
+mod child;
+mod shape;
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use futures::future::{join_all, try_join_all};
+use tagline_control::Admin;
+use tagline_control::status::Status;
+use tagline_log::Client;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use self::child::Child;
+use self::shape::Shape;
+use super::settings;
+use crate::output::line;
+
+const POLL: Duration = Duration::from_millis(25);
+/// How long an earlier `up` on the same folder or ports is given to finish dying.
+const HANDOVER: Duration = Duration::from_secs(2);
+/// How long leaders are given to reach their preferred nodes, once all else is ready.
+const SETTLE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's folder. If it holds a cluster already, that one is resumed
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    shape: shape::Args,
+    /// Leave processes that die dead
+    #[arg(long)]
+    no_restart: bool,
+    /// The most disk that each log node may use, such as 10GiB
+    #[arg(long, value_name = "SIZE")]
+    disk_quota: Option<ByteSize>,
+    /// Threads in each worker [default: by the number of cores]
+    #[arg(long, value_name = "N")]
+    worker_threads: Option<usize>,
+    #[command(flatten)]
+    settings: settings::Changes,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    fs::create_dir_all(&args.dir).with_context(|| format!("creating {}", args.dir.display()))?;
+    let dir = args.dir.canonicalize()?;
+    let lock = File::create(dir.join("up.lock"))?;
+    let in_use = || format!("{} is in use by another `tagline up`", dir.display());
+    patiently(|| lock.try_lock()).await.ok().with_context(in_use)?;
+
+    let shape = Shape::load(&dir, &args.shape)?;
+    for address in shape.listen_addresses() {
+        let taken = || format!("cannot listen on {address}; choose another --port");
+        patiently(|| TcpListener::bind(&address)).await.with_context(taken)?;
+    }
+    shape.save(&dir)?;
+    let nodes = shape.node_commands(&dir, args.disk_quota);
+    let workers = shape.worker_commands(&dir, args.worker_threads);
+    let program = std::env::current_exe()?;
+    let mut children: Vec<_> =
+        nodes.chain(workers).map(|it| Child::new(&program, &dir, it)).collect();
+
+    let outcome = tokio::select! {
+        outcome = start_and_tend(&args, &shape, &mut children) => outcome,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    };
+    join_all(children.iter_mut().map(Child::kill)).await;
+    outcome
+}
+
+async fn start_and_tend(args: &Args, shape: &Shape, children: &mut [Child]) -> anyhow::Result<()> {
+    let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
+    let mut pids = nodes.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
+    let admin = unless_one_dies(nodes, async {
+        let admin = connect(&shape.address(0)).await;
+        wait_until_usable(&admin, &pids).await;
+        args.settings.apply(&admin).await.map(|_| admin)
+    })
+    .await?;
+    for worker in workers {
+        pids.push(worker.start()?);
+    }
+    unless_one_dies(children, async {
+        wait_until_usable(&admin, &pids).await;
+        Ok(())
+    })
+    .await?;
+    drop(admin);
+    let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
+    line(format_args!(
+        "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers)"
+    ))?;
+    try_join_all(children.iter_mut().map(|child| child.tend(!args.no_restart))).await?;
+    std::future::pending().await
+}
+
+/// A process that ends before the cluster is ready would only do so again.
+async fn unless_one_dies<T>(
+    children: &mut [Child],
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        outcome = work => outcome,
+        Err(error) = try_join_all(children.iter_mut().map(Child::expect_to_live)) => bail!(error),
+    }
+}
+
+async fn connect(address: &str) -> Admin {
+    loop {
+        match Client::connect(address).await {
+            Ok(client) => return Admin::new(client),
+            Err(_) => sleep(POLL).await,
+        }
+    }
+}
+
+/// Waits until these processes are all in the catalog and answering, and every replica is whole.
+async fn wait_until_usable(admin: &Admin, pids: &[u32]) {
+    let mut usable_since = None;
+    let mut explain_at = Instant::now() + 3 * SETTLE;
+    loop {
+        let status = admin.status().await;
+        let settled = status.shards.iter().all(|it| it.leader == it.wanted.first().copied());
+        if is_usable(&status, pids)
+            && (settled || usable_since.get_or_insert_with(Instant::now).elapsed() > SETTLE)
+        {
+            return;
+        }
+        if Instant::now() > explain_at {
+            explain_at += 3 * SETTLE;
+            let up = status.nodes.iter().filter(|node| node.up).count();
+            eprintln!("waiting: {up} of {} processes are up", pids.len());
+            status.warnings.iter().for_each(|warning| eprintln!("waiting: {warning}"));
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn is_usable(status: &Status, pids: &[u32]) -> bool {
+    status.controller.is_some()
+        && status.nodes.iter().filter(|it| it.up && pids.contains(&it.pid)).count() == pids.len()
+        && status.shards.iter().all(|shard| {
+            let is_up = |id: u32| status.nodes.iter().any(|node| node.id == id && node.up);
+            let mut present = shard.replicas.iter().filter(|id| is_up(id.0));
+            shard.leader.is_some() && present.all(|id| shard.in_sync.contains(id))
+        })
+}
+
+async fn patiently<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + HANDOVER;
+    loop {
+        match attempt() {
+            Err(_) if Instant::now() < deadline => sleep(POLL).await,
+            outcome => return outcome,
+        }
+    }
+}

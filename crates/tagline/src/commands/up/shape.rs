@@ -1,0 +1,202 @@
+//! The shape of a local cluster, which its folder remembers, and its processes' arguments.
+
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use tagline_control::{Founder, genesis};
+
+use super::child::CommandLine;
+
+const FILE: &str = "cluster.json";
+const HOST: &str = "127.0.0.1";
+
+#[derive(clap::Args)]
+#[group(id = "shape")]
+pub struct Args {
+    /// The first log node's port, and the address for clients. The others follow it [default: 9092]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// Log nodes. More can be added when resuming [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    log_nodes: Option<u16>,
+    /// Data shards [default: by the number of cores]
+    #[arg(long, value_name = "S")]
+    shards: Option<u16>,
+    /// Copies of each shard: 1, 3 or 5 [default: 3, or 1 with fewer log nodes]
+    #[arg(long, value_name = "N")]
+    replicas: Option<u16>,
+    /// Workers [default: by the number of cores]
+    #[arg(long, value_name = "W")]
+    workers: Option<u16>,
+    /// Racks that the processes are dealt over [default: 3]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u16).range(1..))]
+    racks: Option<u16>,
+    /// Have everyone reach the log nodes at ports from this one up, where proxies are listening
+    #[arg(long, value_name = "PORT")]
+    advertise_port: Option<u16>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Shape {
+    name: String,
+    port: u16,
+    advertise_port: u16,
+    /// The first log nodes created the cluster. Any others joined it.
+    founders: u16,
+    pub log_nodes: u16,
+    pub shards: u16,
+    replicas: u16,
+    pub workers: u16,
+    racks: u16,
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl Shape {
+    /// The shape that `dir` remembers, as far as `args` may change it, or else a new one.
+    pub fn load(dir: &Path, args: &Args) -> anyhow::Result<Self> {
+        let path = dir.join(FILE);
+        let shape = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Self::new(args),
+            read => {
+                let saved = read.and_then(|bytes| Ok(serde_json::from_slice::<Self>(&bytes)?));
+                saved.with_context(|| format!("reading {}", path.display()))?.resume(args)?
+            }
+        };
+        let last = shape.port.max(shape.advertise_port).checked_add(shape.log_nodes - 1);
+        ensure!(last.is_some(), "there are not {} ports from {} up", shape.log_nodes, shape.port);
+        let founders =
+            shape.founders().map(|it| it.parse()).collect::<Result<Vec<Founder>, _>>()?;
+        genesis(&founders, shape.shards, shape.replicas.into())?;
+        Ok(shape)
+    }
+
+    fn new(args: &Args) -> Self {
+        let (port, log_nodes) = (args.port.unwrap_or(9092), args.log_nodes.unwrap_or(3));
+        let by_cores = (cores() / 4).clamp(2, 6) as u16;
+        Self {
+            name: format!("local-{:08x}", rand::random::<u32>()),
+            port,
+            advertise_port: args.advertise_port.unwrap_or(port),
+            founders: log_nodes,
+            log_nodes,
+            shards: args.shards.unwrap_or(by_cores),
+            replicas: args.replicas.unwrap_or(if log_nodes < 3 { 1 } else { 3 }),
+            workers: args.workers.unwrap_or(by_cores),
+            racks: args.racks.unwrap_or(3),
+        }
+    }
+
+    fn resume(self, args: &Args) -> anyhow::Result<Self> {
+        let fixed = [
+            ("--port", args.port, self.port),
+            ("--advertise-port", args.advertise_port, self.advertise_port),
+            ("--shards", args.shards, self.shards),
+            ("--replicas", args.replicas, self.replicas),
+            ("--racks", args.racks, self.racks),
+            ("--log-nodes", args.log_nodes.filter(|&it| it < self.log_nodes), self.log_nodes),
+        ];
+        for (option, given, saved) in fixed {
+            ensure!(
+                given.is_none_or(|given| given == saved),
+                "this folder holds a cluster with {option} {saved}; keep that, or use a new --dir"
+            );
+        }
+        let log_nodes = args.log_nodes.unwrap_or(self.log_nodes);
+        Ok(Self { log_nodes, workers: args.workers.unwrap_or(self.workers), ..self })
+    }
+
+    /// The nodes' data is no use without this, so it is made as durable as they are.
+    pub fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        let draft = dir.join(FILE).with_extension("new");
+        let mut file = std::fs::File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(self)?)?;
+        file.sync_all()?;
+        std::fs::rename(draft, dir.join(FILE))?;
+        Ok(std::fs::File::open(dir)?.sync_all()?)
+    }
+
+    pub fn listen_address(&self, index: u16) -> String {
+        format!("{HOST}:{}", self.port + index)
+    }
+
+    pub fn listen_addresses(&self) -> impl Iterator<Item = String> {
+        (0..self.log_nodes).map(|index| self.listen_address(index))
+    }
+
+    /// Where others reach a log node.
+    pub fn address(&self, index: u16) -> String {
+        format!("{HOST}:{}", self.advertise_port + index)
+    }
+
+    fn rack(&self, index: u16) -> String {
+        format!("rack-{}", index % self.racks + 1)
+    }
+
+    fn founders(&self) -> impl Iterator<Item = String> {
+        (0..self.founders).map(|it| format!("{}={}@{}", it + 1, self.address(it), self.rack(it)))
+    }
+
+    /// Enough addresses that one of them is likely to answer.
+    fn seeds(&self) -> String {
+        Vec::from_iter((0..self.founders.min(5)).map(|index| self.address(index))).join(",")
+    }
+
+    pub fn node_commands(
+        &self,
+        dir: &Path,
+        quota: Option<ByteSize>,
+    ) -> impl Iterator<Item = CommandLine> {
+        (0..self.log_nodes).map(move |index| {
+            let name = format!("node-{}", index + 1);
+            let mut options = vec![
+                ("--name", self.name.clone()),
+                ("--id", (index + 1).to_string()),
+                ("--dir", dir.join(&name).display().to_string()),
+                ("--listen", self.listen_address(index)),
+                ("--advertise", self.address(index)),
+                ("--rack", self.rack(index)),
+            ];
+            options.extend(quota.map(|quota| ("--disk-quota", quota.as_u64().to_string())));
+            if index < self.founders {
+                options.push(("--create", Vec::from_iter(self.founders()).join(",")));
+                options.push(("--shards", self.shards.to_string()));
+                options.push(("--replicas", self.replicas.to_string()));
+            } else {
+                options.push(("--join", self.seeds()));
+            }
+            (name, arguments("node", options))
+        })
+    }
+
+    pub fn worker_commands(
+        &self,
+        dir: &Path,
+        threads: Option<usize>,
+    ) -> impl Iterator<Item = CommandLine> {
+        // Half of the cores are left to the log and to clients.
+        let share = cores() / 2 / usize::from(self.workers).max(1);
+        let threads = threads.unwrap_or(share.clamp(1, 4));
+        (0..self.workers).map(move |index| {
+            let name = format!("worker-{}", index + 1);
+            let options = vec![
+                ("--cluster", self.seeds()),
+                ("--name", name.clone()),
+                ("--rack", self.rack(index)),
+                ("--dir", dir.join(&name).display().to_string()),
+                ("--threads", threads.to_string()),
+            ];
+            (name, arguments("worker", options))
+        })
+    }
+}
+
+fn arguments(command: &str, options: Vec<(&str, String)>) -> Vec<String> {
+    let options = options.into_iter().flat_map(|(option, value)| [option.into(), value]);
+    [command.into()].into_iter().chain(options).collect()
+}
