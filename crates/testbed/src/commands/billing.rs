@@ -1,0 +1,135 @@
+//! `tagline bench billing`: the contract's load and its figures, with every output checked.
+
+use std::net::ToSocketAddrs;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use humantime::parse_duration;
+
+use super::setup::{Setup, follow, fresh_seed, watch};
+use crate::cluster::{Cli, LocalCluster, Process};
+use crate::kafka::Directory;
+use crate::load::{Load, Mess};
+use crate::stream::Stream;
+use crate::trial::{Lingers, Plan, Share, Trial, thousands};
+
+/// The attribution of a job that is started here: short enough for a short run to outlast.
+const EVERYDAY_ATTRIBUTION: Duration = Duration::from_secs(60);
+const CONTRACT_ATTRIBUTION: Duration = Duration::from_secs(600);
+
+/// Drives the billing job through Kafka clients, times it, and checks every output.
+#[derive(Debug, clap::Args)]
+pub struct BenchBilling {
+    /// Use this cluster, and start none. It may be any Kafka cluster with a billing job on empty
+    /// streams; on a Tagline cluster that has no such job, one is started
+    #[arg(long, env = "TAGLINE_CLUSTER", value_name = "HOST:PORT")]
+    cluster: Option<String>,
+    /// Events a second
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(100..))]
+    rate: u64,
+    /// How long to send
+    #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// Seconds left out of the latency figures; at most half the run
+    #[arg(long, default_value_t = 5, value_name = "SECONDS")]
+    warmup: u64,
+    /// Decides every event [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The job's attribution [default: 1m if the job is started here, and otherwise 10m]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    attribution: Option<Duration>,
+    /// The job's lateness
+    #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
+    lateness: Duration,
+    /// Also measure this process's CPU and memory, under a name; may be repeated
+    #[arg(long, value_parser = named_process, value_name = "NAME=PID")]
+    watch: Vec<(String, Process)>,
+    /// At the end, read all streams again, and compare them with what was sent and read
+    #[arg(long)]
+    audit: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "The load")]
+    mess: Mess,
+    #[command(flatten)]
+    lingers: Lingers,
+    /// Spread the run over N + 1 processes with equal options: 0/N judges all of it, and 1/N to N/N
+    /// send. Start the job first. Latency is only as exact as their clocks agree
+    #[arg(long, value_name = "I/N", requires_all = ["cluster", "seed", "start_at"])]
+    share: Option<Share>,
+    /// When the processes of a spread run start, in seconds since the Unix epoch
+    #[arg(long, value_name = "SECONDS", requires = "share")]
+    start_at: Option<u64>,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl BenchBilling {
+    /// Runs the benchmark and prints its report.
+    pub fn run(self, tagline: &Path) -> Result<bool> {
+        let (cli, _own) = match &self.cluster {
+            Some(address) => (Cli::new(tagline, address), None),
+            None => {
+                let cluster = LocalCluster::start(tagline, &self.setup.layout())?;
+                (cluster.cli().clone(), Some(cluster))
+            }
+        };
+        let bids = Stream::Bids.name();
+        let has_job = self.share.is_some()
+            || Directory::open(cli.address(), [bids].into_iter())?.partitions(bids).is_some();
+        let usual = if has_job { CONTRACT_ATTRIBUTION } else { EVERYDAY_ATTRIBUTION };
+        let load = Load {
+            rate: self.rate,
+            duration: Duration::from_secs(self.seconds),
+            seed: self.seed.unwrap_or_else(fresh_seed),
+            attribution: self.attribution.unwrap_or(usual),
+            lateness: self.lateness,
+            mess: self.mess,
+        };
+        if !has_job {
+            self.setup.start_job(&cli, &load)?;
+        }
+        // A cluster that is not Tagline's has no status, and one elsewhere has no pids of use.
+        let is_measurable =
+            self.watch.is_empty() && self.share.is_none() && is_local(cli.address());
+        let status = is_measurable.then(|| cli.status().ok()).flatten();
+
+        let start = self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
+        let plan = Plan {
+            lingers: self.lingers,
+            warmup: Duration::from_secs(self.warmup),
+            spread: self.share.zip(start),
+            audits: self.audit,
+            load: load.clone(),
+        };
+        let trial = Trial::start(cli.address(), plan)?;
+        status.iter().for_each(|status| watch(&trial, status));
+        self.watch.iter().for_each(|(name, process)| trial.watch(name, *process));
+        follow(&trial, &load);
+        let report = trial.finish();
+
+        if self.share.is_some_and(|share| !share.judges()) {
+            report.violations.examples.iter().for_each(|violation| eprintln!("{violation}"));
+            let count = report.timeline.iter().map(|it| it.sample.acknowledged).sum();
+            eprintln!("sent about {} records; the verdict is share 0's", thousands(count));
+        } else if self.json {
+            println!("{}", serde_json::to_string(&report)?);
+        } else {
+            println!("{}\n\n{report}", report.timeline());
+        }
+        Ok(report.correct)
+    }
+}
+
+fn named_process(text: &str) -> Result<(String, Process), &'static str> {
+    let (name, pid) = text.split_once('=').ok_or("expected NAME=PID")?;
+    Ok((name.into(), Process::new(pid.parse().map_err(|_| "the pid is not a number")?)))
+}
+
+fn is_local(bootstrap: &str) -> bool {
+    let mut addresses = bootstrap.split(',').flat_map(str::to_socket_addrs).flatten();
+    addresses.all(|address| address.ip().is_loopback())
+}

@@ -1,0 +1,11 @@
+//! The subcommands of `tagline` that put a cluster on trial.
+//!
+//! Each `run` takes the `tagline` binary to start clusters with, and returns whether every answer
+//! was right. An error means that the trial could not be held.
+
+mod billing;
+mod demo;
+mod setup;
+
+pub use billing::BenchBilling;
+pub use demo::Demo;

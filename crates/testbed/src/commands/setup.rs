@@ -1,0 +1,111 @@
+//! What the commands have in common: the cluster and job they start, and their progress bar.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::{format_duration, parse_duration};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::cluster::{Cli, Layout, Role, Status};
+use crate::load::Load;
+use crate::trial::{Trial, thousands};
+
+/// The size of a cluster and of the billing job on it.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "The cluster and job to start")]
+pub(super) struct Setup {
+    /// Log nodes
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    pub log_nodes: u16,
+    /// Data shards
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    pub shards: u16,
+    /// Worker processes
+    #[arg(long, default_value_t = 8, value_name = "N")]
+    pub workers: u16,
+    /// Racks
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    pub racks: u16,
+    /// Tasks in all
+    #[arg(long, default_value_t = 400, value_name = "N")]
+    pub tasks: u32,
+    /// Partitions of each stream [default: the job's choice]
+    #[arg(long, value_name = "N")]
+    pub partitions: Option<u32>,
+    /// Standbys of each task
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub standbys: u32,
+    /// How long input is kept once the job has consumed it
+    #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
+    pub input_retention: Duration,
+}
+
+impl Setup {
+    /// One that two cores can carry.
+    pub fn small() -> Self {
+        Self {
+            log_nodes: 3,
+            shards: 2,
+            workers: 3,
+            racks: 3,
+            tasks: 12,
+            partitions: None,
+            standbys: 0,
+            input_retention: Duration::from_secs(120),
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        let Self { log_nodes, shards, workers, racks, .. } = *self;
+        Layout { log_nodes, shards, workers, racks, ..Layout::default() }
+    }
+
+    /// Starts the billing job, and returns once its tasks run.
+    pub fn start_job(&self, cli: &Cli, load: &Load) -> Result<()> {
+        let mut line = format!(
+            "job start billing --tasks {} --standbys {} --input-retention {}ms \
+             --param attribution={}ms --param lateness={}ms",
+            self.tasks,
+            self.standbys,
+            self.input_retention.as_millis(),
+            load.attribution.as_millis(),
+            load.lateness.as_millis(),
+        );
+        line.extend(self.partitions.map(|count| format!(" --partitions {count}")));
+        cli.run(&line.split(' ').collect::<Vec<_>>()).map(drop)
+    }
+}
+
+/// Has the trial measure the cluster's processes, which must be on this machine.
+pub(super) fn watch(trial: &Trial, status: &Status) {
+    for node in &status.nodes {
+        trial.watch(if node.role == Role::Log { "log" } else { "workers" }, node.process());
+    }
+}
+
+/// Shows the trial's progress on a terminal, until its last event is due.
+pub(super) fn follow(trial: &Trial, load: &Load) {
+    let template = format!("{{bar:24}} {{pos}}s of {}  {{msg}}", format_duration(load.duration));
+    let style = ProgressStyle::with_template(&template).expect("the template is valid");
+    let bar = ProgressBar::new(load.duration.as_secs()).with_style(style);
+    while trial.is_sending() {
+        bar.set_position(trial.now().as_secs());
+        bar.set_message(progress(trial));
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    bar.finish_and_clear();
+}
+
+/// The last whole second, in a line.
+pub(super) fn progress(trial: &Trial) -> String {
+    let (second, rate) = (trial.now().as_secs().saturating_sub(1), thousands(trial.rate()));
+    let oracle = trial.oracle();
+    let charges = oracle.timings.charges.summary(second..second + 1);
+    let (p50, p99, wrong) = (charges.p50_ms, charges.p99_ms, oracle.findings.count);
+    format!("{rate} events/s, p50 {p50:.1} ms, p99 {p99:.1} ms, {wrong} wrong")
+}
+
+/// A fresh seed, small enough for any JSON reader to hold exactly.
+pub(super) fn fresh_seed() -> u64 {
+    rand::random::<u64>() >> 16
+}

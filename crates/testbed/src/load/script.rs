@@ -1,0 +1,377 @@
+//! Which event goes where, and when.
+//!
+//! Time passes in *beats* of 35 bids, 14 impressions and a click. Any beat's events can be worked
+//! out from the seed and the beat's number alone, except for budgets, which follow spending.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::garbage::{Flaw, Garbage};
+use super::{Advertisers, Click, Event, Id, Impression, Load, WINDOW_MS};
+use crate::kafka::partition_of;
+use crate::stream::Stream;
+
+const BIDS_PER_BEAT: u64 = 35;
+const IMPRESSIONS_PER_BEAT: u64 = 14;
+const EVENTS_PER_BEAT: u64 = BIDS_PER_BEAT + IMPRESSIONS_PER_BEAT + 1;
+const BUDGETS_PER_SECOND: f64 = 100.0;
+/// Bids have no key, so, as Kafka's clients do, they stay with a partition for about 50 KB.
+const STICKY_BEATS: u64 = 16;
+const CPC_MICROS: Range<u64> = 10_000..2_000_000;
+const QUICKEST_CLICK: Duration = Duration::from_millis(250);
+
+/// Beats take turns among this many lanes, each with its own distance from click to impression.
+/// Distances are multiples of this, so no two clicks pick one impression by accident.
+const LANES: u64 = 16;
+
+/// Which of a beat's impressions a click picks, so that different kinds of click never collide.
+mod slot {
+    pub const USUAL: u64 = 0;
+    /// This and the next serve lanes that would reach back beyond the start of the run.
+    pub const OPENING: u64 = 1;
+    pub const FOR_LATE_CLICK: u64 = 3;
+    pub const HELD_BACK: u64 = 4;
+}
+
+/// What random numbers are for. Each purpose has a sequence of its own.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Names,
+    Bids,
+    ImpressionId,
+    Impression,
+    ClickKind,
+    Click,
+    ClickId,
+    Budget,
+    Garbage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ClickKind {
+    Usual,
+    /// Sent long after its `ts`, which may lie outside its impression's attribution.
+    Late,
+    /// Sent before its impression, which is held back.
+    Early,
+    Duplicate,
+    Orphan,
+}
+
+/// All the input of one run. A clone plays on from where the original was.
+#[derive(Clone)]
+pub(crate) struct Script {
+    load: Load,
+    start_ms: i64,
+    partitions: [u32; 4],
+    advertisers: Arc<Advertisers>,
+    beats_per_second: f64,
+    last_beat: u64,
+    /// For each lane, how many beats a click follows its impression.
+    ages: [u64; LANES as usize],
+    /// For each lane, how many beats a held-back impression follows its click.
+    delays: [u64; LANES as usize],
+    /// For each advertiser, what its usual clicks have cost so far, and how many budgets it had.
+    accounts: Vec<(u64, u64)>,
+}
+
+impl Script {
+    /// `partitions` is by [`Stream::INPUTS`], and `start_ms` is the first beat's Unix time.
+    pub fn new(load: Load, partitions: [u32; 4], start_ms: i64) -> Self {
+        let beats_per_second = load.rate as f64 / EVENTS_PER_BEAT as f64;
+        let in_beats = |seconds: f64| ((seconds * beats_per_second) as u64).next_multiple_of(LANES);
+        let place = |lane: usize| lane as f64 / (LANES - 1) as f64;
+        let quickest = QUICKEST_CLICK.as_secs_f64();
+        let spread = 0.9 * load.attribution.as_secs_f64() / quickest;
+        let longest_delay = 2.0 * load.lateness.as_secs_f64();
+        Self {
+            start_ms,
+            partitions,
+            advertisers: Arc::new(Advertisers::new(draw(load.seed, Purpose::Names, 0) as u32)),
+            beats_per_second,
+            last_beat: (load.duration.as_secs_f64() * beats_per_second) as u64,
+            ages: std::array::from_fn(|lane| in_beats(quickest * spread.powf(place(lane)))),
+            delays: std::array::from_fn(|lane| in_beats(longest_delay * place(lane)) + LANES),
+            accounts: vec![(0, 0); Advertisers::COUNT],
+            load,
+        }
+    }
+
+    pub fn load(&self) -> &Load {
+        &self.load
+    }
+
+    pub fn advertisers(&self) -> &Arc<Advertisers> {
+        &self.advertisers
+    }
+
+    pub fn partitions(&self, stream: Stream) -> u32 {
+        self.partitions[stream as usize]
+    }
+
+    /// The last beat has only heartbeats, far enough ahead to close every window.
+    pub fn last_beat(&self) -> u64 {
+        self.last_beat
+    }
+
+    /// When a beat is to be sent, from the start of the run.
+    pub fn due(&self, beat: u64) -> Duration {
+        Duration::from_micros((beat as f64 * 1e6 / self.beats_per_second) as u64)
+    }
+
+    /// The same as a Unix time.
+    pub fn ts(&self, beat: u64) -> i64 {
+        self.start_ms + self.due(beat).as_millis() as i64
+    }
+
+    /// Hands `emit` the events of one stream in one beat, with their partitions, in order.
+    /// For `budgets`, every beat must be played, once and in turn.
+    pub fn play(&mut self, beat: u64, stream: Stream, mut emit: impl FnMut(u32, &Event)) {
+        let (ts, partitions) = (self.ts(beat), self.partitions(stream));
+        if beat == self.last_beat {
+            let ts = (ts / WINDOW_MS + 1) * WINDOW_MS + self.load.lateness.as_millis() as i64;
+            if stream != Stream::Budgets {
+                (0..partitions).for_each(|partition| emit(partition, &Event::Heartbeat { ts }));
+            }
+            return;
+        }
+        match stream {
+            Stream::Bids => self.bids(beat, &mut emit),
+            Stream::Impressions => {
+                for number in beat * IMPRESSIONS_PER_BEAT..(beat + 1) * IMPRESSIONS_PER_BEAT {
+                    let impression = self.impression(number);
+                    let partition = partition_of(&impression.id.digits(), partitions);
+                    emit(partition, &Event::Impression(impression));
+                }
+            }
+            Stream::Clicks => {
+                let click = self.click(beat);
+                emit(partition_of(&click.impression_id.digits(), partitions), &Event::Click(click));
+            }
+            _ => self.budgets(beat, &mut emit),
+        }
+        if stream != Stream::Budgets {
+            // One a second on each partition, since a quiet one would hold every window open.
+            for turn in self.turns(beat, partitions.into()) {
+                emit((turn % u64::from(partitions)) as u32, &Event::Heartbeat { ts });
+            }
+        }
+        let mut dice = self.dice(Purpose::Garbage, beat);
+        if dice.random_bool(self.load.mess.garbage) && dice.random_range(0..4) == stream as usize {
+            let flaw = Flaw::ALL[dice.random_range(0..Flaw::ALL.len())];
+            let (id, advertiser) = (Id(dice.random()), self.advertisers.pick(&mut dice));
+            let garbage = Garbage { stream, flaw, id, advertiser, ts };
+            emit(dice.random_range(0..partitions), &Event::Garbage(garbage));
+        }
+    }
+
+    fn bids(&self, beat: u64, emit: &mut impl FnMut(u32, &Event)) {
+        let partition = (beat / STICKY_BEATS % u64::from(self.partitions(Stream::Bids))) as u32;
+        let (now, has_late) = (self.ts(beat), self.kind(beat) == ClickKind::Late);
+        let mut dice = self.dice(Purpose::Bids, beat);
+        for index in 0..BIDS_PER_BEAT {
+            let delay =
+                if has_late && index == 0 { dice.random_range(0..2 * WINDOW_MS) } else { 0 };
+            let (id, advertiser) = (Id(dice.random()), self.advertisers.pick(&mut dice));
+            let price = dice.random_range(100..20_000);
+            emit(partition, &Event::Bid { id, advertiser, price, ts: now - delay });
+        }
+    }
+
+    fn impression(&self, number: u64) -> Impression {
+        let beat = number / IMPRESSIONS_PER_BEAT;
+        let mut shown = beat;
+        if number % IMPRESSIONS_PER_BEAT == slot::HELD_BACK
+            && let Some(clicked) = beat.checked_sub(self.delays[lane(beat)])
+            && self.kind(clicked) == ClickKind::Early
+        {
+            shown = clicked;
+        }
+        let mut dice = self.dice(Purpose::Impression, number);
+        Impression {
+            number,
+            id: Id(draw(self.load.seed, Purpose::ImpressionId, number)),
+            advertiser: self.advertisers.pick(&mut dice),
+            cpc: dice.random_range(CPC_MICROS),
+            ts: self.ts(shown),
+            due: self.due(beat),
+        }
+    }
+
+    fn kind(&self, beat: u64) -> ClickKind {
+        let mess = self.load.mess;
+        let mut roll = draw(self.load.seed, Purpose::ClickKind, beat) as f64 / u64::MAX as f64;
+        let unusual = [
+            (ClickKind::Late, mess.late),
+            (ClickKind::Early, mess.late),
+            (ClickKind::Duplicate, mess.duplicates),
+            (ClickKind::Orphan, mess.orphans),
+        ];
+        let found = unusual.into_iter().find(|&(_, share)| {
+            roll -= share;
+            roll < 0.0
+        });
+        found.map_or(ClickKind::Usual, |(kind, _)| kind)
+    }
+
+    fn click(&self, beat: u64) -> Click {
+        let (kind, now) = (self.kind(beat), self.ts(beat));
+        let mut dice = self.dice(Purpose::Click, beat);
+        let number = match kind {
+            ClickKind::Duplicate => {
+                let gap = dice.random_range(0..=beat.min(2 * self.beats_per_second as u64));
+                self.clicked(beat - gap)
+            }
+            _ => self.clicked(beat),
+        };
+        let impression =
+            (number < self.last_beat * IMPRESSIONS_PER_BEAT).then(|| self.impression(number));
+        let ts = match impression {
+            Some(Impression { ts: shown, .. }) if kind == ClickKind::Late => {
+                let expiry = shown + self.load.attribution.as_millis() as i64;
+                let edges = [shown - 1, shown, expiry.min(now), (expiry + 1).min(now)];
+                let anytime = dice.random_range(shown..=now);
+                edges.get(dice.random_range(0..2 * edges.len())).copied().unwrap_or(anytime)
+            }
+            _ => now,
+        };
+        Click {
+            id: Id(draw(self.load.seed, Purpose::ClickId, beat)),
+            impression_id: Id(draw(self.load.seed, Purpose::ImpressionId, number)),
+            ts,
+            impression,
+        }
+    }
+
+    /// The number of the impression that a beat's click is on. It may lie beyond the run's end.
+    fn clicked(&self, beat: u64) -> u64 {
+        let (shown, slot) = match self.kind(beat) {
+            ClickKind::Late => {
+                let oldest = 1.5 * (self.load.attribution + self.load.lateness).as_secs_f64();
+                let ages = beat.min((oldest * self.beats_per_second) as u64) + 1;
+                (beat - draw(self.load.seed, Purpose::Click, beat) % ages, slot::FOR_LATE_CLICK)
+            }
+            ClickKind::Early => (beat + self.delays[lane(beat)], slot::HELD_BACK),
+            ClickKind::Orphan => (self.last_beat + beat, slot::USUAL),
+            ClickKind::Usual | ClickKind::Duplicate => {
+                match beat.checked_sub(self.ages[lane(beat)]) {
+                    Some(shown) => (shown, slot::USUAL),
+                    None => (beat / 2, slot::OPENING + beat % 2),
+                }
+            }
+        };
+        shown * IMPRESSIONS_PER_BEAT + slot
+    }
+
+    /// Budgets lie a little ahead of spending, so that most are crossed before they are replaced.
+    fn budgets(&mut self, beat: u64, emit: &mut impl FnMut(u32, &Event)) {
+        let click = self.click(beat);
+        if let Some(impression) = click.impression
+            && self.kind(beat) == ClickKind::Usual
+        {
+            self.accounts[impression.advertiser].0 += impression.cpc;
+        }
+        for number in self.turns(beat, BUDGETS_PER_SECOND) {
+            let mut dice = self.dice(Purpose::Budget, number);
+            let advertiser = self.advertisers.pick(&mut dice);
+            let clicks_per_second = self.beats_per_second * self.advertisers.share(advertiser);
+            let headroom = (2.0 + 0.1 * clicks_per_second) * CPC_MICROS.end as f64 / 2.0;
+            let (spent, count) = &mut self.accounts[advertiser];
+            let rough =
+                spent.saturating_add_signed((headroom * dice.random_range(-0.1..1.0)) as i64);
+            // The last digits count the budgets, so that a cutoff says which one it is for.
+            let amount = rough / 10_000 * 10_000 + *count % 10_000;
+            *count += 1;
+            let name = self.advertisers.name(advertiser).as_bytes();
+            let partition = partition_of(name, self.partitions(Stream::Budgets));
+            emit(partition, &Event::Budget { advertiser, amount, ts: self.ts(beat) });
+        }
+    }
+
+    /// Which turns of something that happens `per_second` fall in `beat`.
+    fn turns(&self, beat: u64, per_second: f64) -> Range<u64> {
+        let before = |beat: u64| (beat as f64 * per_second / self.beats_per_second) as u64;
+        before(beat)..before(beat + 1)
+    }
+
+    fn dice(&self, purpose: Purpose, number: u64) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(draw(self.load.seed, purpose, number))
+    }
+}
+
+fn lane(beat: u64) -> usize {
+    (beat % LANES) as usize
+}
+
+/// A random-looking number. Different `number`s never give the same one, so it can be an id.
+fn draw(seed: u64, purpose: Purpose, number: u64) -> u64 {
+    fn scramble(x: u64) -> u64 {
+        let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ x >> 31
+    }
+    scramble(scramble(scramble(seed) ^ purpose as u64).wrapping_add(number))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustc_hash::FxHashSet;
+
+    use super::*;
+    use crate::load::{Encoder, Mess};
+
+    fn script(seed: u64, mess: Mess) -> Script {
+        let [duration, attribution, lateness] = [20, 10, 5].map(Duration::from_secs);
+        let load = Load { rate: 10_000, duration, seed, attribution, lateness, mess };
+        Script::new(load, [3, 4, 4, 2], 1_800_000_000_000)
+    }
+
+    fn events(mut script: Script, stream: Stream) -> Vec<Event> {
+        let mut events = Vec::new();
+        for beat in 0..=script.last_beat() {
+            script.play(beat, stream, |_, event| events.push(*event));
+        }
+        events
+    }
+
+    #[test]
+    fn the_standard_load_has_the_contracts_mix_and_skew() {
+        let count = |stream, wanted: fn(&Event) -> bool| {
+            events(script(1, Mess::default()), stream).into_iter().filter(wanted).count()
+        };
+        assert_eq!(count(Stream::Bids, |it| matches!(it, Event::Bid { .. })), 140_000);
+        assert_eq!(count(Stream::Impressions, |it| matches!(it, Event::Impression(_))), 56_000);
+        assert_eq!(count(Stream::Clicks, |it| matches!(it, Event::Click(_))), 4_000);
+        assert_eq!(count(Stream::Budgets, |it| matches!(it, Event::Budget { .. })), 2_000);
+        let top = count(Stream::Bids, |it| matches!(it, Event::Bid { advertiser: 0, .. }));
+        assert!((20_500..22_500).contains(&top), "the top advertiser has 15%, not {top}");
+    }
+
+    #[test]
+    fn each_standard_click_matches_an_impression_of_its_own() {
+        let mut clicked = FxHashSet::default();
+        for event in events(script(2, Mess::default()), Stream::Clicks) {
+            if let Event::Click(Click { ts, impression, impression_id, .. }) = event {
+                assert!((0..=10_000).contains(&(ts - impression.unwrap().ts)));
+                assert!(clicked.insert(impression_id));
+            }
+        }
+    }
+
+    #[test]
+    fn a_seed_decides_every_byte() {
+        let bytes = |seed| {
+            let (script, mut encoder, mut bytes) =
+                (script(seed, Mess::SOME), Encoder::default(), vec![]);
+            for event in Stream::INPUTS.into_iter().flat_map(|it| events(script.clone(), it)) {
+                bytes.extend(encoder.encode(&event, script.advertisers()).1.unwrap_or_default());
+            }
+            bytes.into_iter().collect::<Vec<u8>>()
+        };
+        assert!(bytes(3) == bytes(3) && bytes(3) != bytes(4));
+    }
+}

@@ -1,0 +1,253 @@
+//! One run of the billing load against anything that speaks Kafka, with every output judged.
+//!
+//! A [`Trial`] runs on threads of its own, so its owner is free to watch it or to cause faults.
+
+mod history;
+mod judge;
+mod meter;
+mod report;
+mod sender;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
+
+use self::history::History;
+use self::meter::Meter;
+pub(crate) use self::report::{Report, thousands};
+use self::sender::Sender;
+pub(crate) use self::sender::{Lingers, Share};
+use crate::cluster::Process;
+use crate::kafka::{self, Consumer, Directory, Edge};
+use crate::load::{Load, Script};
+use crate::oracle::{Oracle, Rule};
+use crate::stream::Stream;
+
+/// Time for connections to open before the first event is due.
+const RUN_UP: Duration = Duration::from_millis(300);
+/// How long the oracle goes on listening once it has all that it is owed.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long it waits for the rest, when nothing at all is coming.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What a trial is to do.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub load: Load,
+    pub lingers: Lingers,
+    /// Left out of the latency figures, though not out of the verdict.
+    pub warmup: Duration,
+    /// This process's part, and the start that all parts have agreed on, if there are several.
+    pub spread: Option<(Share, SystemTime)>,
+    /// Whether to read all streams again at the end, and compare them with what was sent and read.
+    pub audits: bool,
+}
+
+impl Plan {
+    pub fn new(load: Load) -> Self {
+        Self {
+            load,
+            lingers: Lingers::default(),
+            warmup: Duration::ZERO,
+            spread: None,
+            audits: false,
+        }
+    }
+
+    fn judges(&self) -> bool {
+        self.spread.is_none_or(|(share, _)| share.judges())
+    }
+}
+
+/// A run in progress. Dropping it stops its threads.
+pub(crate) struct Trial {
+    shared: Arc<Shared>,
+    directory: Directory,
+    consumers: Vec<Arc<Consumer>>,
+    senders: Vec<JoinHandle<Result<()>>>,
+    others: Vec<JoinHandle<()>>,
+}
+
+/// What a trial's threads have in common.
+struct Shared {
+    plan: Plan,
+    /// As it is before the first beat.
+    script: Script,
+    start: Instant,
+    stop: AtomicBool,
+    acknowledged: AtomicU64,
+    /// The most that a sender has been behind its script since the meter last looked.
+    behind_micros: AtomicU64,
+    oracle: Mutex<Oracle>,
+    history: Mutex<History>,
+    meter: Mutex<Meter>,
+}
+
+impl Shared {
+    fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+impl Trial {
+    /// Starts sending to the brokers at `bootstrap`, where the job must be running on empty streams.
+    pub fn start(bootstrap: &str, plan: Plan) -> Result<Self> {
+        let directory = Directory::open(bootstrap, Stream::all().map(Stream::name))?;
+        for stream in Stream::all() {
+            let ends = kafka::offsets(&directory, stream.name(), Edge::Latest)?;
+            ensure!(
+                ends.iter().all(|&end| end == 0),
+                "{stream} has records already. The oracle must know the job's whole input, so it \
+                 needs a job on new streams"
+            );
+        }
+        let partitions = |stream: Stream| directory.partitions(stream.name()).unwrap_or(0);
+        ensure!(
+            partitions(Stream::Impressions) == partitions(Stream::Clicks),
+            "impressions and clicks must have the same number of partitions"
+        );
+        let senders = Sender::all(&plan, &directory)?;
+
+        let wanted = plan.spread.map_or(SystemTime::now() + RUN_UP, |(_, start)| start);
+        let start_ms = wanted.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let wait = (UNIX_EPOCH + Duration::from_millis(start_ms)).duration_since(SystemTime::now());
+        let start = Instant::now() + wait.context("the time to start at has passed")?;
+        let script =
+            Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64);
+        let shared = Arc::new(Shared {
+            oracle: Mutex::new(Oracle::new(&script)),
+            history: Mutex::default(),
+            meter: Mutex::default(),
+            plan,
+            script,
+            start,
+            stop: AtomicBool::new(false),
+            acknowledged: AtomicU64::new(0),
+            behind_micros: AtomicU64::new(0),
+        });
+
+        let (consumers, others) = (Vec::new(), Vec::new());
+        let mut trial =
+            Self { shared, directory: directory.clone(), consumers, senders: vec![], others };
+        trial.watch("driver", Process::this());
+        trial.others.push(trial.spawn("meter", meter::run)?);
+        if trial.shared.plan.judges() {
+            let (deliveries, inbox) = mpsc::sync_channel(judge::INBOX_LIMIT);
+            for stream in Stream::OUTPUTS {
+                let from = vec![0; partitions(stream) as usize];
+                let consumer = Arc::new(Consumer::new(&directory, stream.name(), &from));
+                trial.consumers.push(consumer.clone());
+                let deliveries = deliveries.clone();
+                trial.others.push(trial.spawn(stream.name(), move |shared| {
+                    consumer.run(&shared.stop, |it| drop(deliveries.send((stream, it))));
+                })?);
+            }
+            trial.others.push(trial.spawn("judge", move |shared| judge::run(shared, &inbox))?);
+        }
+        for sender in senders {
+            trial.senders.push(trial.spawn(sender.stream().name(), move |it| sender.run(it))?);
+        }
+        Ok(trial)
+    }
+
+    /// Counts a process's CPU and memory under `group`, from now on.
+    pub fn watch(&self, group: &str, process: Process) {
+        self.shared.meter.lock().watch(group, process);
+    }
+
+    /// The time since the first event was due.
+    pub fn now(&self) -> Duration {
+        self.shared.now()
+    }
+
+    pub fn sleep_until(&self, time: Duration) {
+        thread::sleep((self.shared.start + time).saturating_duration_since(Instant::now()));
+    }
+
+    /// Whether events are still falling due, and no sender has given up.
+    pub fn is_sending(&self) -> bool {
+        self.now() < self.shared.plan.load.duration && !self.shared.is_stopped()
+    }
+
+    /// What has been read so far. Judging waits while this is held.
+    pub fn oracle(&self) -> MutexGuard<'_, Oracle> {
+        self.shared.oracle.lock()
+    }
+
+    /// How many input records were acknowledged in the last whole second.
+    pub fn rate(&self) -> u64 {
+        self.shared.meter.lock().samples.last().map_or(0, |it| it.acknowledged)
+    }
+
+    /// Waits for the rest of the input to be sent and for all its outputs, and gives the verdict.
+    pub fn finish(mut self) -> Report {
+        for sender in std::mem::take(&mut self.senders) {
+            if let Err(error) = sender.join().expect("senders do not panic") {
+                self.oracle().findings.add(Rule::Durability, format!("{error:#}"));
+            }
+        }
+        let sent_at = self.now().max(self.shared.plan.load.duration);
+        // Without all of the input, the rest of the output is not owed.
+        let is_complete = self.shared.plan.judges() && !self.shared.is_stopped();
+        let is_settled = is_complete && self.wait_for_outputs();
+        self.stop();
+        let mut audited = 0;
+        if is_complete {
+            self.oracle().close();
+            if self.shared.plan.audits {
+                let (history, script) = (self.shared.history.lock(), &self.shared.script);
+                audited = history.audit(script, &self.directory, &mut self.oracle().findings);
+            }
+        }
+        let troubles =
+            self.consumers.iter().filter(|_| !is_settled).filter_map(|it| it.last_trouble());
+        Report::new(&self.shared, sent_at, audited, troubles.collect())
+    }
+
+    /// Returns whether they all came.
+    fn wait_for_outputs(&self) -> bool {
+        self.sleep_until(self.shared.plan.load.duration);
+        let (mut rows, mut heard_at) = (0, self.now());
+        while !self.oracle().is_settled() {
+            let now_rows = self.oracle().rows.sum();
+            if now_rows > rows {
+                (rows, heard_at) = (now_rows, self.now());
+            } else if self.now() > heard_at + PATIENCE {
+                return false;
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        thread::sleep(GRACE);
+        true
+    }
+
+    fn stop(&mut self) {
+        self.shared.stop.store(true, Ordering::Relaxed);
+        for thread in self.others.drain(..) {
+            thread.join().expect("a trial's threads do not panic");
+        }
+    }
+
+    fn spawn<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Shared) -> T + Send + 'static,
+    ) -> Result<JoinHandle<T>> {
+        let shared = self.shared.clone();
+        Ok(thread::Builder::new().name(name.into()).spawn(move || work(&shared))?)
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        self.shared.stop.store(true, Ordering::Relaxed);
+    }
+}
