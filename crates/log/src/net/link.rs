@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::frame::{Decoder, Encoder, WireError, preamble};
-use crate::{NodeId, Topology};
+use crate::{NodeId, Route, Topology};
 
 /// The largest frame that a node sends: a shard's state, or a window and a record of slices.
 pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
@@ -28,7 +28,7 @@ pub(super) struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
     pub to: Option<(String, NodeId)>,
     /// Set if it is a node that will send peer messages.
-    pub from: Option<NodeId>,
+    pub from: Option<(NodeId, Route)>,
 }
 
 /// A node's answer to a [`Hello`].

@@ -1,0 +1,267 @@
+//! The loop that runs a [`Node`]: take in all that has arrived, flush once, send all that results.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+
+use super::door::{Door, report};
+use super::lanes::Lanes;
+use super::link::{Link, Stream};
+use super::peers::Peers;
+use crate::protocol::{Reply, Request, RequestId, Response};
+use crate::store::{Done, Identity};
+use crate::{ConnectionId, Envelope, Node, NodeId, Now, Output, Question, ShardId, TICK, Topology};
+
+/// Frames that may wait for the loop.
+const ARRIVALS: usize = 256;
+/// A client with this much unread is sent no more slices until it has read half of it.
+const CONGESTED_BYTES: usize = 16 << 20;
+/// A client with this much unread is cut off.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+const MAX_CLIENTS: usize = 20_000;
+/// How many questions one client may have with the node's owner.
+const MAX_QUESTIONS: usize = 1024;
+
+/// The driver's ends of the channels to its [`Server`](super::Server).
+pub(super) struct Wiring {
+    pub identity: Identity,
+    pub started: Instant,
+    pub offers: watch::Receiver<Topology>,
+    pub topology: watch::Sender<Topology>,
+    pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
+    pub foreign: mpsc::Sender<std::net::TcpStream>,
+    pub questions: mpsc::Sender<Question>,
+}
+
+pub(super) enum Arrival {
+    /// A greeted client, and where it comes from.
+    Client(Stream, String),
+    Requests(ConnectionId, Vec<Request>),
+    OwnerReply(ConnectionId, RequestId, Option<Bytes>),
+    Disconnected(ConnectionId),
+    Envelopes(NodeId, Vec<Envelope>),
+    PeerLost(NodeId),
+}
+
+pub(super) struct Driver {
+    node: Node,
+    wiring: Wiring,
+    door: Arc<Door>,
+    arrivals: mpsc::Receiver<Arrival>,
+    done: mpsc::UnboundedReceiver<Done>,
+    lanes: Lanes,
+    peers: Peers,
+    clients: FxHashMap<ConnectionId, Guest>,
+    last_connection: u64,
+    /// Clients with responses that are not flushed yet.
+    written: Vec<ConnectionId>,
+    congested: BTreeSet<ConnectionId>,
+}
+
+struct Guest {
+    link: Link,
+    from: String,
+    /// Tasks that wait for the owner's replies. They end with the connection.
+    questions: JoinSet<()>,
+}
+
+pub(super) fn now(started: Instant) -> Now {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { monotonic: started.elapsed(), wall_ns: wall.as_nanos() as u64 }
+}
+
+impl Driver {
+    pub fn new(
+        node: Node,
+        wiring: Wiring,
+        listener: TcpListener,
+        mut local: mpsc::UnboundedReceiver<Stream>,
+    ) -> std::io::Result<Self> {
+        let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
+        let (done_in, done) = mpsc::unbounded_channel();
+        let door = Arc::new(Door {
+            identity: wiring.identity.clone(),
+            topology: wiring.topology.subscribe(),
+            foreign: wiring.foreign.clone(),
+            arrivals: arrivals_in.clone(),
+            budget: Door::budget(),
+        });
+        tokio::spawn(Arc::clone(&door).accept(listener));
+        tokio::spawn(async move {
+            while let Some(stream) = local.recv().await {
+                drop(arrivals_in.send(Arrival::Client(stream, "this process".into())).await);
+            }
+        });
+        Ok(Self {
+            node,
+            peers: Peers::new(wiring.identity.clone()),
+            wiring,
+            door,
+            arrivals,
+            done,
+            lanes: Lanes::start(&done_in)?,
+            clients: FxHashMap::default(),
+            last_connection: 0,
+            written: Vec::new(),
+            congested: BTreeSet::new(),
+        })
+    }
+
+    /// Runs until the disk fails, and says how.
+    pub async fn run(mut self) -> String {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut arrivals = Vec::new();
+        loop {
+            let (mut is_tick, mut done) = (false, None);
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => is_tick = true,
+                Some(job) = self.done.recv() => done = Some(job),
+                _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
+                Ok(()) = self.wiring.offers.changed() => {
+                    self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
+                }
+            }
+            self.node.set_time(now(self.wiring.started));
+            for job in done.into_iter().chain(std::iter::from_fn(|| self.done.try_recv().ok())) {
+                self.node.handle_done(job);
+            }
+            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
+            arrivals.drain(..).for_each(|arrival| self.handle(arrival));
+            if is_tick {
+                self.handle_tick();
+            }
+            self.relieve_congested();
+            self.node.flush();
+            if let Err(failure) = self.carry_out() {
+                return failure;
+            }
+        }
+    }
+
+    fn handle(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Client(stream, from) => self.welcome(stream, from),
+            Arrival::Requests(connection, requests) => {
+                let Some(client) = self.clients.get(&connection) else { return };
+                let outcome = requests.into_iter().try_for_each(|it| self.node.handle_request(connection, it));
+                if let Err(reason) = outcome {
+                    tracing::warn!(from = client.from, %reason, "closed a connection");
+                    self.disconnect(connection);
+                }
+            }
+            Arrival::OwnerReply(connection, id, reply) => {
+                self.respond(connection, &Response::Reply(id, Reply::Owner(reply)));
+            }
+            Arrival::Disconnected(connection) => self.disconnect(connection),
+            Arrival::Envelopes(peer, envelopes) => {
+                self.peers.heard(peer);
+                envelopes.into_iter().for_each(|envelope| self.node.handle_envelope(peer, envelope));
+            }
+            Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        assert!(!self.lanes.is_broken(), "a disk thread has died");
+        self.node.handle_tick();
+        self.peers.handle_tick();
+    }
+
+    fn welcome(&mut self, Stream { input, output }: Stream, from: String) {
+        if self.clients.len() >= MAX_CLIENTS {
+            return tracing::warn!(from, reason = "too many clients", "closed a connection");
+        }
+        self.last_connection += 1;
+        let (connection, door, name) = (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
+        let link = Link::spawn(|backlog| async move {
+            let error = tokio::select! {
+                biased;
+                error = backlog.drain_into(output) => error,
+                error = door.listen_to_client(connection, input) => error,
+            };
+            report(&name, &error);
+            drop(door.arrivals.send(Arrival::Disconnected(connection)).await);
+        });
+        self.clients.insert(connection, Guest { link, from, questions: JoinSet::new() });
+    }
+
+    fn disconnect(&mut self, connection: ConnectionId) {
+        self.clients.remove(&connection);
+        self.congested.remove(&connection);
+        self.node.handle_disconnect(connection);
+    }
+
+    fn relieve_congested(&mut self) {
+        let has_drained = |it: &ConnectionId| self.clients[it].link.backlog_bytes() < CONGESTED_BYTES / 2;
+        for connection in self.congested.extract_if(.., has_drained) {
+            self.node.handle_congestion(connection, false);
+        }
+    }
+
+    fn carry_out(&mut self) -> Result<(), String> {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Job(job) => self.lanes.run(job),
+                Output::Send { to, route, envelope } => self.peers.send(to, route, &envelope, self.node.topology()),
+                Output::Respond(connection, response) => self.respond(connection, &response),
+                Output::Question(connection, id, body) => self.ask_owner(connection, id, body),
+                Output::Failed(failure) => return Err(failure),
+            }
+        }
+        self.peers.flush();
+        for connection in self.written.drain(..) {
+            if let Some(client) = self.clients.get_mut(&connection) {
+                client.link.flush();
+            }
+        }
+        self.inform_owner();
+        Ok(())
+    }
+
+    fn respond(&mut self, connection: ConnectionId, response: &Response) {
+        let Some(client) = self.clients.get_mut(&connection) else { return };
+        if client.link.push(response) {
+            self.written.push(connection);
+        }
+        let backlog_bytes = client.link.backlog_bytes();
+        if backlog_bytes > MAX_BACKLOG_BYTES {
+            tracing::warn!(from = client.from, reason = "it does not read", "closed a connection");
+            self.disconnect(connection);
+        } else if backlog_bytes > CONGESTED_BYTES && self.congested.insert(connection) {
+            self.node.handle_congestion(connection, true);
+        }
+    }
+
+    fn ask_owner(&mut self, connection: ConnectionId, id: RequestId, body: Bytes) {
+        let Some(client) = self.clients.get_mut(&connection) else { return };
+        while client.questions.try_join_next().is_some() {}
+        let (reply, answer) = oneshot::channel();
+        let question = Question { connection, body, reply };
+        if client.questions.len() >= MAX_QUESTIONS || self.wiring.questions.try_send(question).is_err() {
+            return self.respond(connection, &Response::Reply(id, Reply::Owner(None)));
+        }
+        let arrivals = self.door.arrivals.clone();
+        client.questions.spawn(async move {
+            drop(arrivals.send(Arrival::OwnerReply(connection, id, answer.await.ok())).await);
+        });
+    }
+
+    fn inform_owner(&self) {
+        let Wiring { topology, leading, .. } = &self.wiring;
+        if topology.borrow().version != self.node.topology().version {
+            topology.send_replace(self.node.topology().clone());
+        }
+        if !self.node.leading().eq(leading.borrow().iter().map(|(&shard, &term)| (shard, term))) {
+            leading.send_replace(self.node.leading().collect());
+        }
+    }
+}

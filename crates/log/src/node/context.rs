@@ -1,0 +1,130 @@
+//! What the replicas of one node share: the store, the way out, and what is known of the peers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use super::envelope::{Contents, Envelope};
+use super::{ConnectionId, Now, Output, Route, Tuning};
+use crate::protocol::{End, RequestId, Response};
+use crate::replica::{Errand, Letter};
+use crate::store::{Space, Store, Ticket};
+use crate::{Answer, Failure, NodeId, ShardId, Topology};
+
+/// A peer counts as there for this long after its last message.
+const HEARD_TICKS: u64 = 15;
+/// This node's clock is used while it is within this of its peers' median.
+const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
+
+/// One request or subscription of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Asker {
+    pub connection: ConnectionId,
+    pub id: RequestId,
+}
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub tuning: Tuning,
+    pub topology: Topology,
+    pub store: Store,
+    pub rng: SmallRng,
+    pub ticks: u64,
+    /// What may still be served of history in this tick. Reads are charged when they end.
+    pub replay_allowance_bytes: i64,
+    pub(super) now: Now,
+    pub(super) outputs: VecDeque<Output>,
+    pub(super) errands: FxHashMap<Ticket, (ShardId, Errand)>,
+    pub(super) connections: FxHashMap<ConnectionId, Connection>,
+    pub(super) peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Default)]
+pub(super) struct Connection {
+    /// Each subscription's shard and number of tags.
+    pub subscriptions: FxHashMap<RequestId, (ShardId, usize)>,
+    pub subscribed_tags: usize,
+    pub is_congested: bool,
+}
+
+/// What a peer's last message said about it.
+pub(super) struct Peer {
+    /// Its wall clock when our monotonic clock was zero.
+    pub epoch_ns: u64,
+    pub space: Space,
+    pub heard_tick: u64,
+    pub told_topology_tick: Option<u64>,
+}
+
+impl Connection {
+    pub fn forget(&mut self, id: RequestId) -> Option<ShardId> {
+        let (shard, tags) = self.subscriptions.remove(&id)?;
+        self.subscribed_tags -= tags;
+        Some(shard)
+    }
+}
+
+impl Context {
+    /// The nodes that should be the shard's voters, the preferred leader first.
+    pub fn wanted(&self, shard: ShardId) -> &[NodeId] {
+        self.topology.shards.get(&shard).map_or(&[], |placement| &placement.replicas)
+    }
+
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| self.ticks <= peer.heard_tick + HEARD_TICKS)
+    }
+
+    /// The time, by this node's clock unless most of `group` disagree with it. So one bad clock
+    /// can neither hold the log's time back nor drag it ahead.
+    pub fn trusted_time_ns(&self, group: &[NodeId]) -> u64 {
+        let (own, since_zero) = (self.now.wall_ns, self.now.monotonic.as_nanos() as u64);
+        let median = self.median(group, own, |peer| peer.epoch_ns.saturating_add(since_zero));
+        if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
+    }
+
+    /// How much room there is for an append, which needs this disk and most of `group`'s.
+    pub fn space(&self, group: &[NodeId]) -> Space {
+        let own = self.store.space();
+        own.max(self.median(group, own, |peer| peer.space))
+    }
+
+    fn median<T: Ord + Copy>(&self, group: &[NodeId], own: T, of: impl Fn(&Peer) -> T) -> T {
+        let mut values: Vec<_> = group.iter().map(|node| self.peers.get(node).map_or(own, &of)).collect();
+        values.sort_unstable();
+        values.get(values.len() / 2).copied().unwrap_or(own)
+    }
+
+    pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: Letter) {
+        self.send_contents(to, route, Contents::Letter(shard, letter));
+    }
+
+    pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
+        let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
+        let envelope = Envelope { wall_ns, space: self.store.space(), topology_version, contents };
+        self.outputs.push_back(Output::Send { to, route, envelope });
+    }
+
+    pub fn respond(&mut self, connection: ConnectionId, response: Response) {
+        self.outputs.push_back(Output::Respond(connection, response));
+    }
+
+    pub fn answer(&mut self, asker: Asker, result: Result<Answer, Failure>) {
+        self.respond(asker.connection, Response::Answer(asker.id, result));
+    }
+
+    pub fn end_subscription(&mut self, asker: Asker, end: End) {
+        if let Some(connection) = self.connections.get_mut(&asker.connection) {
+            connection.forget(asker.id);
+        }
+        self.respond(asker.connection, Response::Ended(asker.id, end));
+    }
+
+    pub fn is_congested(&self, connection: ConnectionId) -> bool {
+        self.connections.get(&connection).is_some_and(|connection| connection.is_congested)
+    }
+
+    pub fn await_store(&mut self, ticket: Ticket, shard: ShardId, errand: Errand) {
+        self.errands.insert(ticket, (shard, errand));
+    }
+}

@@ -1,0 +1,74 @@
+//! Messages between nodes. They may be lost, delayed, reordered or repeated.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use super::context::Peer;
+use crate::replica::Letter;
+use crate::store::Space;
+use crate::{NodeId, ShardId, Topology};
+
+/// The least time between two attempts to bring a peer's topology into line.
+const GOSSIP_TICKS: u64 = 20;
+
+/// One message from a node to another, with a few facts about the sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(super) wall_ns: u64,
+    pub(super) space: Space,
+    pub(super) topology_version: u64,
+    pub(super) contents: Contents,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Contents {
+    Letter(ShardId, Letter),
+    /// For a peer whose topology differs. An older one makes the peer send its own.
+    Topology(Topology),
+}
+
+/// Which of the two connections to a peer a message takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Route {
+    /// Whatever an append may be waiting for.
+    Live,
+    /// History, which must not get in its way.
+    Bulk,
+}
+
+impl Node {
+    /// Takes in a message from another node.
+    pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
+        let cx = &mut self.context;
+        if from == cx.me {
+            return;
+        }
+        let epoch_ns = envelope.wall_ns.saturating_sub(cx.now.monotonic.as_nanos() as u64);
+        let mut told_topology_tick = cx.peers.get(&from).and_then(|peer| peer.told_topology_tick);
+        // Without this, a shard could wait for a replica that learns of it only from that shard.
+        if envelope.topology_version != cx.topology.version
+            && told_topology_tick.is_none_or(|tick| cx.ticks >= tick + GOSSIP_TICKS)
+        {
+            told_topology_tick = Some(cx.ticks);
+            cx.send_contents(from, Route::Bulk, Contents::Topology(cx.topology.clone()));
+        }
+        let (space, heard_tick) = (envelope.space, cx.ticks);
+        cx.peers.insert(from, Peer { epoch_ns, space, heard_tick, told_topology_tick });
+
+        match envelope.contents {
+            Contents::Topology(topology) => self.set_topology(topology),
+            Contents::Letter(shard, letter) => {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.handle_letter(from, letter, cx);
+                }
+            }
+        }
+    }
+
+    /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.
+    pub fn handle_peer_lost(&mut self, peer: NodeId) {
+        for replica in self.replicas.values_mut() {
+            replica.handle_peer_lost(peer, &self.context);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! A log node without I/O: its replicas around one store.
+//!
+//! A driver sets the time, hands in what has happened with the `handle_*` methods, calls
+//! [`Node::flush`], and carries out [`Node::poll_output`]. [`Server`](crate::Server) does that with
+//! sockets and threads; the simulator does it with a seed.
+
+mod context;
+mod envelope;
+mod requests;
+mod tuning;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+pub(crate) use context::{Asker, Context};
+pub use envelope::{Envelope, Route};
+pub use requests::Violation;
+pub use tuning::Tuning;
+
+use crate::protocol::{RequestId, Response};
+use crate::replica::{Errand, Replica};
+use crate::store::{self, Disk, Done, Event, Identity, Job, Space, Store, StoreConfig};
+use crate::{NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
+
+/// What a node needs besides its disk.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Which node of which cluster this is. A disk that says otherwise is refused.
+    pub identity: Identity,
+    /// The shape of the cluster, unless the disk knows a newer one. Needed for an empty disk.
+    pub topology: Option<Topology>,
+    /// For the store.
+    pub store: StoreConfig,
+    /// For replication.
+    pub tuning: Tuning,
+}
+
+/// A reading of both clocks. Neither affects what is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Since some moment before the node started. Never goes back.
+    pub monotonic: Duration,
+    /// Since the Unix epoch. May jump.
+    pub wall_ns: u64,
+}
+
+/// Names a client's connection. The driver never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something for the driver to do.
+pub enum Output {
+    /// Send this to a client, in order, if it is still connected.
+    Respond(ConnectionId, Response),
+    /// Try to send this to a peer.
+    Send {
+        /// The peer.
+        to: NodeId,
+        /// The connection to use.
+        route: Route,
+        /// The message.
+        envelope: Envelope,
+    },
+    /// Run this off the node's thread, and give the result to [`Node::handle_done`].
+    Job(Job),
+    /// Put this to the node's owner, and send the client a [`Reply::Owner`](crate::protocol::Reply).
+    Question(ConnectionId, RequestId, Bytes),
+    /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
+    Failed(String),
+}
+
+/// Why a node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its data folder is unusable.
+    #[error(transparent)]
+    Store(#[from] store::OpenError),
+    /// It knows of no cluster.
+    #[error("the data folder belongs to no cluster yet; create a cluster or join one")]
+    NoTopology,
+    /// The operating system refused a thread or a socket.
+    #[error("cannot start the node: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+/// A log node's whole logic. Equal input gives equal output.
+pub struct Node {
+    replicas: BTreeMap<ShardId, Replica>,
+    context: Context,
+}
+
+impl Node {
+    /// Recovers a node from its disk. `seed` must differ each time that a node starts.
+    pub fn open(disk: Arc<dyn Disk>, config: NodeConfig, seed: u64, now: Now) -> Result<Self, StartError> {
+        let (store, mut recovered) = Store::open(disk, &config.identity, config.store)?;
+        let stored = recovered.topology.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let known = config.topology.into_iter().chain(stored);
+        let topology = known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
+        let mut context = Context {
+            me: config.identity.node,
+            tuning: config.tuning,
+            topology,
+            store,
+            rng: SmallRng::seed_from_u64(seed),
+            ticks: 0,
+            replay_allowance_bytes: 0,
+            now,
+            outputs: Default::default(),
+            errands: Default::default(),
+            connections: Default::default(),
+            peers: BTreeMap::new(),
+        };
+        let mut replicas = BTreeMap::new();
+        for (shard, placement) in context.topology.shards.clone() {
+            if let Some(disk) = recovered.shards.remove(&shard) {
+                replicas.insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
+            }
+        }
+        let mut node = Self { replicas, context };
+        node.follow_topology();
+        Ok(node)
+    }
+
+    /// The newest topology that the node has.
+    pub fn topology(&self) -> &Topology {
+        &self.context.topology
+    }
+
+    /// Takes `topology` if it is newer, and works towards it.
+    pub fn set_topology(&mut self, topology: Topology) {
+        if topology.version > self.context.topology.version {
+            self.context.topology = topology;
+            self.follow_topology();
+        }
+    }
+
+    fn follow_topology(&mut self) {
+        let cx = &mut self.context;
+        let topology = cx.topology.clone();
+        cx.store.set_topology(postcard::to_stdvec(&topology).expect("it can be serialized").into());
+        cx.peers.retain(|peer, _| topology.nodes.contains_key(peer));
+        for (shard, placement) in topology.shards {
+            if placement.holders().any(|holder| holder == cx.me) {
+                let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
+                self.replicas.entry(shard).or_insert_with(create);
+            } else if let Some(replica) = self.replicas.remove(&shard) {
+                tracing::info!(%shard, "the shard has moved away; deleting its replica");
+                replica.close(cx);
+                let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
+                for (_, (_, errand)) in orphans {
+                    if let Errand::Seek(asker) | Errand::Last(asker) = errand {
+                        cx.answer(asker, Err(Refusal::NotLeader(None).into()));
+                    }
+                }
+                cx.store.remove_shard(shard);
+            }
+        }
+    }
+
+    /// Tells the node the time. Call it before handing in anything else that has just happened.
+    pub fn set_time(&mut self, now: Now) {
+        self.context.now = now;
+    }
+
+    /// Lets one [`TICK`] pass. Ticks that were missed should not be made up for.
+    pub fn handle_tick(&mut self) {
+        let cx = &mut self.context;
+        cx.ticks += 1;
+        let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
+        cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
+        cx.store.handle_tick(cx.now.monotonic);
+        self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
+    }
+
+    /// Takes in the result of an [`Output::Job`].
+    pub fn handle_done(&mut self, done: Done) {
+        self.context.store.handle_done(done);
+    }
+
+    /// Does all that the input so far has made possible. The more was handed in since the last
+    /// flush, the more shares each entry, message and fsync.
+    pub fn flush(&mut self) {
+        self.handle_store_events();
+        loop {
+            self.replicas.values_mut().for_each(|replica| replica.flush(&mut self.context));
+            if !self.handle_store_events() {
+                break;
+            }
+        }
+        // The disk is the slowest, so its work starts first.
+        while let Some(job) = self.context.store.poll_job() {
+            self.context.outputs.push_front(Output::Job(job));
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    /// True if there were any.
+    fn handle_store_events(&mut self) -> bool {
+        let (cx, mut any) = (&mut self.context, false);
+        while let Some(event) = cx.store.poll_event() {
+            any = true;
+            match event {
+                Event::Read { ticket, .. } | Event::Found { ticket, .. } => {
+                    if let Some((shard, errand)) = cx.errands.remove(&ticket) {
+                        let replica = self.replicas.get_mut(&shard).expect("errands end with their replica");
+                        replica.handle_read(ticket, errand, event, cx);
+                    }
+                }
+                Event::WantsCheckpoint(shard) => {
+                    if let Some(replica) = self.replicas.get(&shard) {
+                        cx.store.checkpoint(shard, replica.checkpoint());
+                    }
+                }
+                Event::Damaged { shard, tag, after, through } => {
+                    if let Some(replica) = self.replicas.get_mut(&shard) {
+                        replica.handle_damage(tag, after, through);
+                    }
+                }
+                Event::Failed(why) => cx.outputs.push_back(Output::Failed(why)),
+            }
+        }
+        any
+    }
+
+    /// The shards that this node leads, each with its term.
+    pub fn leading(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.replicas.iter().filter_map(|(&shard, replica)| Some((shard, replica.leading_term()?)))
+    }
+
+    /// The node's state.
+    pub fn status(&self) -> NodeStatus {
+        let (cx, usage) = (&self.context, self.context.store.usage());
+        NodeStatus {
+            id: cx.me,
+            topology_version: cx.topology.version,
+            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            disk_full: cx.store.space() > Space::Plenty,
+            disk_bytes: usage.disk_bytes,
+            written_bytes: usage.written_bytes,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Clients' requests: checked here, so that nothing further in has to doubt them.
+
+use super::{Asker, ConnectionId, Node, Output};
+use crate::protocol::{End, Inquiry, Reply, Request, RequestId, Response, Subscription};
+use crate::record::PackedRun;
+use crate::{Command, Operation, Query, Refusal, ShardId, Stamp};
+
+/// The most tags that one operation may name.
+const MAX_OPERATION_TAGS: usize = 100_000;
+/// The most tags that one connection may be subscribed to, counting each subscription's.
+const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
+/// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.
+const HORIZON_NS: u64 = 100 * 365 * 86_400 * 1_000_000_000;
+
+/// A request that no correct client sends. The connection should be closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// A run's bytes are not records, or an item is empty of items.
+    #[error("a record is malformed")]
+    Malformed,
+    /// See the limits on one operation and on one connection.
+    #[error("a request names too many tags")]
+    TooManyTags,
+    /// It would drag the shard's stamps towards their end.
+    #[error("a stamp is more than a century ahead")]
+    FarFuture,
+    /// Its id is in use, or its tags are none or not in ascending order.
+    #[error("a subscription is malformed")]
+    BadSubscription,
+    /// It names a shard that no tag could.
+    #[error("there can be no shard {0}")]
+    NoSuchShard(ShardId),
+}
+
+impl Node {
+    /// Takes in a client's request.
+    pub fn handle_request(&mut self, connection: ConnectionId, request: Request) -> Result<(), Violation> {
+        let asker = |id| Asker { connection, id };
+        match request {
+            Request::Ping => self.context.respond(connection, Response::Pong),
+            Request::Call(id, shard, operation) => {
+                self.check(&operation)?;
+                match self.replicas.get_mut(&shard) {
+                    Some(replica) => replica.handle_call(asker(id), operation, &mut self.context),
+                    None => self.context.answer(asker(id), Err(Refusal::NotLeader(None).into())),
+                }
+            }
+            Request::Inquire(id, inquiry) => self.inquire(connection, id, inquiry),
+            Request::Subscribe(id, wish) => self.subscribe(asker(id), wish)?,
+            Request::Credit(id, bytes) => {
+                if let Some(replica) = self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it)) {
+                    replica.credit(asker(id), bytes);
+                }
+            }
+            Request::Nudge(id, stamp) => {
+                self.check_stamp(stamp)?;
+                if let Some(replica) = self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it)) {
+                    replica.nudge(asker(id), stamp, &self.context);
+                }
+            }
+            Request::Unsubscribe(id) => {
+                let shard = self.context.connections.get_mut(&connection).and_then(|it| it.forget(id));
+                if let Some(replica) = shard.and_then(|shard| self.replicas.get_mut(&shard)) {
+                    replica.unsubscribe(asker(id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that a client's connection has ended.
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        let Some(gone) = self.context.connections.remove(&connection) else { return };
+        for (id, (shard, _)) in gone.subscriptions {
+            if let Some(replica) = self.replicas.get_mut(&shard) {
+                replica.unsubscribe(Asker { connection, id });
+            }
+        }
+    }
+
+    /// Notes whether a client has stopped reading its socket. If so, it is sent no more slices,
+    /// whatever credit it has given.
+    pub fn handle_congestion(&mut self, connection: ConnectionId, is_congested: bool) {
+        let state = self.context.connections.entry(connection).or_default();
+        state.is_congested = is_congested;
+        for (&id, (shard, _)) in state.subscriptions.iter().filter(|_| !is_congested) {
+            if let Some(replica) = self.replicas.get_mut(shard) {
+                replica.credit(Asker { connection, id }, 0);
+            }
+        }
+    }
+
+    fn inquire(&mut self, connection: ConnectionId, id: RequestId, inquiry: Inquiry) {
+        let reply = match inquiry {
+            Inquiry::Topology => Reply::Topology(self.context.topology.clone()),
+            Inquiry::Status => Reply::Status(self.status()),
+            Inquiry::Vouch => {
+                self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
+                Reply::Status(self.status())
+            }
+            Inquiry::Owner(question) => {
+                return self.context.outputs.push_back(Output::Question(connection, id, question));
+            }
+        };
+        self.context.respond(connection, Response::Reply(id, reply));
+    }
+
+    fn subscribe(&mut self, asker: Asker, wish: Subscription) -> Result<(), Violation> {
+        let connection = self.context.connections.entry(asker.connection).or_default();
+        let is_ascending = wish.tags.is_sorted_by(|a, b| a.0 < b.0);
+        if wish.tags.is_empty() || !is_ascending || connection.subscriptions.contains_key(&asker.id) {
+            return Err(Violation::BadSubscription);
+        }
+        if connection.subscribed_tags + wish.tags.len() > MAX_SUBSCRIBED_TAGS {
+            return Err(Violation::TooManyTags);
+        }
+        connection.subscribed_tags += wish.tags.len();
+        connection.subscriptions.insert(asker.id, (wish.shard, wish.tags.len()));
+        match self.replicas.get_mut(&wish.shard) {
+            Some(replica) => replica.subscribe(asker, wish, &mut self.context),
+            None => self.context.end_subscription(asker, End::Moved(None)),
+        }
+        Ok(())
+    }
+
+    fn shard_of(&self, subscription: Asker) -> Option<ShardId> {
+        let connection = self.context.connections.get(&subscription.connection)?;
+        connection.subscriptions.get(&subscription.id).map(|&(shard, _)| shard)
+    }
+
+    fn check(&self, operation: &Operation) -> Result<(), Violation> {
+        let require = |holds: bool, violation| holds.then_some(()).ok_or(violation);
+        let tags = match operation {
+            Operation::Query(Query::Describe(tags)) => tags.len(),
+            Operation::Query(_) | Operation::Command(Command::Fence { .. }) => 0,
+            Operation::Command(Command::Append(append)) => {
+                require(PackedRun(&append.run).is_well_formed(), Violation::Malformed)?;
+                return self.check_stamp(append.after);
+            }
+            Operation::Command(Command::Publish(items)) => {
+                require(items.iter().all(|item| item.count > 0), Violation::Malformed)?;
+                items.len()
+            }
+            Operation::Command(Command::Admit { guest, tags }) => {
+                require(*guest <= ShardId::MAX, Violation::NoSuchShard(*guest))?;
+                tags.len()
+            }
+            Operation::Command(Command::Join { tags, above }) => {
+                self.check_stamp(*above)?;
+                tags.len()
+            }
+            Operation::Command(Command::Hold(holds)) => holds.len(),
+            Operation::Command(Command::Release(holds)) => holds.len(),
+            Operation::Command(Command::Trim(trims)) => trims.len(),
+            Operation::Command(Command::Advance(stamp)) => return self.check_stamp(*stamp),
+        };
+        require(tags <= MAX_OPERATION_TAGS, Violation::TooManyTags)
+    }
+
+    fn check_stamp(&self, stamp: Stamp) -> Result<(), Violation> {
+        let horizon = Stamp(self.context.now.wall_ns).plus(HORIZON_NS);
+        (stamp <= horizon).then_some(()).ok_or(Violation::FarFuture)
+    }
+}

@@ -1,0 +1,42 @@
+//! The sizes and rates of a node's replication. None of them affects what is promised.
+
+/// Limits on what a node gathers, keeps and sends.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How many Raft entries a leader has uncommitted before it lets operations gather.
+    pub proposals_in_flight: usize,
+    /// An entry takes no more operations once it is this large.
+    pub proposal_bytes: usize,
+    /// For each shard, the most that may wait to be proposed, that may wait for the disk, and that
+    /// is kept in memory for a follower that lags.
+    pub backlog_bytes: usize,
+    /// How much one read of the store returns.
+    pub page_bytes: usize,
+    /// How fast the node serves history to peers that catch up and to readers of followers.
+    pub replay_bytes_per_second: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            proposals_in_flight: 3,
+            proposal_bytes: 2 << 20,
+            backlog_bytes: 64 << 20,
+            page_bytes: 1 << 20,
+            replay_bytes_per_second: 600 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    /// Limits so small that a light load meets all of them. For simulations.
+    pub fn tiny() -> Self {
+        Self {
+            proposals_in_flight: 2,
+            proposal_bytes: 2 << 10,
+            backlog_bytes: 32 << 10,
+            page_bytes: 4 << 10,
+            replay_bytes_per_second: 4 << 20,
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Fetching slices from peers, by tag: to catch up with a snapshot, and to mend damage.
+//!
+//! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
+//! every slice that it retains is on this disk. What was copied is never copied again, so if the
+//! leader has moved on meanwhile, the next round is shorter.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, MessageType};
+
+use super::message::{CopiedPage, Message};
+use super::{Replica, tail};
+use crate::node::Context;
+use crate::shard::ShardState;
+use crate::store::{Checkpoint, LogEnd, WriteMark};
+use crate::{NodeId, Stamp, Tag};
+
+/// How many tags one request names.
+const TAGS_PER_WANT: usize = 64;
+/// When a request is taken for lost. Doubles while no page comes, in case it is only slow.
+const PATIENCE_TICKS: u32 = 50;
+
+#[derive(Default)]
+pub(super) struct Copier {
+    wants: VecDeque<Want>,
+    /// The request for the first want, if one is out.
+    request: Option<u64>,
+    last_id: u64,
+    /// Ticks until that request is given up, or until the next may be sent.
+    wait_ticks: u32,
+    timeouts: u32,
+    /// Picks the peer to ask. Moves on at each failure.
+    turn: usize,
+    /// The next page is asked for when the last but one is on disk.
+    imported: [WriteMark; 2],
+    /// The snapshot that the wants are for, or that Raft is about to install.
+    offer: Option<Offer>,
+    /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
+    /// its state may claim slices that it lacks.
+    pub trusted_from: LogEnd,
+}
+
+struct Want {
+    tags: Vec<(Tag, Stamp)>,
+    through: Stamp,
+    /// Where the damage began, if this is to mend a tag.
+    damaged_after: Option<Stamp>,
+}
+
+struct Offer {
+    leader: NodeId,
+    term: u64,
+    checkpoint: Checkpoint,
+    state: ShardState,
+}
+
+impl Copier {
+    pub fn is_catching_up(&self) -> bool {
+        self.offer.is_some()
+    }
+
+    pub fn damaged(&self) -> usize {
+        self.wants.iter().filter(|want| want.damaged_after.is_some()).count()
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.wait_ticks = self.wait_ticks.saturating_sub(1);
+        if self.wait_ticks == 0 && self.request.is_some() {
+            self.timeouts += 1;
+            self.fail();
+        }
+    }
+
+    /// Tries another peer, and another want first: this one may be beyond anyone's help.
+    fn fail(&mut self) {
+        (self.request, self.wait_ticks) = (None, 1);
+        self.turn += 1;
+        if self.turn.is_multiple_of(5) {
+            self.wants.rotate_left(1);
+        }
+    }
+
+    fn drop_offer(&mut self) {
+        (self.offer, self.request, self.wait_ticks) = (None, None, 0);
+        self.wants.retain(|want| want.damaged_after.is_some());
+    }
+}
+
+impl Replica {
+    pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp) {
+        tracing::warn!(shard = %self.shard, %tag, %after, %through, "slices are damaged; asking peers");
+        let want = Want { tags: vec![(tag, after)], through, damaged_after: Some(after) };
+        self.copier.wants.push_back(want);
+    }
+
+    pub(super) fn handle_snapshot(&mut self, leader: NodeId, term: u64, checkpoint: Checkpoint, cx: &mut Context) {
+        if let Some(offer) = &mut self.copier.offer {
+            // The state on offer is committed, so it is as good from a later leader.
+            (offer.term, offer.leader) = (offer.term, offer.leader).max((term, leader));
+            return;
+        }
+        let Ok(state) = postcard::from_bytes::<ShardState>(&checkpoint.state) else { return };
+        tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
+        let mut lacking: Vec<_> = (state.tags.extents())
+            .map(|(tag, trimmed, last)| (tag, trimmed.max(cx.store.held_through(self.shard, tag)), last))
+            .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
+            .collect();
+        lacking.sort_unstable();
+        for tags in lacking.chunks(TAGS_PER_WANT) {
+            let want = Want { tags: tags.to_vec(), through: state.last_stamp, damaged_after: None };
+            self.copier.wants.push_back(want);
+        }
+        self.copier.offer = Some(Offer { leader, term, checkpoint, state });
+    }
+
+    pub(super) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
+        let copier = &mut self.copier;
+        if copier.request != Some(id) {
+            return;
+        }
+        let Some(page) = page else { return copier.fail() };
+        (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
+        copier.trusted_from = copier.trusted_from.max(page.applied);
+        cx.store.import(page.slices);
+        copier.imported = [copier.imported[1], cx.store.written()];
+
+        let want = copier.wants.front_mut().expect("a request is for the first want");
+        want.tags.iter_mut().for_each(|(_, after)| *after = page.through.max(*after));
+        if let Some(done) = copier.wants.pop_front_if(|want| page.through >= want.through)
+            && let Some(after) = done.damaged_after
+        {
+            cx.store.mended(self.shard, done.tags[0].0, after, done.through);
+        }
+    }
+
+    /// Asks for the next page, if one is wanted and the last is done with.
+    pub(super) fn copy(&mut self, cx: &mut Context) {
+        let copier = &self.copier;
+        let is_free = copier.request.is_none() && copier.wait_ticks == 0;
+        let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
+        // Followers first, to leave the leader to its writers.
+        let mut peers = [&self.state.members.voters, cx.wanted(self.shard)].concat();
+        peers.extend(copier.offer.as_ref().map(|offer| offer.leader));
+        peers.retain(|&peer| peer != cx.me);
+        peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
+        peers.dedup();
+        if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
+            let (id, tags, through) = (copier.last_id + 1, want.tags.clone(), want.through);
+            self.send(peers[copier.turn % peers.len()], Message::Copy { id, tags, through }, cx);
+            self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
+            (self.copier.request, self.copier.last_id) = (Some(id), id);
+        }
+    }
+
+    /// Shows Raft the snapshot on offer, once its slices are here or entries have overtaken it.
+    /// The store keeps its writes in order, so they are durable before the snapshot is.
+    pub(super) fn accept_offer(&mut self, cx: &mut Context) {
+        let Some(Offer { leader, term, checkpoint, state }) = &self.copier.offer else { return };
+        let (log, end) = (&self.raft.raft.raft_log, checkpoint.end);
+        let is_overtaken = end.index <= log.committed || log.match_term(end.index, end.term);
+        if !is_overtaken && self.copier.damaged() < self.copier.wants.len() {
+            return;
+        }
+        let (msg_type, from, to) = (MessageType::MsgSnapshot, leader.0.into(), cx.me.0.into());
+        let mut message = eraftpb::Message { msg_type, from, to, term: *term, ..Default::default() };
+        let metadata = message.mut_snapshot().mut_metadata();
+        (metadata.index, metadata.term) = (end.index, end.term);
+        metadata.set_conf_state(tail::conf_state(&state.members));
+        self.step(message, cx);
+        if self.raft.snap().is_none() {
+            self.copier.drop_offer();
+        }
+    }
+
+    /// Replaces the state with the offer that Raft has accepted.
+    pub(super) fn install_snapshot(&mut self, cx: &mut Context) {
+        let offer = self.copier.offer.take().expect("Raft has only the snapshots that we show it");
+        self.feed.end_all(self.leader(), |_| true, cx);
+        (self.state, self.applied) = (offer.state, offer.checkpoint.end);
+        self.raft.mut_store().reset(self.applied);
+        cx.store.reset(self.shard, offer.checkpoint);
+        self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
+    }
+}

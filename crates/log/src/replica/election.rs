@@ -1,0 +1,164 @@
+//! Who may vote and campaign, and when.
+//!
+//! The `raft` crate's own election timer is switched off: it draws from an unseeded generator, and
+//! knows nothing of [`Standing`](super::standing::Standing).
+
+use raft::StateRole;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use rand::RngExt;
+
+use super::Replica;
+use super::message::{Message, Report};
+use crate::node::Context;
+use crate::store::LogEnd;
+use crate::{NodeId, Tuning};
+
+const HEARTBEAT_TICKS: usize = 5;
+/// A follower refuses to vote, and a leader stays, for this long after last hearing the other.
+const LEASE_TICKS: usize = 20;
+/// Elections start between one lease and this much later.
+const SPREAD_TICKS: usize = 10;
+/// When the leader's connection closes, followers campaign in turn, this far apart.
+const TURN_TICKS: usize = 3;
+const POLL_TICKS: u64 = 5;
+
+pub(super) fn raft_config(me: NodeId, tuning: &Tuning) -> raft::Config {
+    const NEVER: usize = usize::MAX / 2;
+    raft::Config {
+        id: me.0.into(),
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: LEASE_TICKS,
+        min_election_tick: NEVER,
+        max_election_tick: NEVER + 1,
+        pre_vote: true,
+        check_quorum: true,
+        // Followers hear of a commit with the next entry or heartbeat, which halves the messages.
+        skip_bcast_commit: true,
+        max_size_per_msg: tuning.proposal_bytes as u64,
+        max_inflight_msgs: 64,
+        ..raft::Config::default()
+    }
+}
+
+pub(super) fn draw_timeout(cx: &mut Context) -> usize {
+    LEASE_TICKS + cx.rng.random_range(1..=SPREAD_TICKS)
+}
+
+impl Replica {
+    /// Gives a message to Raft, unless this replica must not act on it.
+    pub(super) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
+        if message.msg_type == MessageType::MsgRequestPreVote {
+            // So no candidate is ever more than one term ahead of a majority, which bounds the
+            // terms that a returning replica must sit out.
+            self.rise_to(message.term - 1);
+        }
+        let term = self.raft.raft.term;
+        let is_backable = LogEnd { term: message.log_term, index: message.index } >= self.standing.floor()
+            && message.term > self.standing.abstain_through;
+        let is_allowed = match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => is_backable,
+            MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
+            MessageType::MsgTimeoutNow => self.may_campaign() && term >= self.standing.abstain_through,
+            // A disk that hangs must not make the queue in front of it grow without end.
+            MessageType::MsgAppend => self.unsynced_bytes < cx.tuning.backlog_bytes,
+            MessageType::MsgHeartbeat => message.term < term || message.commit <= self.log_end().index,
+            MessageType::MsgAppendResponse => {
+                message.term != term || message.index <= self.log_end().index
+            }
+            _ => true,
+        };
+        if is_allowed {
+            // An error means that the sender is not a member, which is no concern of ours.
+            drop(self.raft.step(message));
+        }
+    }
+
+    fn rise_to(&mut self, term: u64) {
+        if term > self.raft.raft.term {
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    fn may_campaign(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        let is_synced = log.persisted == log.last_index();
+        self.raft.raft.promotable() && is_synced && self.log_end() >= self.standing.floor()
+    }
+
+    pub(super) fn tick_raft(&mut self, cx: &mut Context) {
+        self.raft.tick();
+        let raft = &mut self.raft.raft;
+        let is_alone = self.state.members.voters == [cx.me];
+        if raft.state == StateRole::Leader || (raft.election_elapsed < self.election_ticks && !is_alone) {
+            return;
+        }
+        (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
+        self.election_ticks = draw_timeout(cx);
+        if self.may_campaign() {
+            self.rise_to(self.standing.abstain_through);
+            self.raft.campaign().expect("campaigning cannot fail");
+        }
+    }
+
+    /// A closed connection is far quicker news than silence. If the leader is alive after all, the
+    /// pre-vote fails and nothing is disturbed.
+    pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
+        self.raft.report_unreachable(peer.0.into());
+        if self.leader() == Some(peer) {
+            let heirs = cx.wanted(self.shard).iter().filter(|&&node| node != peer);
+            let turn = heirs.take_while(|&&node| node != cx.me).count();
+            self.raft.raft.leader_id = raft::INVALID_ID;
+            self.raft.raft.election_elapsed = self.election_ticks.saturating_sub(1 + turn * TURN_TICKS);
+        }
+    }
+
+    pub(super) fn tick_standing(&mut self, cx: &mut Context) {
+        self.standing.handle_tick(self.log_end());
+        self.conclude_poll(cx);
+        if cx.ticks.is_multiple_of(POLL_TICKS) {
+            self.send_polls(cx);
+        }
+        if self.standing.lost.take_if(|lost| self.applied >= *lost).is_some() {
+            cx.store.forget_loss(self.shard);
+        }
+    }
+
+    pub(super) fn send_polls(&self, cx: &mut Context) {
+        let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
+        for peer in self.standing.waiting_for(&self.state.members, cx.wanted(self.shard)) {
+            self.send(peer, Message::Poll { round, least_term }, cx);
+        }
+    }
+
+    pub(super) fn answer_poll(&mut self, to: NodeId, round: u64, least_term: u64, cx: &mut Context) {
+        self.rise_to(least_term);
+        let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
+        // A promise to have left a term counts only from the disk. The poll will come again.
+        if self.ballot.0.term >= least_term && (least_term == 0 || self.ballot.1 <= cx.store.synced()) {
+            let members = self.state.members.clone();
+            let report = Report { term, is_leader, end: self.log_end(), members };
+            self.send(to, Message::Report { round, report }, cx);
+        }
+    }
+
+    pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
+        let wanted = cx.wanted(self.shard);
+        let Some(term) = self.standing.conclude(&self.state.members, wanted) else { return };
+        tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
+        self.rise_to(term);
+        self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
+        // After a cold start, let the preferred replica be the first to campaign.
+        if wanted.first() == Some(&cx.me) {
+            self.raft.raft.election_elapsed = self.election_ticks - 2 * HEARTBEAT_TICKS;
+        }
+    }
+
+    /// Ends the wait for peers, on an operator's word.
+    pub fn vouch(&mut self, cx: &mut Context) {
+        if !self.standing.is_cleared() || self.log_end() < self.standing.floor() {
+            tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
+            self.standing.vouch();
+            cx.store.forget_loss(self.shard);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Pushing slices to subscribers.
+//!
+//! A subscriber that is up to date gets slices straight from the entry being applied. One that is
+//! behind, or out of credit, is only a cursor: it holds no memory and delays nobody, and is served
+//! from the store when it has credit again. A tag that gets no slices costs nothing.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::Errand;
+use crate::node::{Asker, Context};
+use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, Response, Subscription};
+use crate::shard::ShardState;
+use crate::store::{Page, ReadFailure, Ticket};
+use crate::{Mark, NodeId, ShardId, Slice, Stamp, Tag};
+
+/// How many reads of the store one feed has running.
+const MAX_READS: usize = 16;
+
+pub(super) struct Feed {
+    shard: ShardId,
+    subscribers: FxHashMap<Asker, Subscriber>,
+    /// Who wants each tag, after which stamp.
+    listeners: FxHashMap<Tag, Vec<(Asker, Stamp)>>,
+    /// Subscribers that have something to be sent.
+    due: Vec<Asker>,
+    /// Subscribers that wait to be told of a frontier.
+    nudged: BTreeSet<(Stamp, Asker)>,
+    /// Subscribers that are behind and have credit, in turn.
+    hungry: VecDeque<Asker>,
+    reads: usize,
+}
+
+struct Subscriber {
+    tags: Vec<(Tag, Stamp)>,
+    through: Stamp,
+    leader_only: bool,
+    /// Slices that have been sent or gathered are already taken off.
+    credit_bytes: i64,
+    /// Everything at or below this has been sent, or is in `news`.
+    cursor: Stamp,
+    pace: Pace,
+    /// Slices from applied entries, not sent yet.
+    live: Vec<Slice>,
+    /// Set when credit ran out: `live` is complete up to here, and takes no more.
+    live_through: Option<Stamp>,
+    news: Option<Delivery>,
+    nudge: Stamp,
+    is_due: bool,
+    is_hungry: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    Live,
+    Behind,
+    /// The store is reading up to this stamp, and `live` gathers what follows. If the read gets
+    /// that far, the two join up. Otherwise a busy tag could never be caught up with.
+    Reading(Ticket, Stamp),
+}
+
+impl Feed {
+    pub fn new(shard: ShardId) -> Self {
+        let (subscribers, listeners, due, nudged, hungry) = Default::default();
+        Self { shard, subscribers, listeners, due, nudged, hungry, reads: 0 }
+    }
+
+    pub fn subscribe(&mut self, asker: Asker, wish: Subscription, state: &ShardState) {
+        let mut news = Delivery::default();
+        let mut tags = Vec::with_capacity(wish.tags.len());
+        for (tag, after) in wish.tags {
+            let after = after.unwrap_or_else(|| {
+                news.starts.push((tag, state.tags.trimmed(tag)));
+                state.tags.trimmed(tag)
+            });
+            news.guests.extend(state.tags.guests(tag));
+            self.listeners.entry(tag).or_default().push((asker, after));
+            tags.push((tag, after));
+        }
+        news.guests.sort_unstable();
+        news.guests.dedup();
+        let subscriber = Subscriber {
+            cursor: tags.iter().map(|&(_, after)| after).min().unwrap_or_default(),
+            tags,
+            through: wish.through,
+            leader_only: wish.leader_only,
+            credit_bytes: 0,
+            pace: Pace::Behind,
+            live: Vec::new(),
+            live_through: None,
+            news: Some(news),
+            nudge: Stamp::ZERO,
+            is_due: false,
+            is_hungry: false,
+        };
+        self.subscribers.insert(asker, subscriber);
+        self.credit(asker, wish.window_bytes);
+    }
+
+    pub fn unsubscribe(&mut self, asker: Asker) {
+        let Some(subscriber) = self.subscribers.remove(&asker) else { return };
+        self.nudged.remove(&(subscriber.nudge, asker));
+        for (tag, _) in subscriber.tags {
+            let listeners = self.listeners.get_mut(&tag).expect("a subscriber listens to its tags");
+            listeners.retain(|&(listener, _)| listener != asker);
+            if listeners.is_empty() {
+                self.listeners.remove(&tag);
+            }
+        }
+    }
+
+    /// Ends the subscriptions that `is_affected` picks by whether they are for the leader only.
+    pub fn end_all(&mut self, leader: Option<NodeId>, is_affected: fn(bool) -> bool, cx: &mut Context) {
+        let affected = self.subscribers.iter().filter(|(_, it)| is_affected(it.leader_only));
+        for asker in affected.map(|(&asker, _)| asker).collect::<Vec<_>>() {
+            self.end(asker, End::Moved(leader), cx);
+        }
+    }
+
+    fn end(&mut self, asker: Asker, end: End, cx: &mut Context) {
+        self.unsubscribe(asker);
+        cx.end_subscription(asker, end);
+    }
+
+    pub fn credit(&mut self, asker: Asker, bytes: u32) {
+        let Some(subscriber) = self.subscribers.get_mut(&asker) else { return };
+        let credit_bytes = subscriber.credit_bytes + i64::from(bytes);
+        subscriber.credit_bytes = credit_bytes.min(MAX_WINDOW_BYTES as i64);
+        subscriber.fall_due(asker, &mut self.due);
+    }
+
+    pub fn nudge(&mut self, asker: Asker, stamp: Stamp) {
+        let Some(subscriber) = self.subscribers.get_mut(&asker) else { return };
+        self.nudged.remove(&(subscriber.nudge, asker));
+        subscriber.nudge = stamp;
+        self.nudged.insert((stamp, asker));
+    }
+
+    /// Offers a slice that has just been applied.
+    pub fn push(&mut self, tag: Tag, mark: Mark, data: impl Fn() -> Bytes) {
+        for &(asker, after) in self.listeners.get(&tag).into_iter().flatten() {
+            let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
+            let is_wanted = after < mark.stamp && mark.stamp <= it.through;
+            if !is_wanted || it.pace == Pace::Behind || it.live_through.is_some() {
+                continue;
+            }
+            let is_mid_record = it.live.last().is_some_and(|last| last.mark.stamp == mark.stamp);
+            if it.credit_bytes > 0 || is_mid_record {
+                let slice = Slice { tag, shard: self.shard, mark, data: data() };
+                it.credit_bytes -= slice.weight() as i64;
+                it.live.push(slice);
+            } else {
+                it.live_through = Some(mark.stamp.previous());
+            }
+            it.fall_due(asker, &mut self.due);
+        }
+    }
+
+    /// Tells a tag's subscribers of a new guest, however far behind they are.
+    pub fn introduce(&mut self, tag: Tag, guest: ShardId) {
+        for &(asker, _) in self.listeners.get(&tag).into_iter().flatten() {
+            let subscriber = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
+            let guests = &mut subscriber.news.get_or_insert_default().guests;
+            if !guests.contains(&guest) {
+                guests.push(guest);
+            }
+            subscriber.fall_due(asker, &mut self.due);
+        }
+    }
+
+    pub fn handle_page(
+        &mut self,
+        asker: Asker,
+        ticket: Ticket,
+        page: Result<Page, ReadFailure>,
+        cx: &mut Context,
+    ) {
+        self.reads -= 1;
+        let Some(it) = self.subscribers.get_mut(&asker) else { return };
+        let Pace::Reading(awaited, goal) = it.pace else { return };
+        match page {
+            _ if ticket != awaited => {}
+            Err(ReadFailure::Trimmed(tag)) => self.end(asker, End::Trimmed(tag), cx),
+            Err(ReadFailure::Damaged) => self.end(asker, End::Moved(None), cx),
+            Ok(page) => {
+                let bytes = weight(&page.slices);
+                it.credit_bytes -= bytes;
+                cx.replay_allowance_bytes -= if it.leader_only { 0 } else { bytes };
+                it.cursor = it.cursor.max(page.through);
+                it.news.get_or_insert_default().slices.extend(page.slices);
+                if page.through >= goal {
+                    it.pace = Pace::Live;
+                } else {
+                    it.credit_bytes += weight(&std::mem::take(&mut it.live));
+                    (it.pace, it.live_through) = (Pace::Behind, None);
+                }
+                it.fall_due(asker, &mut self.due);
+            }
+        }
+    }
+
+    /// Sends what is due, and starts reads for those who are behind.
+    pub fn flush(&mut self, frontier: Stamp, state: &ShardState, cx: &mut Context) {
+        while let Some(&(stamp, asker)) = self.nudged.first()
+            && stamp <= frontier
+        {
+            self.nudged.pop_first();
+            let subscriber = self.subscribers.get_mut(&asker).expect("the nudged are subscribers");
+            subscriber.news.get_or_insert_default();
+            subscriber.fall_due(asker, &mut self.due);
+        }
+        for asker in self.due.drain(..) {
+            let Some(it) = self.subscribers.get_mut(&asker) else { continue };
+            it.is_due = false;
+            let is_congested = cx.is_congested(asker.connection);
+            if let Some(delivery) = it.delivery(frontier, state, is_congested) {
+                cx.respond(asker.connection, Response::Deliver(asker.id, delivery));
+            }
+            if it.pace == Pace::Behind && it.credit_bytes > 0 && !is_congested && !it.is_hungry {
+                it.is_hungry = true;
+                self.hungry.push_back(asker);
+            }
+        }
+        for _ in 0..self.hungry.len() {
+            if self.reads < MAX_READS
+                && let Some(asker) = self.hungry.pop_front()
+            {
+                self.start_read(asker, state, cx);
+            }
+        }
+    }
+
+    fn start_read(&mut self, asker: Asker, state: &ShardState, cx: &mut Context) {
+        let Some(it) = self.subscribers.get_mut(&asker) else { return };
+        if !it.leader_only && cx.replay_allowance_bytes <= 0 {
+            return self.hungry.push_back(asker);
+        }
+        it.is_hungry = false;
+        if it.pace == Pace::Behind {
+            let goal = state.last_stamp.min(it.through);
+            let max_bytes = (it.credit_bytes.max(1) as usize).min(cx.tuning.page_bytes);
+            let ticket = cx.store.read(self.shard, it.unread(state).collect(), goal, max_bytes);
+            cx.await_store(ticket, self.shard, Errand::Page(asker));
+            it.pace = Pace::Reading(ticket, goal);
+            self.reads += 1;
+        }
+    }
+}
+
+impl Subscriber {
+    fn fall_due(&mut self, asker: Asker, due: &mut Vec<Asker>) {
+        if !std::mem::replace(&mut self.is_due, true) {
+            due.push(asker);
+        }
+    }
+
+    /// The tags that have slices beyond the cursor, each with the stamp to read after.
+    fn unread(&self, state: &ShardState) -> impl Iterator<Item = (Tag, Stamp)> {
+        let cursors = self.tags.iter().map(|&(tag, after)| (tag, after.max(self.cursor)));
+        cursors.filter(|&(tag, after)| after < state.tags.last_stamp(tag).min(self.through))
+    }
+
+    fn delivery(&mut self, frontier: Stamp, state: &ShardState, is_congested: bool) -> Option<Delivery> {
+        if self.pace == Pace::Behind && self.unread(state).next().is_none() {
+            self.pace = Pace::Live;
+            self.news.get_or_insert_default();
+        }
+        if self.pace == Pace::Live {
+            let reached = self.live_through.take();
+            self.cursor = self.cursor.max(reached.unwrap_or(frontier));
+            if !self.live.is_empty() || reached.is_some() {
+                let slices = &mut self.news.get_or_insert_default().slices;
+                match slices.is_empty() {
+                    true => *slices = std::mem::take(&mut self.live),
+                    false => slices.append(&mut self.live),
+                }
+            }
+            if reached.is_some() || is_congested && self.news.is_some() {
+                self.pace = Pace::Behind;
+            }
+        }
+        let frontier = self.cursor.min(frontier).min(self.through);
+        self.news.take().map(|news| Delivery { frontier, ..news })
+    }
+}
+
+fn weight(slices: &[Slice]) -> i64 {
+    slices.iter().map(|slice| slice.weight() as i64).sum()
+}

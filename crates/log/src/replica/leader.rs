@@ -1,0 +1,203 @@
+//! What only a leader does: gathering operations into proposals, answering them, and promising
+//! frontiers.
+//!
+//! Only a few proposals are in flight, so under load they grow instead of multiplying. A query
+//! rides with a proposal and is answered after it, which proves that the answer is not stale.
+
+use std::collections::VecDeque;
+
+use raft::StateRole;
+
+use super::Replica;
+use super::steering::Steering;
+use crate::node::{Asker, Context};
+use crate::shard::Proposal;
+use crate::store::Space;
+use crate::{Answer, Command, Failure, Operation, Query, Refusal, Stamp};
+
+/// How far above its promises a leader puts the ceiling. It raises it again halfway there.
+const CEILING_MARGIN: u64 = 2_000_000_000;
+
+pub(super) struct Leadership {
+    pub term: u64,
+    queue: VecDeque<(Asker, Operation)>,
+    queued_bytes: usize,
+    in_flight: VecDeque<InFlight>,
+    /// Proposals not yet made will be stamped above this.
+    promised: Stamp,
+    /// The ceiling that readers need, and the highest that has been proposed.
+    wanted_ceiling: Stamp,
+    proposed_ceiling: Stamp,
+    pub steering: Steering,
+}
+
+struct InFlight {
+    index: u64,
+    floor: Stamp,
+    /// One for each command.
+    askers: Vec<Asker>,
+    queries: Vec<(Asker, Query)>,
+}
+
+impl Leadership {
+    fn new(term: u64) -> Self {
+        Self {
+            term,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            in_flight: VecDeque::new(),
+            promised: Stamp::ZERO,
+            wanted_ceiling: Stamp::ZERO,
+            proposed_ceiling: Stamp::ZERO,
+            steering: Steering::default(),
+        }
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    fn has_work(&self) -> bool {
+        !self.queue.is_empty() || self.wanted_ceiling > self.proposed_ceiling
+    }
+}
+
+impl Replica {
+    pub fn handle_call(&mut self, asker: Asker, operation: Operation, cx: &mut Context) {
+        let leader = self.leader().filter(|&leader| leader != cx.me);
+        let refusal = match &mut self.leadership {
+            None => Refusal::NotLeader(leader),
+            Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
+            Some(_) if !fits(&operation, cx.space(&self.state.members.voters)) => Refusal::DiskFull,
+            Some(leadership) => {
+                leadership.queued_bytes += weight(&operation);
+                return leadership.queue.push_back((asker, operation));
+            }
+        };
+        cx.answer(asker, Err(refusal.into()));
+    }
+
+    pub(super) fn propose(&mut self, cx: &mut Context) {
+        self.follow_role(cx);
+        let Some(leadership) = &mut self.leadership else { return };
+        while leadership.has_work()
+            && leadership.in_flight.len() < cx.tuning.proposals_in_flight
+            && leadership.steering.heir.is_none()
+            && self.raft.raft.lead_transferee.is_none()
+        {
+            let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
+            let mut bytes = 0;
+            while bytes < cx.tuning.proposal_bytes
+                && let Some((asker, operation)) = leadership.queue.pop_front()
+            {
+                bytes += weight(&operation);
+                match operation {
+                    Operation::Query(query) => queries.push((asker, query)),
+                    Operation::Command(command) => {
+                        askers.push(asker);
+                        commands.push(command);
+                    }
+                }
+            }
+            leadership.queued_bytes -= bytes;
+
+            let time_ns = cx.trusted_time_ns(&self.state.members.voters);
+            leadership.promised = leadership.promised.max(Stamp(time_ns));
+            leadership.proposed_ceiling = leadership.wanted_ceiling;
+            let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
+            let proposal = Proposal { floor, ceiling, time_ms: time_ns / 1_000_000, commands };
+            let mut data = Vec::with_capacity(bytes + 32);
+            postcard::to_io(&proposal, &mut data).expect("a proposal can be serialized");
+            self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
+            let index = self.raft.raft.raft_log.last_index();
+            leadership.in_flight.push_back(InFlight { index, floor, askers, queries });
+        }
+    }
+
+    /// Answers those who wait for the entry that was just applied.
+    pub(super) fn answer(&mut self, outcomes: Vec<Result<Answer, Refusal>>, cx: &mut Context) {
+        let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == self.applied.term) else {
+            return;
+        };
+        let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
+        assert_eq!(done.index, self.applied.index, "proposals commit in order");
+        for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
+            cx.answer(asker, outcome.map_err(Failure::from));
+        }
+        for (asker, query) in done.queries {
+            self.answer_query(asker, query, cx);
+        }
+    }
+
+    /// The highest stamp at or below which nothing more will commit.
+    ///
+    /// Any replica can give the last stamp that it applied. A leader can promise more without
+    /// asking anyone, even if it has been deposed: its own later records are stamped above the
+    /// promise, and its successors' above the ceiling. Until an entry of its own term has been
+    /// applied, though, its predecessors' records may still be on their way.
+    pub(super) fn frontier(&self) -> Stamp {
+        let leadership = self.leadership.as_ref().filter(|it| it.term == self.applied.term);
+        let promised = leadership.map_or(Stamp::ZERO, |leadership| {
+            leadership.in_flight.front().map_or(leadership.promised, |oldest| oldest.floor)
+        });
+        self.state.last_stamp.max(promised.min(self.state.ceiling))
+    }
+
+    /// Sees to it that the frontier reaches `stamp`, if this replica leads.
+    pub(super) fn promise(&mut self, stamp: Stamp, cx: &Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let now = Stamp(cx.trusted_time_ns(&self.state.members.voters));
+        leadership.promised = leadership.promised.max(stamp).max(now);
+        if leadership.promised.plus(CEILING_MARGIN / 2) > leadership.wanted_ceiling {
+            leadership.wanted_ceiling = leadership.promised.plus(CEILING_MARGIN);
+        }
+    }
+
+    /// Takes up or lays down leadership, to match Raft.
+    pub(super) fn follow_role(&mut self, cx: &mut Context) {
+        let term = (self.raft.raft.state == StateRole::Leader).then_some(self.raft.raft.term);
+        if self.leadership.as_ref().map(|leadership| leadership.term) != term {
+            tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some());
+            self.abdicate(cx);
+            self.leadership = term.map(Leadership::new);
+        }
+    }
+
+    pub(super) fn abdicate(&mut self, cx: &mut Context) {
+        let Some(leadership) = self.leadership.take() else { return };
+        let heir = self.leader().filter(|&it| it != cx.me).or(leadership.steering.heir);
+        let not_leader = Err(Refusal::NotLeader(heir).into());
+        for proposal in leadership.in_flight {
+            proposal.askers.into_iter().for_each(|asker| cx.answer(asker, Err(Failure::Unknown)));
+            proposal.queries.into_iter().for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
+        }
+        leadership.queue.into_iter().for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
+        self.feed.end_all(heir, |leader_only| leader_only, cx);
+    }
+}
+
+/// Producers are refused first, so that there is room for the writes that lead to trimming.
+fn fits(operation: &Operation, space: Space) -> bool {
+    match operation {
+        Operation::Command(Command::Append(append)) if append.reserved => space < Space::Critical,
+        Operation::Command(Command::Append(_) | Command::Publish(_)) => space < Space::Low,
+        _ => true,
+    }
+}
+
+/// At least what an operation takes in a proposal.
+fn weight(operation: &Operation) -> usize {
+    64 + match operation {
+        Operation::Command(command) => match command {
+            Command::Append(append) => append.run.len(),
+            Command::Publish(items) => items.iter().map(|item| 48 + item.data.len()).sum(),
+            Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
+            Command::Hold(holds) => 30 * holds.len(),
+            Command::Release(holds) => 20 * holds.len(),
+            Command::Trim(trims) => 20 * trims.len(),
+            Command::Fence { .. } | Command::Advance(_) => 0,
+        },
+        Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
+        Operation::Query(_) => 0,
+    }
+}

@@ -1,0 +1,73 @@
+//! A replica's letters, in and out. Nothing that one life of a peer said is credited to another.
+
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use super::message::{Letter, Message, RaftMessage};
+use crate::NodeId;
+use crate::node::{Context, Route};
+
+impl Replica {
+    pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
+        if self.lives.insert(from, letter.from) != Some(letter.from) {
+            self.forget_progress(from);
+        }
+        match letter.message {
+            Message::Poll { round, least_term } => self.answer_poll(from, round, least_term, cx),
+            Message::Introduce => {}
+            _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),
+            Message::Report { round, report } => {
+                self.standing.handle_report(from, round, report);
+                self.conclude_poll(cx);
+            }
+            Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
+            Message::Copied { id, page } => self.handle_copied(id, page, cx),
+            _ if !self.standing.is_cleared() => {}
+            Message::Snapshot { term, checkpoint } => self.handle_snapshot(from, term, checkpoint, cx),
+            Message::Raft(message) => {
+                if let Some(message) = message.unpack(from, cx.me) {
+                    self.step(message, cx);
+                }
+            }
+        }
+    }
+
+    /// The peer has restarted, perhaps on an older disk: find out afresh what it has.
+    fn forget_progress(&mut self, peer: NodeId) {
+        let (raft, id) = (&mut self.raft.raft, u64::from(peer.0));
+        let next = raft.raft_log.last_index() + 1;
+        if let Some(progress) = raft.mut_prs().get_mut(id) {
+            progress.become_probe();
+            (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next);
+        }
+        let is_stale = |it: &eraftpb::Message| it.to == id && it.msg_type == MessageType::MsgHeartbeat;
+        raft.msgs.retain(|message| !is_stale(message));
+    }
+
+    pub(super) fn send(&self, to: NodeId, message: Message, cx: &mut Context) {
+        self.post(to, self.letter(to, message), cx);
+    }
+
+    pub(super) fn post(&self, to: NodeId, letter: Letter, cx: &mut Context) {
+        let route = match letter.message {
+            Message::Snapshot { .. } | Message::Copied { .. } => Route::Bulk,
+            _ => Route::Live,
+        };
+        cx.send(to, route, self.shard, letter);
+    }
+
+    pub(super) fn letter(&self, to: NodeId, message: Message) -> Letter {
+        
+        Letter { from: self.life, to: self.lives.get(&to).copied(), message }
+    }
+
+    /// Addresses one of Raft's messages to the life that Raft had in mind.
+    pub(super) fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Letter)> {
+        let to = NodeId(message.to as u32);
+        let message = match message.msg_type {
+            MessageType::MsgSnapshot => Message::Snapshot { term: message.term, checkpoint: self.checkpoint() },
+            _ => Message::Raft(RaftMessage::pack(message)?),
+        };
+        Some((to, self.letter(to, message)))
+    }
+}

@@ -1,0 +1,133 @@
+//! The messages between the replicas of one shard.
+
+use raft::eraftpb::{self, EntryType, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::shard::Members;
+use crate::store::{Checkpoint, Entry, LogEnd};
+use crate::{NodeId, Slice, Stamp, Tag};
+
+/// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
+/// disk would go back with the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life(pub u64);
+
+/// A message with the lives that it goes between. What a leader tells a follower rests on what that
+/// life acknowledged, so no other life may act on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub from: Life,
+    pub to: Option<Life>,
+    pub message: Message,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Raft(RaftMessage),
+    /// From a leader that no longer has the entries that a follower needs.
+    Snapshot { term: u64, checkpoint: Checkpoint },
+    /// From a returning replica. The receiver first moves to `least_term` if it is below it.
+    Poll { round: u64, least_term: u64 },
+    Report { round: u64, report: Report },
+    /// Asks for each tag's slices after its stamp.
+    Copy { id: u64, tags: Vec<(Tag, Stamp)>, through: Stamp },
+    /// None if the sender cannot serve the request at present.
+    Copied { id: u64, page: Option<CopiedPage> },
+    /// Tells the sender's life to a peer that addressed another.
+    Introduce,
+}
+
+/// A replica's answer to a poll.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    pub is_leader: bool,
+    pub end: LogEnd,
+    pub members: Members,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CopiedPage {
+    pub slices: Vec<Slice>,
+    /// The page has all that the sender retains up to here.
+    pub through: Stamp,
+    /// What the sender left out was trimmed by entries up to here.
+    pub applied: LogEnd,
+}
+
+/// The parts of the `raft` crate's message that we use, in our own encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    is_transfer: bool,
+    entries: Vec<Entry>,
+}
+
+/// The kinds that may cross the network, by their number on the wire.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub fn pack(mut message: eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
+            entries: message.take_entries().iter().map(to_stored).collect(),
+        })
+    }
+
+    pub fn unpack(self, from: NodeId, to: NodeId) -> Option<eraftpb::Message> {
+        let indexes = self.entries.iter().map(|entry| entry.index.wrapping_sub(self.index));
+        if self.term == 0 || !indexes.eq(1..=self.entries.len() as u64) {
+            return None;
+        }
+        Some(eraftpb::Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from: from.0.into(),
+            to: to.0.into(),
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject,
+            reject_hint: self.reject_hint,
+            context: if self.is_transfer { raft::CAMPAIGN_TRANSFER } else { &[] }.into(),
+            entries: self.entries.into_iter().map(from_stored).collect(),
+            ..Default::default()
+        })
+    }
+}
+
+pub(super) fn to_stored(entry: &eraftpb::Entry) -> Entry {
+    let kind = u8::from(entry.entry_type == EntryType::EntryConfChange);
+    Entry { term: entry.term, index: entry.index, kind, data: entry.data.clone() }
+}
+
+pub(super) fn from_stored(Entry { term, index, kind, data }: Entry) -> eraftpb::Entry {
+    let entry_type = if kind == 0 { EntryType::EntryNormal } else { EntryType::EntryConfChange };
+    eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
+}

@@ -1,0 +1,178 @@
+//! One replica of one shard: Raft, the shard's state, and the readers that follow it.
+//!
+//! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it, and
+//! applies it once a majority has synced it; [`feed`] pushes its slices to readers.
+//! [`election`], [`standing`], [`steering`] and [`copier`] deal with everything going wrong.
+
+mod copier;
+mod election;
+mod feed;
+mod leader;
+mod mail;
+mod message;
+mod ready;
+mod reading;
+mod standing;
+mod steering;
+mod tail;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use raft::{RawNode, StateRole};
+use rand::RngExt;
+
+use copier::Copier;
+use feed::Feed;
+use leader::Leadership;
+pub(crate) use message::Letter;
+use message::Life;
+pub(crate) use reading::Errand;
+use ready::Unsynced;
+use standing::Standing;
+use tail::Tail;
+
+use crate::node::Context;
+use crate::shard::ShardState;
+use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard, WriteMark};
+use crate::{NodeId, ReplicaStatus, Role, ShardId};
+
+pub(crate) struct Replica {
+    shard: ShardId,
+    life: Life,
+    /// The life in which each peer was last heard.
+    lives: BTreeMap<NodeId, Life>,
+    standing: Standing,
+    raft: RawNode<Tail>,
+    /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
+    election_ticks: usize,
+    /// Raft's output that waits for the disk, oldest first.
+    unsynced: VecDeque<Unsynced>,
+    unsynced_bytes: usize,
+    /// The last ballot written, and the mark that makes it durable.
+    ballot: (Ballot, WriteMark),
+    state: ShardState,
+    applied: LogEnd,
+    leadership: Option<Leadership>,
+    feed: Feed,
+    copier: Copier,
+}
+
+impl Replica {
+    /// A replica from what its disk has, which may be nothing.
+    pub fn new(shard: ShardId, founders: &[NodeId], disk: RecoveredShard, cx: &mut Context) -> Self {
+        let (applied, state) = match disk.checkpoint {
+            Some(Checkpoint { end, state }) => {
+                (end, postcard::from_bytes(&state).expect("the store verifies checkpoints"))
+            }
+            None => (LogEnd::default(), ShardState::new(shard, founders)),
+        };
+        state.tags.extents().for_each(|(tag, trimmed, _)| cx.store.trim(shard, tag, trimmed));
+
+        let mut ballot = disk.ballot;
+        ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
+        let mut tail = Tail::new(applied, ballot, &state.members);
+        tail.append(disk.entries.into_iter().map(message::from_stored).collect());
+        let config = raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
+
+        let mut replica = Self {
+            shard,
+            life: Life(cx.rng.random()),
+            lives: BTreeMap::new(),
+            standing: Standing::new(cx.me, disk.lost_through),
+            raft,
+            election_ticks: election::draw_timeout(cx),
+            unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
+            ballot: (ballot, WriteMark::default()),
+            state,
+            applied,
+            leadership: None,
+            feed: Feed::new(shard),
+            copier: Copier::default(),
+        };
+        replica.send_polls(cx);
+        replica.conclude_poll(cx);
+        replica
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.tick_standing(cx);
+        if self.standing.is_cleared() {
+            self.tick_raft(cx);
+            self.steer(cx);
+        }
+        self.copier.handle_tick();
+        self.shrink_tail(cx);
+    }
+
+    /// Does all that the input so far has made possible.
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.release_synced(cx);
+        self.accept_offer(cx);
+        loop {
+            self.propose(cx);
+            self.hand_over();
+            if !self.raft.has_ready() {
+                break;
+            }
+            self.handle_ready(cx);
+        }
+        self.copy(cx);
+        self.serve_readers(cx);
+    }
+
+    /// Lets go of everyone who waits on this replica, before it is deleted.
+    pub fn close(mut self, cx: &mut Context) {
+        self.abdicate(cx);
+        self.feed.end_all(None, |_| true, cx);
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let state = postcard::to_stdvec(&self.state).expect("the state can be serialized");
+        Checkpoint { end: self.applied, state: state.into() }
+    }
+
+    /// The term in which this replica leads, once an entry of that term has committed.
+    pub fn leading_term(&self) -> Option<u64> {
+        self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.applied.term)
+    }
+
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
+        let members = &self.state.members;
+        let role = match self.raft.raft.state {
+            _ if !self.standing.is_cleared() => Role::Returning,
+            StateRole::Leader => Role::Leader,
+            _ if self.is_caught_up() => Role::Follower,
+            _ => Role::CatchingUp,
+        };
+        ReplicaStatus {
+            shard: self.shard,
+            role,
+            term: self.raft.raft.term,
+            leader: self.leader(),
+            voters: members.voters.clone(),
+            learners: members.learners.clone(),
+            applied: self.applied.index,
+            waiting_for: self.standing.waiting_for(members, cx.wanted(self.shard)),
+            damaged: self.copier.damaged(),
+            counters: self.state.counters,
+        }
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raft.raft.leader_id as u32)).filter(|node| node.0 != 0)
+    }
+
+    fn log_end(&self) -> LogEnd {
+        let log = &self.raft.raft.raft_log;
+        LogEnd { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Whether its state and its slices agree, and are no older than it may once have shown.
+    fn is_caught_up(&self) -> bool {
+        let needed = self.standing.floor().max(self.copier.trusted_from);
+        self.standing.is_cleared() && self.applied >= needed
+    }
+}

@@ -1,0 +1,118 @@
+//! Everything that a replica reads for others: subscriptions, queries, and copies for its peers.
+
+use super::Replica;
+use super::message::{CopiedPage, Message};
+use crate::node::{Asker, Context};
+use crate::protocol::{End, Subscription};
+use crate::store::{Event, Ticket};
+use crate::{Answer, NodeId, Query, Refusal, Stamp, Tag};
+
+/// Why the store was asked to read.
+pub(crate) enum Errand {
+    Page(Asker),
+    Seek(Asker),
+    Last(Asker),
+    Copy(NodeId, u64),
+}
+
+impl Replica {
+    pub fn subscribe(&mut self, asker: Asker, wish: Subscription, cx: &mut Context) {
+        let can_serve = if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
+        if can_serve && self.is_caught_up() {
+            self.feed.subscribe(asker, wish, &self.state);
+        } else {
+            cx.end_subscription(asker, End::Moved(self.leader()));
+        }
+    }
+
+    pub fn unsubscribe(&mut self, asker: Asker) {
+        self.feed.unsubscribe(asker);
+    }
+
+    pub fn credit(&mut self, asker: Asker, bytes: u32) {
+        self.feed.credit(asker, bytes);
+    }
+
+    pub fn nudge(&mut self, asker: Asker, stamp: Stamp, cx: &Context) {
+        self.feed.nudge(asker, stamp);
+        if stamp > self.frontier() {
+            self.promise(stamp, cx);
+        }
+    }
+
+    /// Whether news of commits is reaching this replica.
+    fn is_in_touch(&self) -> bool {
+        self.leader().is_some() && !self.copier.is_catching_up()
+    }
+
+    pub(super) fn serve_readers(&mut self, cx: &mut Context) {
+        if self.is_caught_up() && self.is_in_touch() {
+            self.feed.flush(self.frontier(), &self.state, cx);
+        } else {
+            self.feed.end_all(self.leader(), |_| true, cx);
+        }
+    }
+
+    pub(super) fn answer_query(&mut self, asker: Asker, query: Query, cx: &mut Context) {
+        let tags = &self.state.tags;
+        let answer = match query {
+            Query::Describe(wanted) => Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect()),
+            Query::List => Answer::Tags(tags.list()),
+            Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
+            Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
+            Query::Seek(tag, seek) => {
+                let ticket = cx.store.seek(self.shard, tag, seek);
+                return cx.await_store(ticket, self.shard, Errand::Seek(asker));
+            }
+            Query::Last(tag) => {
+                let last = tags.last_stamp(tag);
+                let ticket = cx.store.read(self.shard, vec![(tag, last.previous())], last, 1);
+                return cx.await_store(ticket, self.shard, Errand::Last(asker));
+            }
+        };
+        cx.answer(asker, Ok(answer));
+    }
+
+    pub(super) fn serve_copy(
+        &mut self,
+        peer: NodeId,
+        id: u64,
+        mut tags: Vec<(Tag, Stamp)>,
+        through: Stamp,
+        cx: &mut Context,
+    ) {
+        if !self.is_caught_up() || self.state.last_stamp < through || cx.replay_allowance_bytes <= 0 {
+            return self.send(peer, Message::Copied { id, page: None }, cx);
+        }
+        tags.iter_mut().for_each(|(tag, after)| *after = self.state.tags.trimmed(*tag).max(*after));
+        tags.retain(|&(_, after)| after < through);
+        let ticket = cx.store.read(self.shard, tags, through, cx.tuning.page_bytes);
+        cx.await_store(ticket, self.shard, Errand::Copy(peer, id));
+    }
+
+    /// Finishes an errand with what the store found.
+    pub fn handle_read(&mut self, ticket: Ticket, errand: Errand, event: Event, cx: &mut Context) {
+        match (errand, event) {
+            (Errand::Page(asker), Event::Read { result, .. }) => {
+                self.feed.handle_page(asker, ticket, result, cx);
+            }
+            (Errand::Copy(peer, id), Event::Read { result, .. }) => {
+                let page = result.ok().map(|page| {
+                    let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
+                    cx.replay_allowance_bytes -= bytes as i64;
+                    CopiedPage { slices: page.slices, through: page.through, applied: self.applied }
+                });
+                self.send(peer, Message::Copied { id, page }, cx);
+            }
+            (Errand::Last(asker), Event::Read { result: Ok(mut page), .. }) => {
+                cx.answer(asker, Ok(Answer::Last(page.slices.pop())));
+            }
+            (Errand::Seek(asker), Event::Found { result: Ok(mark), .. }) => {
+                cx.answer(asker, Ok(Answer::Found(mark)));
+            }
+            // Trimmed meanwhile, or being mended: asking again will do.
+            (Errand::Last(asker) | Errand::Seek(asker), _) => cx.answer(asker, Err(Refusal::Busy.into())),
+            (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
+//! wait for the disk, and committed entries are applied.
+
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, MessageType};
+
+use super::message::{Letter, to_stored};
+use super::{Replica, tail};
+use crate::NodeId;
+use crate::node::Context;
+use crate::shard::{Change, Effect};
+use crate::store::{Ballot, LogEnd, WriteMark};
+
+/// One round of Raft's output, until the disk has reached `mark`.
+pub(super) struct Unsynced {
+    mark: WriteMark,
+    number: u64,
+    bytes: usize,
+    letters: Vec<(NodeId, Letter)>,
+}
+
+impl Replica {
+    pub(super) fn handle_ready(&mut self, cx: &mut Context) {
+        let mut ready = self.raft.ready();
+        let mut mark = self.unsynced.back().map_or(WriteMark::default(), |last| last.mark);
+
+        let ballot = Ballot { term: self.raft.raft.term, vote: self.raft.raft.vote };
+        if ballot != self.ballot.0 {
+            cx.store.set_ballot(self.shard, ballot);
+            self.ballot = (ballot, cx.store.written());
+        }
+        if !ready.snapshot().is_empty() {
+            self.install_snapshot(cx);
+        }
+        let entries = ready.take_entries();
+        let bytes = entries.iter().map(tail::weight).sum();
+        if !entries.is_empty() {
+            cx.store.append(self.shard, entries.iter().map(to_stored).collect());
+            self.raft.mut_store().append(entries);
+        }
+        if ready.must_sync() {
+            mark = cx.store.written();
+        }
+
+        // A leader's messages and a heartbeat's answer promise nothing about this disk's entries.
+        let (is_leader, has_ballot) = (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
+        let mut letters = Vec::new();
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
+            match self.address(message) {
+                Some((to, letter)) if is_free && has_ballot => self.post(to, letter, cx),
+                addressed => letters.extend(addressed),
+            }
+        }
+        self.unsynced.push_back(Unsynced { mark, number: ready.number(), bytes, letters });
+        self.unsynced_bytes += bytes;
+
+        let committed = ready.take_committed_entries();
+        self.raft.advance_append_async(ready);
+        if let Some(last) = committed.last().map(|entry| entry.index) {
+            committed.into_iter().for_each(|entry| self.apply(&entry, cx));
+            self.raft.advance_apply_to(last);
+        }
+        self.follow_role(cx);
+        self.release_synced(cx);
+    }
+
+    pub(super) fn release_synced(&mut self, cx: &mut Context) {
+        while let Some(done) = self.unsynced.pop_front_if(|it| it.mark <= cx.store.synced()) {
+            self.unsynced_bytes -= done.bytes;
+            self.raft.on_persist_ready(done.number);
+            done.letters.into_iter().for_each(|(to, letter)| self.post(to, letter, cx));
+        }
+        // A snapshot counts as applied only once it is durable.
+        let log = &self.raft.raft.raft_log;
+        if (log.applied + 1..=log.persisted).contains(&self.applied.index) {
+            self.raft.advance_apply_to(self.applied.index);
+        }
+    }
+
+    fn apply(&mut self, entry: &Entry, cx: &mut Context) {
+        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        if entry.term != self.applied.term {
+            self.state.begin_term();
+        }
+        self.applied = LogEnd { term: entry.term, index: entry.index };
+        if entry.entry_type == EntryType::EntryConfChange {
+            self.apply_change(entry);
+        } else if !entry.data.is_empty() {
+            self.apply_proposal(entry, cx);
+        }
+    }
+
+    fn apply_proposal(&mut self, entry: &Entry, cx: &mut Context) {
+        let Self { shard, state, feed, .. } = self;
+        let proposal = postcard::from_bytes(&entry.data).expect("leaders write valid proposals");
+        let outcomes = state.apply(proposal, &mut |effect| match effect {
+            Effect::Stored(tag, mark, data) => {
+                let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
+                let within = start..start + data.len();
+                feed.push(tag, mark, || entry.data.slice(within.clone()));
+                cx.store.index(*shard, entry.index, within, tag, mark);
+            }
+            Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
+            Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
+        });
+        self.answer(outcomes, cx);
+    }
+
+    fn apply_change(&mut self, entry: &Entry) {
+        let step = ConfChange::parse_from_bytes(&entry.data).expect("leaders write valid changes");
+        let node = NodeId(step.node_id as u32);
+        let change = match step.change_type {
+            ConfChangeType::AddLearnerNode => Change::AddLearner(node),
+            ConfChangeType::AddNode => Change::Promote(node),
+            ConfChangeType::RemoveNode => Change::Remove(node),
+        };
+        self.raft.apply_conf_change(&step).expect("a leader never removes itself");
+        self.state.members.apply(change, step.id);
+        tracing::info!(shard = %self.shard, ?change, "membership changed");
+    }
+
+    /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.
+    pub(super) fn shrink_tail(&mut self, cx: &Context) {
+        let raft = &self.raft.raft;
+        let applied = raft.raft_log.applied;
+        let progress = raft.prs().iter().filter(|_| self.leadership.is_some());
+        let replicated = progress.map(|(_, it)| it.matched).fold(applied, u64::min);
+        self.raft.mut_store().shrink(replicated, cx.tuning.backlog_bytes / 16);
+        self.raft.mut_store().shrink(applied, cx.tuning.backlog_bytes);
+    }
+}

@@ -1,0 +1,142 @@
+//! The rule for returning replicas.
+//!
+//! A disk cannot tell that it is old, so every replica starts out assuming that it has forgotten
+//! votes and acknowledgements. It stays out of Raft until enough peers have answered a fresh poll
+//! to cover every majority that it may have been in. From then on it treats their highest term as
+//! voted in, and backs no log, not even its own, that is behind the best one reported.
+//! An empty disk is only a very old one.
+
+use std::collections::BTreeMap;
+
+use super::message::Report;
+use crate::NodeId;
+use crate::shard::Members;
+use crate::store::LogEnd;
+
+/// How long a poll waits for the rest once it has enough answers but not the leader's.
+const LEADER_TICKS: u32 = 30;
+/// How often a replica that is still behind polls again. The best log may have lost its unsynced
+/// end since it was reported, and then nobody would ever reach it.
+const REPOLL_TICKS: u32 = 50;
+
+pub(super) struct Standing {
+    me: NodeId,
+    poll: Poll,
+    /// Whether the first poll is over.
+    is_cleared: bool,
+    /// The best log reported.
+    reported: LogEnd,
+    /// The newest entry known to have been lost to damage on this disk.
+    pub lost: Option<LogEnd>,
+    /// The last term in which an earlier life may have voted.
+    pub abstain_through: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Poll {
+    pub round: u64,
+    pub least_term: u64,
+    reports: BTreeMap<NodeId, Report>,
+    age_ticks: u32,
+    is_open: bool,
+}
+
+impl Standing {
+    pub fn new(me: NodeId, lost: Option<LogEnd>) -> Self {
+        let poll = Poll { is_open: true, ..Poll::default() };
+        Self { me, poll, is_cleared: false, reported: LogEnd::default(), lost, abstain_through: 0 }
+    }
+
+    /// Whether the replica may take part in Raft.
+    pub fn is_cleared(&self) -> bool {
+        self.is_cleared
+    }
+
+    /// A log that reaches this has every committed entry that this replica ever acknowledged.
+    pub fn floor(&self) -> LogEnd {
+        self.reported.max(self.lost.unwrap_or_default())
+    }
+
+    pub fn poll(&self) -> &Poll {
+        &self.poll
+    }
+
+    /// The peers that the open poll should still be sent to.
+    pub fn waiting_for(&self, members: &Members, wanted: &[NodeId]) -> Vec<NodeId> {
+        let mut peers = [&self.newest(members).voters, wanted].concat();
+        peers.retain(|&peer| self.poll.is_open && self.is_missing(peer));
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, round: u64, report: Report) {
+        if self.poll.is_open && round == self.poll.round {
+            self.poll.reports.insert(from, report);
+        }
+    }
+
+    pub fn handle_tick(&mut self, own: LogEnd) {
+        self.poll.age_ticks = self.poll.age_ticks.saturating_add(1);
+        if !self.poll.is_open && own < self.reported && self.poll.age_ticks >= REPOLL_TICKS {
+            self.poll_again(0);
+        }
+    }
+
+    /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
+    ///
+    /// `wanted` is covered as well as the voters, because a replica with an empty disk knows only
+    /// the founders, who may all be gone.
+    pub fn conclude(&mut self, members: &Members, wanted: &[NodeId]) -> Option<u64> {
+        let voters = &self.newest(members).voters;
+        if !self.poll.is_open || !self.covers(voters) || !self.covers(wanted) {
+            return None;
+        }
+        let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
+        let reports = self.poll.reports.values();
+        let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
+
+        // A leader that has not answered may still be counting an earlier life's acknowledgement
+        // towards an entry that none of the others had when they answered. So end its term.
+        let heard_leader = reports.clone().any(|report| report.is_leader && report.term == term);
+        if !(self.is_cleared || is_unanimous || heard_leader || self.poll.least_term > 0) {
+            if self.poll.age_ticks >= LEADER_TICKS {
+                self.poll_again(term + 1);
+            }
+            return None;
+        }
+        self.reported = reports.map(|report| report.end).max().unwrap_or_default();
+        self.poll = Poll { round: self.poll.round, ..Poll::default() };
+        (!std::mem::replace(&mut self.is_cleared, true)).then(|| {
+            // A silent peer may be a candidate that holds our vote. It cannot be more than one
+            // term ahead of a majority: see `Replica::step`.
+            self.abstain_through = term + u64::from(!is_unanimous);
+            term
+        })
+    }
+
+    /// Takes an operator's word that this disk has forgotten nothing.
+    pub fn vouch(&mut self) {
+        *self = Self { is_cleared: true, poll: Poll::default(), ..Self::new(self.me, None) };
+    }
+
+    fn poll_again(&mut self, least_term: u64) {
+        let round = self.poll.round + 1;
+        self.poll = Poll { round, least_term, is_open: true, ..Poll::default() };
+    }
+
+    fn newest<'a>(&'a self, own: &'a Members) -> &'a Members {
+        let reported = self.poll.reports.values().map(|report| &report.members);
+        reported.fold(own, |best, other| if other.changes > best.changes { other } else { best })
+    }
+
+    fn is_missing(&self, node: NodeId) -> bool {
+        node != self.me && !self.poll.reports.contains_key(&node)
+    }
+
+    /// Whether every majority of `group` has a peer in it that has answered, if it has any peer.
+    fn covers(&self, group: &[NodeId]) -> bool {
+        let missing = group.iter().filter(|&&node| self.is_missing(node)).count();
+        missing == 0 || missing + usize::from(group.contains(&self.me)) <= group.len() / 2
+    }
+}

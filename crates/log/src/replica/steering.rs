@@ -1,0 +1,128 @@
+//! A leader's housekeeping: changing the group towards the topology, and handing over when another
+//! replica should lead, because it is preferred or because this one's disk has fallen behind.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use raft::{ProgressState, SnapshotStatus};
+
+use super::Replica;
+use crate::NodeId;
+use crate::node::Context;
+use crate::shard::Change;
+
+/// The leader takes stock this often.
+const PERIOD_TICKS: u64 = 10;
+/// A replica is trusted with a vote, or with the lead, after keeping up for so many periods.
+const PROMOTION_PERIODS: u32 = 2;
+const HANDOVER_PERIODS: u32 = 15;
+/// A leader hands over when its own disk has been behind the commit for so many periods.
+const SLOW_DISK_PERIODS: u32 = 3;
+/// A handover pauses appends, so it is given up after this long.
+const HANDOVER_TICKS: u64 = 15;
+/// A snapshot may have been lost, so it is offered again this often.
+const SNAPSHOT_TICKS: u64 = 50;
+
+#[derive(Default)]
+pub(super) struct Steering {
+    /// The commit index when stock was last taken.
+    committed: u64,
+    /// For how many periods in a row each peer has had all that was committed a period before.
+    streaks: BTreeMap<NodeId, u32>,
+    slow_periods: u32,
+    /// Who is being handed the lead. No proposals are made meanwhile.
+    pub heir: Option<NodeId>,
+    handover_deadline: u64,
+}
+
+impl Replica {
+    pub(super) fn steer(&mut self, cx: &mut Context) {
+        self.follow_role(cx);
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
+            self.raft.raft.abort_leader_transfer();
+            leadership.steering = Steering::default();
+        }
+        if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
+            for peer in self.state.members.all() {
+                self.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
+            }
+        }
+        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.heir.is_none() {
+            self.take_stock(cx);
+            match self.choose_heir(cx) {
+                Some(heir) => self.begin_handover(heir, cx),
+                None => self.change_members(cx),
+            }
+        }
+    }
+
+    fn steering(&mut self) -> &mut Steering {
+        &mut self.leadership.as_mut().expect("only leaders steer").steering
+    }
+
+    fn streak(&self, node: NodeId) -> u32 {
+        self.leadership.as_ref().and_then(|it| it.steering.streaks.get(&node).copied()).unwrap_or(0)
+    }
+
+    fn take_stock(&mut self, cx: &Context) {
+        let due = self.steering().committed;
+        let keeps_up = |node: NodeId| {
+            let progress = self.raft.raft.prs().get(node.0.into());
+            let is_replicating = |it: &&raft::Progress| it.state == ProgressState::Replicate;
+            cx.is_heard(node) && progress.filter(is_replicating).is_some_and(|it| it.matched >= due)
+        };
+        let peers = self.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
+        let streaks = peers.map(|node| (node, self.streak(node).saturating_add(1))).collect();
+        let log = &self.raft.raft.raft_log;
+        let (committed, is_slow) = (log.committed, log.persisted < due);
+        let slow_periods = if is_slow { self.steering().slow_periods + 1 } else { 0 };
+        *self.steering() = Steering { committed, streaks, slow_periods, ..Steering::default() };
+    }
+
+    fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
+        let is_slow = self.steering().slow_periods >= SLOW_DISK_PERIODS;
+        let needed = if is_slow { 1 } else { HANDOVER_PERIODS };
+        let preferred = cx.wanted(self.shard).iter().take_while(|&&node| is_slow || node != cx.me);
+        let voters = &self.state.members.voters;
+        let mut able = preferred.filter(|&&node| voters.contains(&node) && self.streak(node) >= needed);
+        able.next().copied().filter(|_| is_slow || !self.raft.raft.has_pending_conf())
+    }
+
+    fn begin_handover(&mut self, heir: NodeId, cx: &Context) {
+        tracing::info!(shard = %self.shard, %heir, "handing over");
+        self.steering().heir = Some(heir);
+        self.steering().handover_deadline = cx.ticks + HANDOVER_TICKS;
+    }
+
+    /// Completes a handover once no client would be left in doubt, if the disk allows that.
+    pub(super) fn hand_over(&mut self) {
+        if let Some(leadership) = &self.leadership
+            && let Some(heir) = leadership.steering.heir
+            && (leadership.is_quiet() || leadership.steering.slow_periods >= SLOW_DISK_PERIODS)
+        {
+            self.raft.transfer_leader(heir.0.into());
+        }
+    }
+
+    fn change_members(&mut self, cx: &Context) {
+        let members = &self.state.members;
+        if cx.topology.version < members.topology_version || self.raft.raft.has_pending_conf() {
+            return;
+        }
+        let keeps_up = |node| self.streak(node) >= PROMOTION_PERIODS;
+        let (change_type, node) = match members.next_step(cx.wanted(self.shard), keeps_up) {
+            Some(Change::AddLearner(node)) => (ConfChangeType::AddLearnerNode, node),
+            Some(Change::Promote(node)) => (ConfChangeType::AddNode, node),
+            // An unwanted leader hands over, and its heir removes it.
+            Some(Change::Remove(node)) if node != cx.me => (ConfChangeType::RemoveNode, node),
+            _ => return,
+        };
+        // A change waits for an entry of this term, lest it race one from an earlier leader.
+        if self.leading_term().is_some() {
+            let (id, node_id) = (cx.topology.version, node.0.into());
+            let step = ConfChange { change_type, node_id, id, ..Default::default() };
+            self.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Who is in a shard's Raft group.
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Members {
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// How many changes led here. Of two lists, the one with more is the newer.
+    pub changes: u64,
+    /// The topology behind the last change. A leader with an older one must not undo it.
+    pub topology_version: u64,
+}
+
+/// One step. Majorities before and after a single step always overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Change {
+    AddLearner(NodeId),
+    Promote(NodeId),
+    Remove(NodeId),
+}
+
+impl Members {
+    pub fn new(founders: &[NodeId]) -> Self {
+        Self { voters: founders.to_vec(), learners: Vec::new(), changes: 0, topology_version: 0 }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn apply(&mut self, change: Change, topology_version: u64) {
+        let (Change::AddLearner(node) | Change::Promote(node) | Change::Remove(node)) = change;
+        self.voters.retain(|&voter| voter != node);
+        self.learners.retain(|&learner| learner != node);
+        match change {
+            Change::AddLearner(_) => self.learners.push(node),
+            Change::Promote(_) => self.voters.push(node),
+            Change::Remove(_) => {}
+        }
+        self.changes += 1;
+        self.topology_version = topology_version;
+    }
+
+    /// The next step towards exactly `wanted` as voters. It never weakens the group: a learner is
+    /// promoted only once it keeps up, and nobody's vote is taken before all the wanted have one.
+    pub fn next_step(&self, wanted: &[NodeId], keeps_up: impl Fn(NodeId) -> bool) -> Option<Change> {
+        let unwanted = |nodes: &[NodeId]| nodes.iter().copied().find(|node| !wanted.contains(node));
+        let missing: Vec<_> = wanted.iter().filter(|node| !self.voters.contains(node)).collect();
+        if let Some(learner) = unwanted(&self.learners) {
+            Some(Change::Remove(learner))
+        } else if let Some(&&node) = missing.iter().find(|node| !self.learners.contains(node)) {
+            Some(Change::AddLearner(node))
+        } else if missing.is_empty() && !wanted.is_empty() {
+            unwanted(&self.voters).map(Change::Remove)
+        } else {
+            missing.into_iter().copied().find(|&node| keeps_up(node)).map(Change::Promote)
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! A shard's replicated state: a pure function of the Raft entries applied so far.
+//!
+//! Stamps, offsets and verdicts are all decided here, at apply time, so every replica reaches the
+//! same ones and a leader keeps no guesses about entries that may never commit.
+
+mod members;
+mod serials;
+mod tags;
+mod writers;
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use members::{Change, Members};
+use serials::{Serials, Verdict};
+pub(crate) use tags::Tags;
+use writers::Writers;
+
+use crate::record::PackedRun;
+use crate::{
+    Answer, Append, Command, Counters, Item, Mark, NodeId, Position, Published, Refusal, ShardId,
+    Stamp, Tag,
+};
+
+/// The content of one Raft entry: the commands that came while the leader was busy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Proposal<B> {
+    /// Its records are stamped above this: the leader's clock, or a frontier that it promised.
+    pub floor: Stamp,
+    /// The leader may promise frontiers up to here, because its successors will stamp above.
+    pub ceiling: Stamp,
+    pub time_ms: u64,
+    pub commands: Vec<Command<B>>,
+}
+
+/// What applying an entry means for the store and for readers.
+pub(crate) enum Effect<'a> {
+    Stored(Tag, Mark, &'a [u8]),
+    Trimmed(Tag, Stamp),
+    Admitted(Tag, ShardId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardState {
+    shard: ShardId,
+    /// Every later record is stamped above this, so it is a frontier that any replica can give.
+    pub last_stamp: Stamp,
+    pub ceiling: Stamp,
+    /// Never goes back, whatever the clocks do.
+    logged_ms: u64,
+    pub members: Members,
+    pub tags: Tags,
+    writers: Writers,
+    serials: Serials,
+    pub counters: Counters,
+}
+
+impl ShardState {
+    pub fn new(shard: ShardId, founders: &[NodeId]) -> Self {
+        Self {
+            shard,
+            last_stamp: Stamp::ZERO,
+            ceiling: Stamp::ZERO,
+            logged_ms: 0,
+            members: Members::new(founders),
+            tags: Tags::default(),
+            writers: Writers::default(),
+            serials: Serials::default(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Before the first entry of each term: keeps the promises of earlier leaders.
+    pub fn begin_term(&mut self) {
+        self.last_stamp = self.last_stamp.max(self.ceiling);
+    }
+
+    /// Carries out a proposal, and returns each command's outcome.
+    pub fn apply<'a>(
+        &mut self,
+        proposal: Proposal<&'a [u8]>,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Vec<Result<Answer, Refusal>> {
+        self.last_stamp = self.last_stamp.max(proposal.floor);
+        self.ceiling = self.ceiling.max(proposal.ceiling);
+        self.logged_ms = self.logged_ms.max(proposal.time_ms);
+        proposal.commands.into_iter().map(|command| self.execute(command, effects)).collect()
+    }
+
+    fn execute<'a>(
+        &mut self,
+        command: Command<&'a [u8]>,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Result<Answer, Refusal> {
+        match command {
+            Command::Append(append) => return self.append(append, effects).map(Answer::Saved),
+            Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
+            Command::Fence { writer, claim, token } => {
+                let position = Position { stamp: self.next_stamp(), shard: self.shard };
+                let fence = self.writers.fence(writer, claim, token, position, &mut self.counters);
+                return fence.map(Answer::Fenced);
+            }
+            Command::Admit { guest, tags } => {
+                self.check_all(&tags, |tag| tag.is_shared() && tag.anchor() == self.shard)?;
+                for tag in tags.into_iter().filter(|&tag| self.tags.admit(tag, guest)) {
+                    effects(Effect::Admitted(tag, guest));
+                }
+                return Ok(Answer::Admitted(self.next_stamp()));
+            }
+            Command::Join { tags, above } => {
+                self.check_all(&tags, Tag::is_shared)?;
+                self.last_stamp = self.last_stamp.max(above);
+                tags.into_iter().for_each(|tag| self.tags.join(tag));
+            }
+            Command::Hold(holds) => {
+                holds.iter().try_for_each(|&(_, tag, _)| self.tags.check_room(tag))?;
+                holds.into_iter().for_each(|(holder, tag, at)| self.tags.hold(tag, holder, at));
+            }
+            Command::Release(holds) => {
+                holds.into_iter().for_each(|(holder, tag)| self.tags.release(tag, holder));
+            }
+            Command::Trim(trims) => {
+                for (tag, through) in trims {
+                    if let Some(through) = self.tags.trim(tag, through) {
+                        effects(Effect::Trimmed(tag, through));
+                    }
+                }
+            }
+            Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
+        }
+        Ok(Answer::Done)
+    }
+
+    fn append<'a>(
+        &mut self,
+        append: Append<&'a [u8]>,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Result<Stamp, Refusal> {
+        if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
+            return Ok(stamp);
+        }
+        PackedRun(append.run).flatten().try_for_each(|it| self.tags.check_write(it.tag, self.shard))?;
+
+        self.last_stamp = self.last_stamp.max(append.after);
+        let first = self.last_stamp.plus(1);
+        for record in PackedRun(append.run) {
+            self.next_stamp();
+            self.counters.records += 1;
+            for slice in record {
+                self.store(slice.tag, slice.count, self.logged_ms, slice.data, effects);
+            }
+        }
+        self.writers.record(append.writer, first, self.last_stamp);
+        Ok(first)
+    }
+
+    fn publish<'a>(
+        &mut self,
+        items: Vec<Item<&'a [u8]>>,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Vec<Result<Published, Refusal>> {
+        let stamp = self.next_stamp();
+        self.counters.records += 1;
+        let publish = |Item { tag, count, time_ms, serial, data }| {
+            if Tag::is_shared(tag) {
+                return Err(Refusal::ForeignTag(tag));
+            }
+            self.tags.check_write(tag, self.shard)?;
+            if let Some(serial) = serial
+                && let Verdict::Repeat(first) = self.serials.check(tag, serial, count)?
+            {
+                self.counters.repeats += 1;
+                return Ok(first);
+            }
+            if self.tags.last_stamp(tag) == stamp {
+                return Err(Refusal::OutOfOrder);
+            }
+            let mark = self.store(tag, count, time_ms, data, effects);
+            if let Some(serial) = serial {
+                self.serials.record(tag, serial, &mark);
+            }
+            Ok(Published { offset: mark.offset, logged_ms: mark.logged_ms })
+        };
+        items.into_iter().map(publish).collect()
+    }
+
+    /// Adds a slice to the record that has the last stamp.
+    fn store<'a>(
+        &mut self,
+        tag: Tag,
+        count: u32,
+        declared_ms: u64,
+        data: &'a [u8],
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Mark {
+        let (stamp, logged_ms) = (self.last_stamp, self.logged_ms);
+        let mark = Mark { stamp, count, logged_ms, peak_ms: declared_ms, ..Mark::default() };
+        let mark = self.tags.extend(tag, mark, data.len());
+        self.counters.slices += 1;
+        self.counters.bytes += data.len() as u64;
+        effects(Effect::Stored(tag, mark, data));
+        mark
+    }
+
+    fn next_stamp(&mut self) -> Stamp {
+        self.last_stamp = self.last_stamp.plus(1);
+        self.last_stamp
+    }
+
+    fn check_all(&self, tags: &[Tag], belongs: impl Fn(Tag) -> bool) -> Result<(), Refusal> {
+        tags.iter().try_for_each(|&tag| match belongs(tag) {
+            true => self.tags.check_room(tag),
+            false => Err(Refusal::ForeignTag(tag)),
+        })
+    }
+}

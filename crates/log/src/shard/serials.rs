@@ -1,0 +1,82 @@
+//! Exactly-once for sources that number their own items, tag by tag: see [`Serial`].
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Mark, Published, Refusal, Serial, Stamp, Tag};
+
+/// How many of a source's slices can still be recognised when they come again.
+const REMEMBERED: usize = 5;
+/// At this many pairs of tag and source, the idler half is forgotten.
+const MAX_SOURCES: usize = 200_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Serials {
+    sources: FxHashMap<(Tag, u64), Source>,
+    /// No source above this was ever forgotten, so one that is unknown must start from zero.
+    highest_forgotten: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Source {
+    epoch: u16,
+    last_stamp: Stamp,
+    /// Never empty.
+    recent: VecDeque<Remembered>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Remembered {
+    first: u32,
+    count: u32,
+    at: Published,
+}
+
+pub(super) enum Verdict {
+    New,
+    Repeat(Published),
+}
+
+impl Serials {
+    pub fn check(&self, tag: Tag, serial: Serial, count: u32) -> Result<Verdict, Refusal> {
+        let expected = match self.sources.get(&(tag, serial.source)) {
+            None if Some(serial.source) <= self.highest_forgotten => serial.first,
+            None => 0,
+            Some(source) if serial.epoch < source.epoch => return Err(Refusal::Replaced),
+            Some(source) if serial.epoch > source.epoch => 0,
+            Some(Source { recent, .. }) => {
+                if let Some(same) = recent.iter().find(|it| (it.first, it.count) == (serial.first, count)) {
+                    return Ok(Verdict::Repeat(same.at));
+                }
+                recent.back().map_or(0, |last| last.first.wrapping_add(last.count) & i32::MAX as u32)
+            }
+        };
+        if serial.first == expected { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) }
+    }
+
+    pub fn record(&mut self, tag: Tag, serial: Serial, mark: &Mark) {
+        if self.sources.len() >= MAX_SOURCES {
+            self.forget_idle();
+        }
+        let source = self.sources.entry((tag, serial.source)).or_default();
+        if source.epoch != serial.epoch {
+            source.recent.clear();
+        } else if source.recent.len() == REMEMBERED {
+            source.recent.pop_front();
+        }
+        (source.epoch, source.last_stamp) = (serial.epoch, mark.stamp);
+        let at = Published { offset: mark.offset, logged_ms: mark.logged_ms };
+        source.recent.push_back(Remembered { first: serial.first, count: mark.count, at });
+    }
+
+    fn forget_idle(&mut self) {
+        let mut idle: Vec<_> = self.sources.iter().map(|(&key, it)| (it.last_stamp, key)).collect();
+        idle.sort_unstable();
+        for &(_, key @ (_, source)) in &idle[..MAX_SOURCES / 2] {
+            self.sources.remove(&key);
+            self.highest_forgotten = self.highest_forgotten.max(Some(source));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Fencing. A run is taken only from a writer's current instance and only with its next number,
+//! so zombies, gaps in a pipeline and retries are all one check. This state outlives trimming.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::command::RUNS_IN_FLIGHT;
+use crate::{Append, Counters, Fence, Position, Refusal, Stamp, WriterId};
+
+/// Beyond this many writers, the idler half of those without a claim is forgotten.
+const MAX_WRITERS: usize = 50_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Writers {
+    writers: FxHashMap<WriterId, Writer>,
+    /// The highest instance of any forgotten writer. Unknown writers count on from here, so that
+    /// a forgotten one's zombie cannot pass for its successor.
+    forgotten_instance: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Writer {
+    claim: u64,
+    token: u64,
+    fence: Fence,
+    next_number: u64,
+    /// The last record of this or any earlier instance.
+    last: Option<Stamp>,
+    /// The first number and first stamp of each of the latest runs, to answer their retries.
+    recent: VecDeque<(u64, Stamp)>,
+}
+
+impl Writers {
+    pub fn fence(
+        &mut self,
+        id: WriterId,
+        claim: u64,
+        token: u64,
+        position: Position,
+        counters: &mut Counters,
+    ) -> Result<Fence, Refusal> {
+        if self.writers.len() >= MAX_WRITERS {
+            self.forget_idle();
+        }
+        let (instance, last) = match self.writers.get(&id) {
+            Some(old) if claim < old.claim => {
+                counters.zombies_refused += 1;
+                return Err(Refusal::Replaced);
+            }
+            Some(old) if (claim, token) == (old.claim, old.token) => return Ok(old.fence),
+            Some(old) => (old.fence.instance + 1, old.last),
+            None => (self.forgotten_instance + 1, None),
+        };
+        counters.fences += 1;
+        let fence = Fence { instance, position, last: last.map(|stamp| Position { stamp, ..position }) };
+        let recent = VecDeque::new();
+        self.writers.insert(id, Writer { claim, token, fence, next_number: 1, last, recent });
+        Ok(fence)
+    }
+
+    /// Whether a run may be saved. If it was saved before, gives the stamp that it got.
+    pub fn check<B>(&self, run: &Append<B>, counters: &mut Counters) -> Result<Option<Stamp>, Refusal> {
+        let Some(writer) = self.writers.get(&run.writer).filter(|it| it.fence.instance == run.instance)
+        else {
+            counters.zombies_refused += 1;
+            return Err(Refusal::Replaced);
+        };
+        if run.first == writer.next_number {
+            return Ok(None);
+        }
+        let repeated = writer.recent.iter().find(|&&(first, _)| first == run.first);
+        let &(_, stamp) = repeated.ok_or(Refusal::OutOfOrder)?;
+        counters.repeats += 1;
+        Ok(Some(stamp))
+    }
+
+    /// Notes that a checked run was saved with these stamps.
+    pub fn record(&mut self, id: WriterId, first: Stamp, last: Stamp) {
+        let writer = self.writers.get_mut(&id).expect("the run was checked");
+        if writer.recent.len() == RUNS_IN_FLIGHT {
+            writer.recent.pop_front();
+        }
+        writer.recent.push_back((writer.next_number, first));
+        writer.next_number += last.0 - first.0 + 1;
+        writer.last = Some(last);
+    }
+
+    /// A writer with a claim is never forgotten: its successor relies on [`Fence::last`].
+    fn forget_idle(&mut self) {
+        let unclaimed = self.writers.iter().filter(|(_, writer)| writer.claim == 0);
+        let activity = |writer: &Writer| writer.last.max(Some(writer.fence.position.stamp));
+        let mut idle: Vec<_> = unclaimed.map(|(&id, writer)| (activity(writer), id)).collect();
+        idle.sort_unstable();
+        for (_, id) in &idle[..idle.len().saturating_sub(MAX_WRITERS / 2)] {
+            let forgotten = self.writers.remove(id).expect("just listed");
+            self.forgotten_instance = self.forgotten_instance.max(forgotten.fence.instance);
+        }
+    }
+}
