@@ -24,7 +24,9 @@ use std::time::Duration;
 pub use client::*;
 pub use command::*;
 pub use net::*;
-pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning, Violation};
+pub use node::{
+    ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning, Violation,
+};
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
 pub use slice::*;

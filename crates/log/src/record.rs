@@ -137,17 +137,17 @@ impl<'a> Iterator for PackedRun<'a> {
 
 impl PackedRun<'_> {
     /// Whether these bytes are one or more records, as [`Record::pack_into`] makes them.
-    pub fn is_well_formed(mut self) -> bool {
-        let not_empty = !self.0.is_empty();
-        not_empty && self.by_ref().all(PackedRecord::is_well_formed) && self.0.is_empty()
+    pub fn is_well_formed(&self) -> bool {
+        let mut rest = Self(self.0);
+        !self.0.is_empty() && rest.all(|record| record.is_well_formed()) && rest.0.is_empty()
     }
 }
 
 impl PackedRecord<'_> {
-    fn is_well_formed(mut self) -> bool {
+    fn is_well_formed(&self) -> bool {
         let fits = (1..=MAX_RECORD_BYTES - RECORD_HEADER_BYTES).contains(&self.0.len());
-        let mut previous = None;
-        let in_order = self.all(|it| it.count > 0 && previous.replace(it.tag) < Some(it.tag));
-        fits && in_order && self.0.is_empty()
+        let (mut rest, mut previous) = (Self(self.0), None);
+        let in_order = rest.all(|it| it.count > 0 && previous.replace(it.tag) < Some(it.tag));
+        fits && in_order && rest.0.is_empty()
     }
 }

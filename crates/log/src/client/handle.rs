@@ -1,7 +1,7 @@
 //! The async face of the client: cheap handles to one background task.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -183,9 +183,9 @@ impl Client {
 
     /// Starts a read.
     pub fn reader(&self, spec: ReadSpec) -> Reader {
-        let key = Arc::new(std::sync::OnceLock::new());
+        let key = Arc::new(OnceLock::new());
         let slot = Arc::clone(&key);
-        self.run(move |task| drop(slot.get_or_init(|| task.session.read(spec))));
+        self.run(move |task| _ = slot.set(task.session.read(spec)));
         Reader { client: self.clone(), key, pending: None, over: None }
     }
 
@@ -228,8 +228,7 @@ impl Client {
     /// The node that leads `shard`, as proved by a commit just now.
     pub async fn leader(&self, shard: ShardId) -> Result<NodeId, Failure> {
         self.describe(shard, Vec::new()).await?;
-        let leader =
-            self.request(move |task, caller| drop(caller.send(task.session.leader(shard))));
+        let leader = self.request(move |task, caller| _ = caller.send(task.session.leader(shard)));
         leader.await?.ok_or(Failure::Unknown)
     }
 
@@ -317,7 +316,7 @@ impl Future for Appended {
 pub struct Reader {
     client: Client,
     /// Filled by the task before it runs any other errand of this reader.
-    key: Arc<std::sync::OnceLock<ReadKey>>,
+    key: Arc<OnceLock<ReadKey>>,
     pending: Option<oneshot::Receiver<Result<Batch, ReadError>>>,
     over: Option<Result<(), ReadError>>,
 }

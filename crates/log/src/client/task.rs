@@ -12,11 +12,13 @@ use crate::{Answer, Failure, Fence, Position, Record, Refusal, Transport};
 /// Something that a handle wants done. Each handle limits how many it has outstanding.
 pub(super) type Errand = Box<dyn FnOnce(&mut Task) + Send>;
 
+type Opened = Result<(WriterKey, Fence), Refusal>;
+
 pub(super) struct Task {
     pub session: Session,
     pub calls: HashMap<CallId, oneshot::Sender<Result<Answer, Failure>>>,
     pub inquiries: HashMap<CallId, oneshot::Sender<Option<Reply>>>,
-    pub opening: HashMap<WriterKey, oneshot::Sender<Result<(WriterKey, Fence), Refusal>>>,
+    pub opening: HashMap<WriterKey, oneshot::Sender<Opened>>,
     pub writers: HashMap<WriterKey, Receipts>,
     pub takers: HashMap<ReadKey, oneshot::Sender<Result<Batch, ReadError>>>,
 }

@@ -64,27 +64,40 @@ impl Door {
     }
 
     /// Passes a connection on to where it belongs, or returns it if it is a peer's.
-    async fn admit(&self, socket: TcpStream, from: SocketAddr) -> Result<Option<(NodeId, Route, Stream)>, WireError> {
+    async fn admit(
+        &self,
+        socket: TcpStream,
+        from: SocketAddr,
+    ) -> Result<Option<(NodeId, Route, Stream)>, WireError> {
         let mut first = [0];
         let peeked = tokio::time::timeout(SILENCE_TIME, socket.peek(&mut first)).await;
         if peeked.map_err(|_| WireError::Stalled)?? == 0 {
             return Ok(None);
         }
         if first[0] != MAGIC[0] {
-            return self.foreign.try_send(socket.into_std()?).map(|()| None).map_err(|_| WireError::Magic);
+            return self
+                .foreign
+                .try_send(socket.into_std()?)
+                .map(|()| None)
+                .map_err(|_| WireError::Magic);
         }
         let mut stream = Stream::tcp(socket)?;
-        let greeted = tokio::time::timeout(GREETING_TIME, stream.be_greeted::<Hello>(MAX_HELLO_BYTES)).await;
+        let greeted =
+            tokio::time::timeout(GREETING_TIME, stream.be_greeted::<Hello>(MAX_HELLO_BYTES)).await;
         let hello = match greeted.unwrap_or(Err(WireError::Stalled)) {
             // Our preamble lets the other side say which versions met.
-            Err(error @ WireError::Version(_)) => return stream.greet(&Greeting::Welcome).await.and(Err(error)),
+            Err(error @ WireError::Version(_)) => {
+                return stream.greet(&Greeting::Welcome).await.and(Err(error));
+            }
             other => other?,
         };
         let greeting = self.greeting(&hello);
         stream.greet(&greeting).await?;
         match (greeting, hello.from) {
             (Greeting::Welcome, Some((peer, route))) => return Ok(Some((peer, route, stream))),
-            (Greeting::Welcome, None) => drop(self.arrivals.send(Arrival::Client(stream, from.to_string())).await),
+            (Greeting::Welcome, None) => {
+                drop(self.arrivals.send(Arrival::Client(stream, from.to_string())).await)
+            }
             (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
             (Greeting::Introduction { .. }, _) => {}
         }
@@ -105,7 +118,9 @@ impl Door {
     async fn listen_to_peer(&self, peer: NodeId, route: Route, mut stream: Stream) {
         let error = loop {
             match stream.input.frame(MAX_NODE_FRAME_BYTES, None).await {
-                Ok(envelopes) => drop(self.arrivals.send(Arrival::Envelopes(peer, envelopes)).await),
+                Ok(envelopes) => {
+                    drop(self.arrivals.send(Arrival::Envelopes(peer, envelopes)).await)
+                }
                 Err(error) => break error,
             }
         };
@@ -119,7 +134,9 @@ impl Door {
     pub async fn listen_to_client(&self, connection: ConnectionId, mut input: Input) -> WireError {
         loop {
             match input.frame(MAX_REQUEST_BYTES, Some(&self.budget)).await {
-                Ok(requests) => drop(self.arrivals.send(Arrival::Requests(connection, requests)).await),
+                Ok(requests) => {
+                    drop(self.arrivals.send(Arrival::Requests(connection, requests)).await)
+                }
                 Err(error) => return error,
             }
         }

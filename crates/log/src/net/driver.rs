@@ -152,7 +152,9 @@ impl Driver {
             Arrival::Client(stream, from) => self.welcome(stream, from),
             Arrival::Requests(connection, requests) => {
                 let Some(client) = self.clients.get(&connection) else { return };
-                let outcome = requests.into_iter().try_for_each(|it| self.node.handle_request(connection, it));
+                let outcome = requests
+                    .into_iter()
+                    .try_for_each(|it| self.node.handle_request(connection, it));
                 if let Err(reason) = outcome {
                     tracing::warn!(from = client.from, %reason, "closed a connection");
                     self.disconnect(connection);
@@ -164,7 +166,9 @@ impl Driver {
             Arrival::Disconnected(connection) => self.disconnect(connection),
             Arrival::Envelopes(peer, envelopes) => {
                 self.peers.heard(peer);
-                envelopes.into_iter().for_each(|envelope| self.node.handle_envelope(peer, envelope));
+                envelopes
+                    .into_iter()
+                    .for_each(|envelope| self.node.handle_envelope(peer, envelope));
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
         }
@@ -181,7 +185,8 @@ impl Driver {
             return tracing::warn!(from, reason = "too many clients", "closed a connection");
         }
         self.last_connection += 1;
-        let (connection, door, name) = (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
+        let (connection, door, name) =
+            (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
         let link = Link::spawn(|backlog| async move {
             let error = tokio::select! {
                 biased;
@@ -201,7 +206,8 @@ impl Driver {
     }
 
     fn relieve_congested(&mut self) {
-        let has_drained = |it: &ConnectionId| self.clients[it].link.backlog_bytes() < CONGESTED_BYTES / 2;
+        let has_drained =
+            |it: &ConnectionId| self.clients[it].link.backlog_bytes() < CONGESTED_BYTES / 2;
         for connection in self.congested.extract_if(.., has_drained) {
             self.node.handle_congestion(connection, false);
         }
@@ -211,7 +217,9 @@ impl Driver {
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Job(job) => self.lanes.run(job),
-                Output::Send { to, route, envelope } => self.peers.send(to, route, &envelope, self.node.topology()),
+                Output::Send { to, route, envelope } => {
+                    self.peers.send(to, route, &envelope, self.node.topology())
+                }
                 Output::Respond(connection, response) => self.respond(connection, &response),
                 Output::Question(connection, id, body) => self.ask_owner(connection, id, body),
                 Output::Failed(failure) => return Err(failure),
@@ -246,7 +254,9 @@ impl Driver {
         while client.questions.try_join_next().is_some() {}
         let (reply, answer) = oneshot::channel();
         let question = Question { connection, body, reply };
-        if client.questions.len() >= MAX_QUESTIONS || self.wiring.questions.try_send(question).is_err() {
+        if client.questions.len() >= MAX_QUESTIONS
+            || self.wiring.questions.try_send(question).is_err()
+        {
             return self.respond(connection, &Response::Reply(id, Reply::Owner(None)));
         }
         let arrivals = self.door.arrivals.clone();

@@ -18,8 +18,11 @@ pub(super) struct Lanes {
 impl Lanes {
     pub fn start(done: &tokio::sync::mpsc::UnboundedSender<Done>) -> std::io::Result<Self> {
         let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
-        let crews =
-            [(Lane::Log, "log-write", 1), (Lane::Read, "log-read", READ_THREADS), (Lane::Background, "log-upkeep", 1)];
+        let crews = [
+            (Lane::Log, "log-write", 1),
+            (Lane::Read, "log-read", READ_THREADS),
+            (Lane::Background, "log-upkeep", 1),
+        ];
         for (lane, name, threads) in crews {
             let (queue, jobs) = mpsc::channel::<Job>();
             let jobs = Arc::new(Mutex::new(jobs));
@@ -35,7 +38,11 @@ impl Lanes {
     }
 
     pub fn run(&self, job: Job) {
-        let (_, queue) = self.queues.iter().find(|(lane, _)| *lane == job.lane()).expect("every lane has a crew");
+        let (_, queue) = self
+            .queues
+            .iter()
+            .find(|(lane, _)| *lane == job.lane())
+            .expect("every lane has a crew");
         assert!(queue.send(job).is_ok(), "a disk thread has died");
     }
 

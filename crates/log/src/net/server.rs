@@ -13,7 +13,8 @@ use super::driver::{Driver, Wiring, now};
 use super::transport::Shortcut;
 use crate::store::FileDisk;
 use crate::{
-    Client, ConnectionId, Node, NodeConfig, NodeId, Session, ShardId, StartError, Topology, Transport,
+    Client, ConnectionId, Node, NodeConfig, NodeId, Session, ShardId, StartError, Topology,
+    Transport,
 };
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -57,10 +58,13 @@ pub struct Server {
 
 impl Server {
     /// Recovers the node from its folder, which blocks, and starts it.
-    pub fn start(ServerConfig { dir, listener, node: config }: ServerConfig) -> Result<Self, StartError> {
+    pub fn start(
+        ServerConfig { dir, listener, node: config }: ServerConfig,
+    ) -> Result<Self, StartError> {
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
-        let node = Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
+        let node =
+            Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
 
         let (door, local) = mpsc::unbounded_channel();
         let (offered, offers) = watch::channel(Topology::default());
@@ -116,7 +120,8 @@ impl Server {
 
     /// A new session that reaches this node without a socket. Needs a tokio runtime.
     pub fn session(&self) -> (Transport, Session) {
-        let (mut transport, session) = Transport::new(self.cluster.clone(), self.topology.borrow().clone());
+        let (mut transport, session) =
+            Transport::new(self.cluster.clone(), self.topology.borrow().clone());
         transport.set_shortcut(self.shortcut.clone());
         (transport, session)
     }
@@ -157,7 +162,10 @@ impl Server {
         let mut failure = self.failure.clone();
         async move {
             let reason = failure.wait_for(Option::is_some).await;
-            reason.ok().and_then(|reason| reason.clone()).unwrap_or_else(|| "the node was stopped".into())
+            reason
+                .ok()
+                .and_then(|reason| reason.clone())
+                .unwrap_or_else(|| "the node was stopped".into())
         }
     }
 }

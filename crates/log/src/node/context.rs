@@ -90,7 +90,8 @@ impl Context {
     }
 
     fn median<T: Ord + Copy>(&self, group: &[NodeId], own: T, of: impl Fn(&Peer) -> T) -> T {
-        let mut values: Vec<_> = group.iter().map(|node| self.peers.get(node).map_or(own, &of)).collect();
+        let mut values: Vec<_> =
+            group.iter().map(|node| self.peers.get(node).map_or(own, &of)).collect();
         values.sort_unstable();
         values.get(values.len() / 2).copied().unwrap_or(own)
     }

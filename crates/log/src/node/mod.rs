@@ -96,11 +96,17 @@ pub struct Node {
 
 impl Node {
     /// Recovers a node from its disk. `seed` must differ each time that a node starts.
-    pub fn open(disk: Arc<dyn Disk>, config: NodeConfig, seed: u64, now: Now) -> Result<Self, StartError> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: NodeConfig,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, StartError> {
         let (store, mut recovered) = Store::open(disk, &config.identity, config.store)?;
         let stored = recovered.topology.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let known = config.topology.into_iter().chain(stored);
-        let topology = known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
+        let topology =
+            known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
         let mut context = Context {
             me: config.identity.node,
             tuning: config.tuning,
@@ -118,7 +124,8 @@ impl Node {
         let mut replicas = BTreeMap::new();
         for (shard, placement) in context.topology.shards.clone() {
             if let Some(disk) = recovered.shards.remove(&shard) {
-                replicas.insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
+                replicas
+                    .insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
             }
         }
         let mut node = Self { replicas, context };
@@ -211,7 +218,8 @@ impl Node {
             match event {
                 Event::Read { ticket, .. } | Event::Found { ticket, .. } => {
                     if let Some((shard, errand)) = cx.errands.remove(&ticket) {
-                        let replica = self.replicas.get_mut(&shard).expect("errands end with their replica");
+                        let replica =
+                            self.replicas.get_mut(&shard).expect("errands end with their replica");
                         replica.handle_read(ticket, errand, event, cx);
                     }
                 }

@@ -34,7 +34,11 @@ pub enum Violation {
 
 impl Node {
     /// Takes in a client's request.
-    pub fn handle_request(&mut self, connection: ConnectionId, request: Request) -> Result<(), Violation> {
+    pub fn handle_request(
+        &mut self,
+        connection: ConnectionId,
+        request: Request,
+    ) -> Result<(), Violation> {
         let asker = |id| Asker { connection, id };
         match request {
             Request::Ping => self.context.respond(connection, Response::Pong),
@@ -48,18 +52,23 @@ impl Node {
             Request::Inquire(id, inquiry) => self.inquire(connection, id, inquiry),
             Request::Subscribe(id, wish) => self.subscribe(asker(id), wish)?,
             Request::Credit(id, bytes) => {
-                if let Some(replica) = self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it)) {
+                if let Some(replica) =
+                    self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it))
+                {
                     replica.credit(asker(id), bytes);
                 }
             }
             Request::Nudge(id, stamp) => {
                 self.check_stamp(stamp)?;
-                if let Some(replica) = self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it)) {
+                if let Some(replica) =
+                    self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it))
+                {
                     replica.nudge(asker(id), stamp, &self.context);
                 }
             }
             Request::Unsubscribe(id) => {
-                let shard = self.context.connections.get_mut(&connection).and_then(|it| it.forget(id));
+                let shard =
+                    self.context.connections.get_mut(&connection).and_then(|it| it.forget(id));
                 if let Some(replica) = shard.and_then(|shard| self.replicas.get_mut(&shard)) {
                     replica.unsubscribe(asker(id));
                 }
@@ -108,7 +117,8 @@ impl Node {
     fn subscribe(&mut self, asker: Asker, wish: Subscription) -> Result<(), Violation> {
         let connection = self.context.connections.entry(asker.connection).or_default();
         let is_ascending = wish.tags.is_sorted_by(|a, b| a.0 < b.0);
-        if wish.tags.is_empty() || !is_ascending || connection.subscriptions.contains_key(&asker.id) {
+        if wish.tags.is_empty() || !is_ascending || connection.subscriptions.contains_key(&asker.id)
+        {
             return Err(Violation::BadSubscription);
         }
         if connection.subscribed_tags + wish.tags.len() > MAX_SUBSCRIBED_TAGS {

@@ -93,7 +93,13 @@ impl Replica {
         self.copier.wants.push_back(want);
     }
 
-    pub(super) fn handle_snapshot(&mut self, leader: NodeId, term: u64, checkpoint: Checkpoint, cx: &mut Context) {
+    pub(super) fn handle_snapshot(
+        &mut self,
+        leader: NodeId,
+        term: u64,
+        checkpoint: Checkpoint,
+        cx: &mut Context,
+    ) {
         if let Some(offer) = &mut self.copier.offer {
             // The state on offer is committed, so it is as good from a later leader.
             (offer.term, offer.leader) = (offer.term, offer.leader).max((term, leader));
@@ -102,7 +108,9 @@ impl Replica {
         let Ok(state) = postcard::from_bytes::<ShardState>(&checkpoint.state) else { return };
         tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
         let mut lacking: Vec<_> = (state.tags.extents())
-            .map(|(tag, trimmed, last)| (tag, trimmed.max(cx.store.held_through(self.shard, tag)), last))
+            .map(|(tag, trimmed, last)| {
+                (tag, trimmed.max(cx.store.held_through(self.shard, tag)), last)
+            })
             .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
             .collect();
         lacking.sort_unstable();
@@ -162,7 +170,8 @@ impl Replica {
             return;
         }
         let (msg_type, from, to) = (MessageType::MsgSnapshot, leader.0.into(), cx.me.0.into());
-        let mut message = eraftpb::Message { msg_type, from, to, term: *term, ..Default::default() };
+        let mut message =
+            eraftpb::Message { msg_type, from, to, term: *term, ..Default::default() };
         let metadata = message.mut_snapshot().mut_metadata();
         (metadata.index, metadata.term) = (end.index, end.term);
         metadata.set_conf_state(tail::conf_state(&state.members));

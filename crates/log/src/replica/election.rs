@@ -53,15 +53,20 @@ impl Replica {
             self.rise_to(message.term - 1);
         }
         let term = self.raft.raft.term;
-        let is_backable = LogEnd { term: message.log_term, index: message.index } >= self.standing.floor()
+        let is_backable = LogEnd { term: message.log_term, index: message.index }
+            >= self.standing.floor()
             && message.term > self.standing.abstain_through;
         let is_allowed = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => is_backable,
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
-            MessageType::MsgTimeoutNow => self.may_campaign() && term >= self.standing.abstain_through,
+            MessageType::MsgTimeoutNow => {
+                self.may_campaign() && term >= self.standing.abstain_through
+            }
             // A disk that hangs must not make the queue in front of it grow without end.
             MessageType::MsgAppend => self.unsynced_bytes < cx.tuning.backlog_bytes,
-            MessageType::MsgHeartbeat => message.term < term || message.commit <= self.log_end().index,
+            MessageType::MsgHeartbeat => {
+                message.term < term || message.commit <= self.log_end().index
+            }
             MessageType::MsgAppendResponse => {
                 message.term != term || message.index <= self.log_end().index
             }
@@ -89,7 +94,9 @@ impl Replica {
         self.raft.tick();
         let raft = &mut self.raft.raft;
         let is_alone = self.state.members.voters == [cx.me];
-        if raft.state == StateRole::Leader || (raft.election_elapsed < self.election_ticks && !is_alone) {
+        if raft.state == StateRole::Leader
+            || (raft.election_elapsed < self.election_ticks && !is_alone)
+        {
             return;
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
@@ -108,7 +115,8 @@ impl Replica {
             let heirs = cx.wanted(self.shard).iter().filter(|&&node| node != peer);
             let turn = heirs.take_while(|&&node| node != cx.me).count();
             self.raft.raft.leader_id = raft::INVALID_ID;
-            self.raft.raft.election_elapsed = self.election_ticks.saturating_sub(1 + turn * TURN_TICKS);
+            self.raft.raft.election_elapsed =
+                self.election_ticks.saturating_sub(1 + turn * TURN_TICKS);
         }
     }
 
@@ -130,11 +138,19 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_poll(&mut self, to: NodeId, round: u64, least_term: u64, cx: &mut Context) {
+    pub(super) fn answer_poll(
+        &mut self,
+        to: NodeId,
+        round: u64,
+        least_term: u64,
+        cx: &mut Context,
+    ) {
         self.rise_to(least_term);
         let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
         // A promise to have left a term counts only from the disk. The poll will come again.
-        if self.ballot.0.term >= least_term && (least_term == 0 || self.ballot.1 <= cx.store.synced()) {
+        if self.ballot.0.term >= least_term
+            && (least_term == 0 || self.ballot.1 <= cx.store.synced())
+        {
             let members = self.state.members.clone();
             let report = Report { term, is_leader, end: self.log_end(), members };
             self.send(to, Message::Report { round, report }, cx);

@@ -112,7 +112,12 @@ impl Feed {
     }
 
     /// Ends the subscriptions that `is_affected` picks by whether they are for the leader only.
-    pub fn end_all(&mut self, leader: Option<NodeId>, is_affected: fn(bool) -> bool, cx: &mut Context) {
+    pub fn end_all(
+        &mut self,
+        leader: Option<NodeId>,
+        is_affected: fn(bool) -> bool,
+        cx: &mut Context,
+    ) {
         let affected = self.subscribers.iter().filter(|(_, it)| is_affected(it.leader_only));
         for asker in affected.map(|(&asker, _)| asker).collect::<Vec<_>>() {
             self.end(asker, End::Moved(leader), cx);
@@ -262,7 +267,12 @@ impl Subscriber {
         cursors.filter(|&(tag, after)| after < state.tags.last_stamp(tag).min(self.through))
     }
 
-    fn delivery(&mut self, frontier: Stamp, state: &ShardState, is_congested: bool) -> Option<Delivery> {
+    fn delivery(
+        &mut self,
+        frontier: Stamp,
+        state: &ShardState,
+        is_congested: bool,
+    ) -> Option<Delivery> {
         if self.pace == Pace::Behind && self.unread(state).next().is_none() {
             self.pace = Pace::Live;
             self.news.get_or_insert_default();

@@ -116,7 +116,8 @@ impl Replica {
 
     /// Answers those who wait for the entry that was just applied.
     pub(super) fn answer(&mut self, outcomes: Vec<Result<Answer, Refusal>>, cx: &mut Context) {
-        let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == self.applied.term) else {
+        let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == self.applied.term)
+        else {
             return;
         };
         let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
@@ -169,7 +170,10 @@ impl Replica {
         let not_leader = Err(Refusal::NotLeader(heir).into());
         for proposal in leadership.in_flight {
             proposal.askers.into_iter().for_each(|asker| cx.answer(asker, Err(Failure::Unknown)));
-            proposal.queries.into_iter().for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
+            proposal
+                .queries
+                .into_iter()
+                .for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
         }
         leadership.queue.into_iter().for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
         self.feed.end_all(heir, |leader_only| leader_only, cx);

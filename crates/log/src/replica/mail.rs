@@ -23,7 +23,9 @@ impl Replica {
             Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             _ if !self.standing.is_cleared() => {}
-            Message::Snapshot { term, checkpoint } => self.handle_snapshot(from, term, checkpoint, cx),
+            Message::Snapshot { term, checkpoint } => {
+                self.handle_snapshot(from, term, checkpoint, cx)
+            }
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
                     self.step(message, cx);
@@ -40,7 +42,8 @@ impl Replica {
             progress.become_probe();
             (progress.matched, progress.committed_index, progress.next_idx) = (0, 0, next);
         }
-        let is_stale = |it: &eraftpb::Message| it.to == id && it.msg_type == MessageType::MsgHeartbeat;
+        let is_stale =
+            |it: &eraftpb::Message| it.to == id && it.msg_type == MessageType::MsgHeartbeat;
         raft.msgs.retain(|message| !is_stale(message));
     }
 
@@ -57,7 +60,6 @@ impl Replica {
     }
 
     pub(super) fn letter(&self, to: NodeId, message: Message) -> Letter {
-        
         Letter { from: self.life, to: self.lives.get(&to).copied(), message }
     }
 
@@ -65,7 +67,9 @@ impl Replica {
     pub(super) fn address(&self, message: eraftpb::Message) -> Option<(NodeId, Letter)> {
         let to = NodeId(message.to as u32);
         let message = match message.msg_type {
-            MessageType::MsgSnapshot => Message::Snapshot { term: message.term, checkpoint: self.checkpoint() },
+            MessageType::MsgSnapshot => {
+                Message::Snapshot { term: message.term, checkpoint: self.checkpoint() }
+            }
             _ => Message::Raft(RaftMessage::pack(message)?),
         };
         Some((to, self.letter(to, message)))

@@ -25,14 +25,30 @@ pub(crate) struct Letter {
 pub(crate) enum Message {
     Raft(RaftMessage),
     /// From a leader that no longer has the entries that a follower needs.
-    Snapshot { term: u64, checkpoint: Checkpoint },
+    Snapshot {
+        term: u64,
+        checkpoint: Checkpoint,
+    },
     /// From a returning replica. The receiver first moves to `least_term` if it is below it.
-    Poll { round: u64, least_term: u64 },
-    Report { round: u64, report: Report },
+    Poll {
+        round: u64,
+        least_term: u64,
+    },
+    Report {
+        round: u64,
+        report: Report,
+    },
     /// Asks for each tag's slices after its stamp.
-    Copy { id: u64, tags: Vec<(Tag, Stamp)>, through: Stamp },
+    Copy {
+        id: u64,
+        tags: Vec<(Tag, Stamp)>,
+        through: Stamp,
+    },
     /// None if the sender cannot serve the request at present.
-    Copied { id: u64, page: Option<CopiedPage> },
+    Copied {
+        id: u64,
+        page: Option<CopiedPage>,
+    },
     /// Tells the sender's life to a peer that addressed another.
     Introduce,
 }

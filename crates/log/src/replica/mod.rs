@@ -10,8 +10,8 @@ mod feed;
 mod leader;
 mod mail;
 mod message;
-mod ready;
 mod reading;
+mod ready;
 mod standing;
 mod steering;
 mod tail;
@@ -59,7 +59,12 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// A replica from what its disk has, which may be nothing.
-    pub fn new(shard: ShardId, founders: &[NodeId], disk: RecoveredShard, cx: &mut Context) -> Self {
+    pub fn new(
+        shard: ShardId,
+        founders: &[NodeId],
+        disk: RecoveredShard,
+        cx: &mut Context,
+    ) -> Self {
         let (applied, state) = match disk.checkpoint {
             Some(Checkpoint { end, state }) => {
                 (end, postcard::from_bytes(&state).expect("the store verifies checkpoints"))
@@ -72,7 +77,8 @@ impl Replica {
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
         let mut tail = Tail::new(applied, ballot, &state.members);
         tail.append(disk.entries.into_iter().map(message::from_stored).collect());
-        let config = raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
+        let config =
+            raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
 

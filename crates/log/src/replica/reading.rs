@@ -17,7 +17,8 @@ pub(crate) enum Errand {
 
 impl Replica {
     pub fn subscribe(&mut self, asker: Asker, wish: Subscription, cx: &mut Context) {
-        let can_serve = if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
+        let can_serve =
+            if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
         if can_serve && self.is_caught_up() {
             self.feed.subscribe(asker, wish, &self.state);
         } else {
@@ -56,7 +57,9 @@ impl Replica {
     pub(super) fn answer_query(&mut self, asker: Asker, query: Query, cx: &mut Context) {
         let tags = &self.state.tags;
         let answer = match query {
-            Query::Describe(wanted) => Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect()),
+            Query::Describe(wanted) => {
+                Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect())
+            }
             Query::List => Answer::Tags(tags.list()),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
@@ -81,7 +84,8 @@ impl Replica {
         through: Stamp,
         cx: &mut Context,
     ) {
-        if !self.is_caught_up() || self.state.last_stamp < through || cx.replay_allowance_bytes <= 0 {
+        if !self.is_caught_up() || self.state.last_stamp < through || cx.replay_allowance_bytes <= 0
+        {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         tags.iter_mut().for_each(|(tag, after)| *after = self.state.tags.trimmed(*tag).max(*after));
@@ -111,7 +115,9 @@ impl Replica {
                 cx.answer(asker, Ok(Answer::Found(mark)));
             }
             // Trimmed meanwhile, or being mended: asking again will do.
-            (Errand::Last(asker) | Errand::Seek(asker), _) => cx.answer(asker, Err(Refusal::Busy.into())),
+            (Errand::Last(asker) | Errand::Seek(asker), _) => {
+                cx.answer(asker, Err(Refusal::Busy.into()))
+            }
             (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),
         }
     }

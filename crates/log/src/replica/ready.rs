@@ -43,7 +43,8 @@ impl Replica {
         }
 
         // A leader's messages and a heartbeat's answer promise nothing about this disk's entries.
-        let (is_leader, has_ballot) = (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
+        let (is_leader, has_ballot) =
+            (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
         let mut letters = Vec::new();
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;

@@ -85,7 +85,8 @@ impl Replica {
         let needed = if is_slow { 1 } else { HANDOVER_PERIODS };
         let preferred = cx.wanted(self.shard).iter().take_while(|&&node| is_slow || node != cx.me);
         let voters = &self.state.members.voters;
-        let mut able = preferred.filter(|&&node| voters.contains(&node) && self.streak(node) >= needed);
+        let mut able =
+            preferred.filter(|&&node| voters.contains(&node) && self.streak(node) >= needed);
         able.next().copied().filter(|_| is_slow || !self.raft.raft.has_pending_conf())
     }
 

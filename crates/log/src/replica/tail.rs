@@ -62,7 +62,8 @@ pub(super) fn weight(entry: &Entry) -> usize {
 }
 
 pub(super) fn conf_state(members: &Members) -> ConfState {
-    let ids = |nodes: &[crate::NodeId]| nodes.iter().map(|node| node.0.into()).collect::<Vec<u64>>();
+    let ids =
+        |nodes: &[crate::NodeId]| nodes.iter().map(|node| node.0.into()).collect::<Vec<u64>>();
     ConfState::from((ids(&members.voters), ids(&members.learners)))
 }
 
@@ -116,7 +117,8 @@ impl Storage for Tail {
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         }
         let mut snapshot = Snapshot::default();
-        (snapshot.mut_metadata().index, snapshot.mut_metadata().term) = (self.base.index, self.base.term);
+        (snapshot.mut_metadata().index, snapshot.mut_metadata().term) =
+            (self.base.index, self.base.term);
         Ok(snapshot)
     }
 }

@@ -46,7 +46,11 @@ impl Members {
 
     /// The next step towards exactly `wanted` as voters. It never weakens the group: a learner is
     /// promoted only once it keeps up, and nobody's vote is taken before all the wanted have one.
-    pub fn next_step(&self, wanted: &[NodeId], keeps_up: impl Fn(NodeId) -> bool) -> Option<Change> {
+    pub fn next_step(
+        &self,
+        wanted: &[NodeId],
+        keeps_up: impl Fn(NodeId) -> bool,
+    ) -> Option<Change> {
         let unwanted = |nodes: &[NodeId]| nodes.iter().copied().find(|node| !wanted.contains(node));
         let missing: Vec<_> = wanted.iter().filter(|node| !self.voters.contains(node)).collect();
         if let Some(learner) = unwanted(&self.learners) {

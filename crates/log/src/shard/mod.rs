@@ -141,7 +141,9 @@ impl ShardState {
         if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
             return Ok(stamp);
         }
-        PackedRun(append.run).flatten().try_for_each(|it| self.tags.check_write(it.tag, self.shard))?;
+        PackedRun(append.run)
+            .flatten()
+            .try_for_each(|it| self.tags.check_write(it.tag, self.shard))?;
 
         self.last_stamp = self.last_stamp.max(append.after);
         let first = self.last_stamp.plus(1);

@@ -47,10 +47,14 @@ impl Serials {
             Some(source) if serial.epoch < source.epoch => return Err(Refusal::Replaced),
             Some(source) if serial.epoch > source.epoch => 0,
             Some(Source { recent, .. }) => {
-                if let Some(same) = recent.iter().find(|it| (it.first, it.count) == (serial.first, count)) {
+                if let Some(same) =
+                    recent.iter().find(|it| (it.first, it.count) == (serial.first, count))
+                {
                     return Ok(Verdict::Repeat(same.at));
                 }
-                recent.back().map_or(0, |last| last.first.wrapping_add(last.count) & i32::MAX as u32)
+                recent
+                    .back()
+                    .map_or(0, |last| last.first.wrapping_add(last.count) & i32::MAX as u32)
             }
         };
         if serial.first == expected { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) }

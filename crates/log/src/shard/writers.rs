@@ -54,15 +54,21 @@ impl Writers {
             None => (self.forgotten_instance + 1, None),
         };
         counters.fences += 1;
-        let fence = Fence { instance, position, last: last.map(|stamp| Position { stamp, ..position }) };
+        let fence =
+            Fence { instance, position, last: last.map(|stamp| Position { stamp, ..position }) };
         let recent = VecDeque::new();
         self.writers.insert(id, Writer { claim, token, fence, next_number: 1, last, recent });
         Ok(fence)
     }
 
     /// Whether a run may be saved. If it was saved before, gives the stamp that it got.
-    pub fn check<B>(&self, run: &Append<B>, counters: &mut Counters) -> Result<Option<Stamp>, Refusal> {
-        let Some(writer) = self.writers.get(&run.writer).filter(|it| it.fence.instance == run.instance)
+    pub fn check<B>(
+        &self,
+        run: &Append<B>,
+        counters: &mut Counters,
+    ) -> Result<Option<Stamp>, Refusal> {
+        let Some(writer) =
+            self.writers.get(&run.writer).filter(|it| it.fence.instance == run.instance)
         else {
             counters.zombies_refused += 1;
             return Err(Refusal::Replaced);

@@ -1,0 +1,73 @@
+//! Nodes that stop, and come back with their disks or without.
+
+use tagline_log::protocol::Inquiry;
+use tagline_log::*;
+
+use crate::harness::*;
+
+const TAG: Tag = Tag::local(SHARDS[0], 100, 0);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+fn is_healthy(role: Role) -> bool {
+    matches!(role, Role::Follower | Role::Leader)
+}
+
+#[tokio::test]
+async fn a_writer_and_a_reader_carry_on_through_the_loss_of_the_leader() {
+    let mut cluster = Cluster::start().await;
+    let (writer, mut reader) =
+        (cluster.writer(1, SHARDS[0]).await, cluster.client.reader(ReadSpec::new([TAG])));
+    for node in NODES {
+        cluster.await_role(node, is_healthy).await;
+    }
+    let leader = cluster.client.leader(SHARDS[0]).await.unwrap();
+    let stop_midway = async {
+        let early = read(&mut reader, 1).await;
+        cluster.stop(leader);
+        let rest = read(&mut reader, 20_000 - early.len()).await;
+        [early, rest].concat()
+    };
+    let (positions, slices) = tokio::join!(save_all(&writer, TAG, 0..20_000), stop_midway);
+    assert!(numbers(&slices).into_iter().eq(0..20_000));
+    assert!(slices.iter().map(Slice::position).eq(positions));
+}
+
+#[tokio::test]
+async fn every_disk_can_be_wiped_in_turn_without_losing_a_record() {
+    let mut cluster = Cluster::start().await;
+    let writer = cluster.writer(1, SHARDS[0]).await;
+    for (node, first) in NODES.into_iter().zip([0, 3000, 6000]) {
+        for node in NODES {
+            cluster.await_role(node, is_healthy).await;
+        }
+        cluster.wipe(node);
+        save_all(&writer, TAG, first..first + 3000).await;
+        cluster.restart(node).await;
+    }
+    let slices = read(&mut cluster.client.reader(ReadSpec::new([TAG])), 9000).await;
+    assert!(numbers(&slices).into_iter().eq(0..9000));
+}
+
+#[tokio::test]
+async fn after_a_stop_of_all_nodes_two_wait_for_the_third_unless_vouched_for() {
+    let mut cluster = Cluster::start().await;
+    let writer = cluster.writer(1, SHARDS[0]).await;
+    save_all(&writer, TAG, 0..10).await;
+    NODES.into_iter().for_each(|node| cluster.stop(node));
+    cluster.restart(NODES[0]).await;
+    cluster.restart(NODES[1]).await;
+
+    let waits_for_third =
+        |it: &ReplicaStatus| it.role == Role::Returning && it.waiting_for == [NODES[2]];
+    let status = async || cluster.client.status(NODES[0]).await.ok();
+    eventually(async || status().await.filter(|it| it.replicas.iter().all(waits_for_third))).await;
+    for node in [NODES[0], NODES[1]] {
+        eventually(async || cluster.client.inquire(node, Inquiry::Vouch).await.ok()).await;
+    }
+    save_all(&writer, TAG, 10..20).await;
+    assert!(
+        numbers(&read(&mut cluster.client.reader(ReadSpec::new([TAG])), 20).await)
+            .into_iter()
+            .eq(0..20)
+    );
+}

@@ -1,0 +1,124 @@
+//! Nodes in this process, on real sockets and real files.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use tagline_log::store::{Identity, StoreConfig};
+use tagline_log::*;
+use tempfile::TempDir;
+
+pub const SHARDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
+
+/// Three nodes that each hold both [`SHARDS`].
+pub struct Cluster {
+    pub topology: Topology,
+    pub client: Client,
+    nodes: Vec<(TempDir, Option<Server>)>,
+}
+
+impl Cluster {
+    pub async fn start() -> Self {
+        let ids = [1, 2, 3].map(NodeId);
+        let listeners = ids.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+        let placed = |shard: ShardId| {
+            let mut replicas = ids.to_vec();
+            replicas.rotate_left(usize::from(shard.0) - 1);
+            (shard, Placement::new(replicas))
+        };
+        let nodes = ids.into_iter().zip(addresses).collect();
+        let topology = Topology { version: 1, nodes, shards: SHARDS.map(placed).into() };
+        let start = |(id, listener)| {
+            let dir = TempDir::new().unwrap();
+            let server = Server::start(config(&dir, id, listener, &topology)).unwrap();
+            (dir, Some(server))
+        };
+        let nodes = ids.into_iter().zip(listeners).map(start).collect();
+        let client = Client::connect(&topology.nodes[&ids[0]]).await.unwrap();
+        Self { client: client.with_patience(Duration::from_secs(120)), topology, nodes }
+    }
+
+    pub fn stop(&mut self, node: NodeId) {
+        self.nodes[node.0 as usize - 1].1 = None;
+    }
+
+    pub fn wipe(&mut self, node: NodeId) {
+        self.stop(node);
+        self.nodes[node.0 as usize - 1].0 = TempDir::new().unwrap();
+    }
+
+    pub async fn restart(&mut self, node: NodeId) {
+        self.stop(node);
+        // An outgoing connection may have borrowed the port for a moment.
+        let listener =
+            eventually(async || TcpListener::bind(&self.topology.nodes[&node]).ok()).await;
+        let (dir, server) = &mut self.nodes[node.0 as usize - 1];
+        *server = Some(Server::start(config(dir, node, listener, &self.topology)).unwrap());
+    }
+
+    pub async fn writer(&self, id: u64, home: ShardId) -> Writer {
+        let spec = WriterSpec { id: WriterId(id), home, claim: 0, reserved: false };
+        self.client.writer(spec).await.unwrap()
+    }
+
+    pub async fn await_role(&self, node: NodeId, is_wanted: impl Fn(Role) -> bool) {
+        let all_are = |status: &NodeStatus| status.replicas.iter().all(|it| is_wanted(it.role));
+        eventually(async || self.client.status(node).await.ok().filter(all_are)).await;
+    }
+}
+
+fn config(dir: &TempDir, node: NodeId, listener: TcpListener, topology: &Topology) -> ServerConfig {
+    let node = NodeConfig {
+        identity: Identity { cluster: "test".into(), node },
+        topology: Some(topology.clone()),
+        store: StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::default() },
+        // Small, so that a follower that is away for a moment needs a snapshot.
+        tuning: Tuning { backlog_bytes: 1 << 20, ..Tuning::default() },
+    };
+    ServerConfig { dir: dir.path().into(), listener, node }
+}
+
+pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let retries = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), retries).await.expect("it never happened")
+}
+
+pub async fn save(writer: &Writer, record: Record) -> Result<Position, Failure> {
+    writer.append(record).await.unwrap().await
+}
+
+/// Appends records with these numbers and some padding, all at once.
+pub async fn save_all(writer: &Writer, tag: Tag, numbers: std::ops::Range<u32>) -> Vec<Position> {
+    let (mut pending, mut positions) = (Vec::new(), Vec::new());
+    for number in numbers {
+        let data = format!("{number:>1000}");
+        pending.push(writer.append(Record::new().with(tag, data)).await.unwrap());
+    }
+    for appended in pending {
+        positions.push(appended.await.unwrap());
+    }
+    positions
+}
+
+pub fn numbers(slices: &[Slice]) -> Vec<u32> {
+    slices
+        .iter()
+        .map(|slice| str::from_utf8(&slice.data).unwrap().trim().parse().unwrap())
+        .collect()
+}
+
+pub async fn read(reader: &mut Reader, count: usize) -> Vec<Slice> {
+    let mut slices = Vec::new();
+    while slices.len() < count {
+        let next = tokio::time::timeout(Duration::from_secs(120), reader.next());
+        slices.extend(next.await.expect("the read is stuck").unwrap().unwrap().slices);
+    }
+    slices
+}

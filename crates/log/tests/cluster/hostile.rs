@@ -1,0 +1,114 @@
+//! Bad bytes close their own connection and harm nothing else.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tagline_log::protocol::{Request, RequestId, Subscription};
+use tagline_log::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::*;
+
+const TAG: Tag = Tag::local(SHARDS[0], 100, 0);
+
+fn frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_le_bytes(), &crc_fast::crc32_iscsi(body).to_le_bytes(), body].concat()
+}
+
+fn message(message: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).unwrap()
+}
+
+/// A client's greeting to node 1, followed by `rest`.
+fn greeted(rest: &[u8]) -> Vec<u8> {
+    let hello = message(&(Some(("test", NodeId(1))), None::<()>));
+    [b"\xffTGL\x01\0\0\0", &frame(&hello)[..], rest].concat()
+}
+
+fn append(after: Stamp, run: &'static [u8]) -> Request {
+    let (writer, run) = (WriterId(1), run.into());
+    let append = Append { writer, instance: 1, first: 1, after, reserved: false, run };
+    Request::Call(RequestId(1), SHARDS[0], Command::Append(append).into())
+}
+
+const RUN: &[u8] = b"\x11\0\0\0\x01\0\0\0\0\0\0\0\x01\0\0\0\x01\0\0\0x";
+
+async fn assert_serves(cluster: &Cluster) {
+    for node in cluster.topology.nodes.keys() {
+        cluster.await_role(*node, |role| role != Role::Returning).await;
+    }
+    save_all(&cluster.writer(99, SHARDS[0]).await, TAG, 0..1).await;
+}
+
+#[tokio::test]
+async fn a_bad_frame_closes_its_connection() {
+    let cluster = Cluster::start().await;
+    let mut flipped = frame(&message(&append(Stamp::ZERO, RUN)));
+    *flipped.last_mut().unwrap() ^= 1;
+    let attacks = [
+        ("wrong magic", b"\xffXYZ\x01\0\0\0".to_vec()),
+        ("newer version", b"\xffTGL\x63\0\0\0".to_vec()),
+        ("huge greeting", b"\xffTGL\x01\0\0\0\0\0\0\x01\0\0\0\0".to_vec()),
+        ("huge frame", greeted(&[0xff; 8])),
+        ("empty frame", greeted(&frame(b""))),
+        ("flipped bit", greeted(&flipped)),
+        ("no message", greeted(&frame(b"\x7f\x7f"))),
+        ("lying length", greeted(&frame(b"\x00\x01\x01\x00\x02\xff\xff\xff\xff\xff\xff\xff\x7f"))),
+        ("torn record", greeted(&frame(&message(&append(Stamp::ZERO, &RUN[..20]))))),
+        ("end of time", greeted(&frame(&message(&append(Stamp::MAX, RUN))))),
+    ];
+    for (attack, bytes) in attacks {
+        let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
+        socket.write_all(&bytes).await.unwrap();
+        let mut rest = Vec::new();
+        let closed =
+            tokio::time::timeout(std::time::Duration::from_secs(60), socket.read_to_end(&mut rest));
+        assert!(closed.await.is_ok(), "{attack}: the connection stayed open");
+    }
+    assert_serves(&cluster).await;
+}
+
+#[tokio::test]
+async fn mangled_requests_with_good_checksums_never_stop_a_node() {
+    let cluster = Cluster::start().await;
+    assert_serves(&cluster).await;
+    let (id, shard) = (RequestId(1), SHARDS[0]);
+    let tags = vec![(TAG, Some(Stamp(3))), (Tag::shared(shard, 101, 0), None)];
+    let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+    let item = Item { tag: TAG, count: 2, time_ms: 5, serial, data: "0".into() };
+    let conversation = [
+        Request::Subscribe(
+            id,
+            Subscription { shard, tags, through: Stamp::MAX, leader_only: false, window_bytes: 99 },
+        ),
+        Request::Nudge(id, Stamp(9)),
+        Request::Credit(id, 9),
+        Request::Call(id, shard, Command::Fence { writer: WriterId(1), claim: 0, token: 1 }.into()),
+        append(Stamp(9), RUN),
+        Request::Call(id, shard, Command::Publish(vec![item]).into()),
+        Request::Call(id, shard, Command::Trim(vec![(TAG, Stamp(9))]).into()),
+        Request::Call(id, shard, Query::Seek(TAG, Seek::Offset(1)).into()),
+        Request::Call(id, shard, Query::Last(TAG).into()),
+    ];
+    let (honest, mut rng) =
+        (conversation.iter().flat_map(message).collect::<Vec<_>>(), SmallRng::seed_from_u64(1));
+    for _ in 0..3000 {
+        let mut mangled = honest.clone();
+        for _ in 0..rng.random_range(1..4) {
+            mangled[rng.random_range(..honest.len())] =
+                rng.random::<u8>() >> rng.random_range(0..8);
+        }
+        let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
+        socket.write_all(&greeted(&frame(&mangled))).await.unwrap();
+        socket.shutdown().await.unwrap();
+        drop(socket.read_to_end(&mut Vec::new()).await);
+    }
+    assert_serves(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_client_of_another_cluster_gets_no_answers() {
+    let cluster = Cluster::start().await;
+    let (transport, session) = Transport::new("other".into(), cluster.topology.clone());
+    assert_eq!(Client::spawn(transport, session).status(NodeId(1)).await, Err(Failure::Unknown));
+}

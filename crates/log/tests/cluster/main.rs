@@ -1,0 +1,6 @@
+//! The log as a client sees it, over real sockets and files.
+
+mod failures;
+mod harness;
+mod hostile;
+mod reads_and_writes;
