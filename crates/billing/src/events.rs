@@ -1,0 +1,98 @@
+//! The four kinds of input, and what makes one bad (rule 7).
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Decoded, Message, Time};
+
+use crate::json::{Field, fields};
+
+/// An id or an advertiser. It is kept inline, so that no event allocates.
+pub type Id = arrayvec::ArrayString<64>;
+
+const MAX_PRICE: u64 = 1_000_000_000;
+const MAX_BUDGET: u64 = 1_000_000_000_000_000;
+const HOUR_MS: Time = 3_600_000;
+
+type Decoding<T> = Result<Decoded<T>, String>;
+
+pub struct Bid {
+    pub advertiser: Id,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Impression {
+    pub impression_id: Id,
+    pub advertiser: Id,
+    pub cpc: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Click {
+    pub click_id: Id,
+    pub impression_id: Id,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Budget {
+    pub advertiser: Id,
+    pub budget: u64,
+}
+
+impl Bid {
+    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+        let [ts, heartbeat, bid_id, advertiser, price] =
+            fields(message, ["ts", "heartbeat", "bid_id", "advertiser", "price"])?;
+        timed(message, ts, heartbeat, || {
+            bid_id.id()?;
+            price.number(MAX_PRICE)?;
+            Ok(Self { advertiser: advertiser.id()? })
+        })
+    }
+}
+
+impl Impression {
+    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+        let [ts, heartbeat, impression_id, advertiser, cpc] =
+            fields(message, ["ts", "heartbeat", "impression_id", "advertiser", "cpc"])?;
+        timed(message, ts, heartbeat, || {
+            let (impression_id, advertiser) = (impression_id.id()?, advertiser.id()?);
+            Ok(Self { impression_id, advertiser, cpc: cpc.number(MAX_PRICE)? })
+        })
+    }
+}
+
+impl Click {
+    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+        let [ts, heartbeat, click_id, impression_id] =
+            fields(message, ["ts", "heartbeat", "click_id", "impression_id"])?;
+        timed(message, ts, heartbeat, || {
+            Ok(Self { click_id: click_id.id()?, impression_id: impression_id.id()? })
+        })
+    }
+}
+
+impl Budget {
+    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+        let [ts, heartbeat, advertiser, budget] =
+            fields(message, ["ts", "heartbeat", "advertiser", "budget"])?;
+        if heartbeat.is_true() {
+            return Err("budgets takes no heartbeats".into());
+        }
+        timed(message, ts, heartbeat, || {
+            Ok(Self { advertiser: advertiser.id()?, budget: budget.number(MAX_BUDGET)? })
+        })
+    }
+}
+
+/// A heartbeat, or else the event that `rest` makes of the other fields.
+fn timed<T>(
+    message: &Message<'_>,
+    ts: Field<'_>,
+    heartbeat: Field<'_>,
+    rest: impl FnOnce() -> Result<T, String>,
+) -> Decoding<T> {
+    let ts = ts.number(Time::MAX as u64)? as Time;
+    if ts > message.logged + HOUR_MS {
+        return Err("ts is over an hour ahead of the time at which the record was logged".into());
+    }
+    Ok(if heartbeat.is_true() { Decoded::Heartbeat(ts) } else { Decoded::Event(rest()?, ts) })
+}

@@ -1,0 +1,153 @@
+//! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Either, Expiring, Out, Process, Side, State, Table, Time, Timers};
+
+use crate::events::{Click, Id, Impression};
+
+/// A click that is to be charged.
+#[derive(Serialize, Deserialize)]
+pub struct Billable {
+    pub click_id: Id,
+    pub impression_id: Id,
+    pub advertiser: Id,
+    pub amount: u64,
+    pub ts: Time,
+}
+
+#[derive(Serialize)]
+pub struct Unbilled {
+    pub click_id: Id,
+    pub impression_id: Id,
+    pub reason: Reason,
+    pub ts: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Duplicate,
+    NoImpression,
+}
+
+type Outcome = Either<Billable, Unbilled>;
+
+/// An impression. Its `ts` is its expiry less the attribution.
+#[derive(Serialize, Deserialize)]
+struct Held {
+    advertiser: Id,
+    cpc: u64,
+    charged: bool,
+}
+
+/// A click that has not been charged, with its reason as things stand.
+#[derive(Serialize, Deserialize)]
+struct Waiting {
+    click_id: Id,
+    ts: Time,
+    reason: Reason,
+}
+
+pub struct Join {
+    attribution: Time,
+    /// Kept until *both* watermarks are past the attribution. By then no click that could match is
+    /// still waiting, so an impression that is sent again later cannot be charged again.
+    held: Expiring<Id, Held>,
+    /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
+    waiting: Table<Id, VecDeque<Waiting>>,
+    /// These follow the watermark of `impressions` alone.
+    deadlines: Timers<Id>,
+}
+
+impl Join {
+    pub fn new(state: &mut State<Id>, attribution: Time) -> Self {
+        Self {
+            attribution,
+            held: state.expiring("impressions"),
+            waiting: state.table("waiting clicks"),
+            deadlines: state.timers_on("click deadlines", Side::Left),
+        }
+    }
+
+    fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
+        if self.held.get(id).is_some() {
+            return;
+        }
+        let Impression { advertiser, cpc, .. } = impression;
+        let mut held = Held { advertiser, cpc, charged: false };
+        let expiry = out.time().saturating_add(self.attribution);
+        // Rule 6: a click that the watermark has passed stays `no_impression`.
+        let matching = out.time().max(self.deadlines.watermark())..=expiry;
+        if let Some(mut clicks) = self.waiting.get_mut(id) {
+            clicks.retain_mut(|click| {
+                !(matching.contains(&click.ts) && charge(id, &mut held, click, out))
+            });
+        }
+        self.held.insert(id, &held, expiry);
+        self.release(id, out);
+    }
+
+    fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
+        let mut click = Waiting { click_id, ts: out.time(), reason: Reason::NoImpression };
+        if let Some((mut held, expiry)) = self.held.get(id)
+            && (expiry - self.attribution..=expiry).contains(&click.ts)
+            && charge(id, &mut held, &mut click, out)
+        {
+            return self.held.insert(id, &held, expiry);
+        }
+        if click.reason == Reason::NoImpression {
+            self.deadlines.set(id, click.ts + 1);
+        }
+        self.waiting.entry(id).push_back(click);
+        self.release(id, out);
+    }
+
+    /// Writes the impression's `unbilled` rows, in order, up to the first that is not due.
+    fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        let Some(mut clicks) = self.waiting.get_mut(id) else { return };
+        let watermark = self.deadlines.watermark();
+        let is_due = |it: &mut Waiting| it.reason == Reason::Duplicate || watermark > it.ts;
+        while let Some(Waiting { click_id, ts, reason }) = clicks.pop_front_if(is_due) {
+            out.emit_at(ts, Either::Right(Unbilled { click_id, impression_id: *id, reason, ts }));
+        }
+        if clicks.is_empty() {
+            drop(clicks);
+            self.waiting.remove(id);
+        }
+    }
+}
+
+/// Charges a matching click if it is the impression's first, and says whether it was.
+fn charge(id: &Id, held: &mut Held, click: &mut Waiting, out: &mut Out<'_, Outcome>) -> bool {
+    if held.charged {
+        click.reason = Reason::Duplicate;
+        return false;
+    }
+    held.charged = true;
+    let Held { advertiser, cpc: amount, .. } = *held;
+    let Waiting { click_id, ts, .. } = *click;
+    out.emit_at(
+        ts,
+        Either::Left(Billable { click_id, impression_id: *id, advertiser, amount, ts }),
+    );
+    true
+}
+
+impl Process for Join {
+    type Key = Id;
+    type In = Either<Impression, Click>;
+    type Out = Outcome;
+
+    fn on_event(&mut self, id: &Id, event: Self::In, out: &mut Out<'_, Outcome>) {
+        match event {
+            Either::Left(impression) => self.on_impression(id, impression, out),
+            Either::Right(click) => self.on_click(id, click.click_id, out),
+        }
+    }
+
+    fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        self.release(id, out);
+    }
+}

@@ -1,0 +1,103 @@
+//! Picking named fields out of a JSON object, without allocating.
+//!
+//! The whole value must be sound JSON, however deeply nested, but a field is judged only when it is
+//! asked for: a heartbeat may carry anything. Of a repeated name, the last counts.
+
+use std::fmt;
+
+use serde::de::{DeserializeSeed, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use tagline_stream::Message;
+
+use crate::events::Id;
+
+/// A field's name, and its JSON text if the object has it.
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    name: &'static str,
+    text: Option<&'a str>,
+}
+
+/// The fields with these names, of the object that is the message's value.
+pub fn fields<'a, const N: usize>(
+    message: &Message<'a>,
+    names: [&'static str; N],
+) -> Result<[Field<'a>; N], String> {
+    let value = message.value.filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
+    let text = str::from_utf8(value).map_err(|_| "the value is not UTF-8")?;
+    let mut fields = names.map(|name| Field { name, text: None });
+    let mut parser = serde_json::Deserializer::from_str(text);
+    match parser.deserialize_map(Object(&mut fields)).and_then(|()| parser.end()) {
+        Ok(()) => Ok(fields),
+        // The parser's own message may quote any amount of the value.
+        Err(error) => Err(format!("not one JSON object: see column {}", error.column())),
+    }
+}
+
+impl<'a> Field<'a> {
+    fn text(self) -> Result<&'a str, String> {
+        self.text.ok_or_else(|| format!("{} is missing", self.name))
+    }
+
+    pub fn is_true(self) -> bool {
+        self.text == Some("true")
+    }
+
+    pub fn number(self, max: u64) -> Result<u64, String> {
+        let number = self.text()?.parse().ok().filter(|&number| number <= max);
+        number.ok_or_else(|| format!("{} is not an integer from 0 to {max}", self.name))
+    }
+
+    pub fn id(self) -> Result<Id, String> {
+        let text = self.text()?;
+        let id = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            Some(plain) if !plain.contains('\\') => Id::from(plain).ok(),
+            _ => serde_json::from_str(text).ok(),
+        };
+        let id = id.filter(|id: &Id| !id.is_empty());
+        id.ok_or_else(|| format!("{} is not a string of 1 to 64 bytes", self.name))
+    }
+}
+
+struct Object<'f, 'a>(&'f mut [Field<'a>]);
+
+impl<'a> Visitor<'a> for Object<'_, 'a> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<(), M::Error> {
+        while let Some(wanted) = map.next_key_seed(Name(self.0))? {
+            let value: &RawValue = map.next_value()?;
+            if let Some(at) = wanted {
+                self.0[at].text = Some(value.get());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Finds a name among the fields that are wanted.
+struct Name<'f, 'a>(&'f [Field<'a>]);
+
+impl<'a> DeserializeSeed<'a> for Name<'_, 'a> {
+    type Value = Option<usize>;
+
+    fn deserialize<D: Deserializer<'a>>(self, parser: D) -> Result<Self::Value, D::Error> {
+        parser.deserialize_str(self)
+    }
+}
+
+impl Visitor<'_> for Name<'_, '_> {
+    type Value = Option<usize>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a name")
+    }
+
+    fn visit_str<E>(self, name: &str) -> Result<Self::Value, E> {
+        Ok(self.0.iter().position(|field| field.name == name))
+    }
+}

@@ -1,0 +1,74 @@
+//! `billing`: charges advertisers for clicks, cuts them off at their budgets, and sums their spend
+//! by the minute. Its contract is `docs/billing.md`, whose rule numbers the comments use.
+//!
+//! ```text
+//! impressions ─┬─► join ─┬───────────────────────► unbilled
+//! clicks ──────│───┘     ├─► ═══► ledger ────────► charges, cutoffs
+//! budgets ─────│─────────│─► ═══►─┘
+//! bids ────────┴─────────┴─► count ═══► sum ─────► spend            ═══► a shuffle by advertiser
+//! ```
+
+mod events;
+mod join;
+mod json;
+mod ledger;
+mod spend;
+
+use std::time::Duration;
+
+use tagline_stream::{Definition, Job, Sink, Source, millis};
+
+use events::{Bid, Budget, Click, Impression};
+use join::{Join, Unbilled};
+use ledger::{Account, Charge, Cutoff, Entry};
+use spend::{Activity, Counts, Spend};
+
+/// The job, for a worker to run.
+pub const BILLING: Definition = Definition::new("billing", billing);
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn billing(job: &mut Job) {
+    let attribution = millis(job.duration("attribution", 10 * MINUTE));
+    let lateness = job.duration("lateness", Duration::from_secs(5));
+    job.name_stages(["join", "ledger"]);
+
+    // Rules 6 and 7: event time, and bad input.
+    let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness));
+    let impressions = job.read(Source::new("impressions", Impression::decode).lateness(lateness));
+    let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness));
+    let budgets = job.read(Source::new("budgets", Budget::decode));
+    job.rejects().write(Sink::json("rejects"));
+
+    // Rules 1 and 2: every click has exactly one outcome.
+    let (impressions, shown) = impressions.branch(Activity::of_impression);
+    let (billable, unbilled) = impressions
+        .key_by(|impression| impression.impression_id)
+        .already_partitioned()
+        .connect(clicks.key_by(|click| click.impression_id).already_partitioned())
+        .process(|state| Join::new(state, attribution))
+        .split();
+    unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id));
+
+    // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
+    let (billable, charged) = billable.branch(Activity::of_charge);
+    let (charges, cutoffs) = billable
+        .map(Entry::Click)
+        .merge(budgets.map(Entry::Budget))
+        .key_by(Entry::advertiser)
+        .ahead()
+        .scan("accounts", Account::post)
+        .split();
+    charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser));
+    cutoffs.write(Sink::json("cutoffs").keyed_by(|it: &Cutoff| it.advertiser));
+
+    // Rule 5: windows.
+    bids.map(Activity::of_bid)
+        .merge(shown)
+        .merge(charged)
+        .key_by(|activity| activity.advertiser)
+        .tumbling(MINUTE)
+        .aggregate("spend", |sum: &mut Counts, activity| sum.add(&activity.counts), Counts::add)
+        .map(Spend::of)
+        .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser));
+}

@@ -1,0 +1,88 @@
+//! Random traffic gives the same results however the job is cut into tasks, and whenever they crash.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tagline_billing::BILLING;
+use tagline_stream::{JobSpec, Rehearsal};
+
+const PARTITIONS: u32 = 4;
+
+/// Sends three minutes of traffic, none of it late, calling `between` after each event.
+fn drive(job: &mut Rehearsal, seed: u64, mut between: impl FnMut(&mut Rehearsal)) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    for n in 0..6_000_i64 {
+        let (ts, advertiser) = (n * 30 + rng.random_range(0..2_000), rng.random_range(0..700));
+        let advertiser = format!("advertiser-{advertiser}");
+        let id = |n: i64| format!("{n:048}");
+        let bid = json!({"bid_id": "b", "advertiser": advertiser, "price": 1, "ts": ts});
+        job.send("bids", &id(n), &bid);
+        let impression =
+            json!({"impression_id": id(n), "advertiser": advertiser, "cpc": n, "ts": ts});
+        job.send("impressions", &id(n), &impression);
+        let clicked = id(n + rng.random_range(-900..40));
+        job.send(
+            "clicks",
+            &clicked,
+            &json!({"click_id": n.to_string(), "impression_id": clicked, "ts": ts}),
+        );
+        between(job);
+    }
+    let end = json!({"heartbeat": true, "ts": 1_000_000}).to_string();
+    for (stream, partition) in ["bids", "impressions", "clicks"]
+        .into_iter()
+        .flat_map(|it| (0..PARTITIONS).map(move |p| (it, p)))
+    {
+        job.send_batch(stream, partition, [(None, Some(end.as_bytes()))]);
+        between(job);
+    }
+}
+
+/// Every output, less what depends on the order in which a ledger met its clicks.
+fn results(job: &mut Rehearsal) -> Vec<String> {
+    let (mut rows, mut ledgers) = (Vec::new(), BTreeMap::<String, (u64, u64)>::new());
+    for mut charge in job.take::<Value>("charges") {
+        let ledger = ledgers.entry(charge["advertiser"].to_string()).or_default();
+        *ledger = (ledger.0 + 1, ledger.1 + charge["amount"].as_u64().unwrap());
+        assert_eq!(
+            (charge["seq"].take(), charge["total"].take()),
+            (json!(ledger.0), json!(ledger.1))
+        );
+        rows.push(charge.to_string());
+    }
+    for stream in ["unbilled", "spend", "rejects"] {
+        rows.extend(job.take::<Value>(stream).iter().map(Value::to_string));
+    }
+    rows.sort();
+    rows
+}
+
+fn start(tasks: u32) -> Rehearsal {
+    let params = [("attribution".into(), "20s".into())].into();
+    let spec =
+        JobSpec { partitions: Some(PARTITIONS), tasks: Some(tasks), params, ..JobSpec::default() };
+    Rehearsal::with(BILLING, &spec).unwrap()
+}
+
+#[test]
+fn crashes_and_the_number_of_tasks_change_no_result() {
+    for (seed, tasks) in [(1, 2), (2, 5), (3, 13)] {
+        let mut calm = start(3);
+        drive(&mut calm, seed, |_| {});
+        let expected = results(&mut calm);
+        assert!(expected.iter().filter(|row| row.contains("amount")).count() > 2_000);
+
+        let (mut stormy, mut rng) = (start(tasks), SmallRng::seed_from_u64(seed));
+        drive(&mut stormy, seed, |job| match rng.random_range(0..100) {
+            0 => job.crash(),
+            1..15 => _ = job.step(),
+            _ => {}
+        });
+        while (0..4).all(|_| stormy.step()) {
+            stormy.crash();
+        }
+        assert!(results(&mut stormy) == expected, "seed {seed}");
+    }
+}

@@ -1,0 +1,171 @@
+//! What a job's definition builds: inlets, operators, stores, and the shuffles between stages.
+//!
+//! A *stage* is everything that lies the same number of shuffles from the sources. Every task
+//! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
+//! job's closures need not be `Send` or `Clone`, and operators own their state outright.
+
+use std::cell::RefCell;
+use std::fmt::Write;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::encoding::Misfit;
+use crate::state::SharedStore;
+use crate::task::Outbox;
+use crate::time::Clock;
+use crate::{Message, Time};
+
+/// What operators share while a task runs them.
+pub(crate) struct Step {
+    /// The event time of whatever is being pushed.
+    pub time: Time,
+    /// The worker's monotonic time. It may affect only when things happen.
+    pub now: Duration,
+    /// How much more work fits in this turn, in units of about one event.
+    pub fuel: usize,
+    /// When an operator that left work undone wants to go on.
+    pub wake: Option<Duration>,
+    pub outbox: Outbox,
+}
+
+impl Step {
+    /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
+    pub fn spend(&mut self, fuel: usize) -> bool {
+        let may = self.fuel > 0 && !self.outbox.is_full();
+        match may {
+            true => self.fuel = self.fuel.saturating_sub(fuel),
+            false => self.wake_at(self.now),
+        }
+        may
+    }
+
+    pub fn wake_at(&mut self, at: Duration) {
+        self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
+    }
+}
+
+type Consumer<T> = Box<dyn FnMut(&mut Step, T)>;
+
+/// Where an operator's events go. Its consumer is attached later; without one they are dropped.
+pub(crate) struct Outlet<T>(Rc<RefCell<Option<Consumer<T>>>>);
+
+impl<T> Outlet<T> {
+    pub fn new() -> Self {
+        Self(Rc::default())
+    }
+
+    pub fn attach(&self, consumer: impl FnMut(&mut Step, T) + 'static) {
+        *self.0.borrow_mut() = Some(Box::new(consumer));
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    /// Pushes an event that has `time`, and everything that follows from it.
+    #[inline]
+    pub fn push_at(&self, step: &mut Step, time: Time, event: T) {
+        if let Some(consumer) = &mut *self.0.borrow_mut() {
+            let before = std::mem::replace(&mut step.time, time);
+            consumer(step, event);
+            step.time = before;
+        }
+    }
+
+    #[inline]
+    pub fn push(&self, step: &mut Step, event: T) {
+        self.push_at(step, step.time, event);
+    }
+}
+
+impl<T> Clone for Outlet<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+/// Something that acts when event time passes.
+pub(crate) trait Operator {
+    /// Does what its input's watermark has made due, as far as [`Step::spend`] allows. Its own
+    /// watermark follows only when all of that is done.
+    fn advance(&mut self, step: &mut Step);
+}
+
+/// A task reads all its inputs of one feed together, so they keep the log's order among them.
+/// Earlier feeds are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Feed {
+    /// In the total order.
+    Ordered,
+    /// Each shard's records as they come.
+    Ahead,
+    /// Like `Ahead`, for partial aggregates, which must not delay anything else.
+    Bulk,
+}
+
+/// A stream that the job reads.
+pub(crate) struct Inlet {
+    pub stream: String,
+    pub feed: Feed,
+    pub clock: Clock,
+    pub push: Intake,
+}
+
+/// Decodes one record, and pushes it on.
+pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>)>;
+
+/// Takes one event from the front of a shuffled slice, and pushes it on if it is given a step.
+pub(crate) type Receiver = Box<dyn FnMut(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;
+
+/// A way from every task of one stage to every task of a later one.
+pub(crate) struct Shuffle {
+    pub from: usize,
+    pub to: usize,
+    pub feed: Feed,
+    /// The watermark of what one lane sends.
+    pub sent: Clock,
+    /// The least watermark of all senders.
+    pub received: Clock,
+    pub receive: Receiver,
+}
+
+#[derive(Default)]
+pub(crate) struct Graph {
+    pub inlets: Vec<Inlet>,
+    pub shuffles: Vec<Shuffle>,
+    /// Each stream that is written, with the stage that writes it.
+    pub sinks: Vec<(usize, String)>,
+    /// Each with its stage, upstream first.
+    pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
+    /// Each with its stage and name.
+    pub stores: Vec<(usize, String, SharedStore)>,
+    /// Sets of inlets whose partitions are joined one to one.
+    pub aligned: Vec<Vec<usize>>,
+    pub stage_names: Vec<String>,
+    /// `None` to mark whenever there is output.
+    pub marker_interval: Option<Duration>,
+}
+
+impl Graph {
+    pub fn stages(&self) -> usize {
+        self.shuffles.iter().map(|shuffle| shuffle.to + 1).max().unwrap_or(1)
+    }
+
+    /// What must stay the same for a job's cursors and state to keep their meaning.
+    pub fn shape(&self) -> String {
+        let mut shape = String::new();
+        for Inlet { stream, feed, .. } in &self.inlets {
+            write!(shape, "read {stream} {feed:?}; ").expect("strings grow");
+        }
+        for Shuffle { from, to, feed, .. } in &self.shuffles {
+            write!(shape, "shuffle {from}-{to} {feed:?}; ").expect("strings grow");
+        }
+        for (stage, name, _) in &self.stores {
+            write!(shape, "keep {name} in {stage}; ").expect("strings grow");
+        }
+        for (stage, stream) in &self.sinks {
+            write!(shape, "write {stream} from {stage}; ").expect("strings grow");
+        }
+        shape
+    }
+}

@@ -1,0 +1,220 @@
+//! Processes: a job's own logic, with state and timers.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::graph::{Graph, Operator, Outlet, Step};
+use crate::state::{Agenda, Arena, SharedStore};
+use crate::time::Clock;
+use crate::{Data, Expiring, Key, Keyed, Stream, Table, Time};
+
+/// The fuel that freeing one chunk of expiring state takes.
+const CHUNK_FUEL: usize = 256;
+
+/// Logic that runs for each event of a [`Keyed`] stream, and when its timers fire.
+///
+/// All that one call does, to state and as output, is committed together or not at all. Only what
+/// came from the [`State`] is saved: any other field is as new after a restart.
+pub trait Process: 'static {
+    /// What its events are grouped by.
+    type Key: Key;
+    /// The events that it takes.
+    type In;
+    /// The events that it makes.
+    type Out: 'static;
+
+    /// Handles one event.
+    fn on_event(&mut self, key: &Self::Key, event: Self::In, out: &mut Out<'_, Self::Out>);
+
+    /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
+    fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+}
+
+/// Takes the events that a [`Process`] makes.
+pub struct Out<'a, T> {
+    step: &'a mut Step,
+    outlet: &'a Outlet<T>,
+}
+
+impl<T> Out<'_, T> {
+    /// The event time of what is being handled.
+    pub fn time(&self) -> Time {
+        self.step.time
+    }
+
+    /// Makes an event with the time of what is being handled.
+    pub fn emit(&mut self, event: T) {
+        self.outlet.push(self.step, event);
+    }
+
+    /// Makes an event with a time of its own.
+    pub fn emit_at(&mut self, time: Time, event: T) {
+        self.outlet.push_at(self.step, time, event);
+    }
+}
+
+/// One of two streams that were [connected](Keyed::connect).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The one on which `connect` was called.
+    Left,
+    /// Its argument.
+    Right,
+}
+
+/// Event-time timers, for any number of keys. Made by [`State::timers`].
+pub struct Timers<K> {
+    agenda: Rc<RefCell<Agenda<K, ()>>>,
+    clock: Clock,
+}
+
+impl<K: Key> Timers<K> {
+    /// Has [`Process::on_timer`] called for `key` once the watermark is at or above `time`.
+    /// Setting the same timer twice is the same as once.
+    pub fn set(&mut self, key: &K, time: Time) {
+        self.agenda.borrow_mut().entry(time, key);
+    }
+
+    /// The watermark that these timers follow.
+    pub fn watermark(&self) -> Time {
+        self.clock.get()
+    }
+}
+
+/// Gives a new [`Process`] its state. Each piece has a name, by which a later version of the job
+/// is checked against the state that it would inherit.
+pub struct State<K> {
+    graph: Rc<RefCell<Graph>>,
+    stage: usize,
+    clock: Clock,
+    sides: Option<[Clock; 2]>,
+    timers: Vec<Timers<K>>,
+    arenas: Vec<Rc<RefCell<Arena>>>,
+}
+
+impl<K: Key> State<K> {
+    /// A map whose entries stay until they are removed.
+    pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
+        let table = Table::new();
+        self.keep(name, table.store());
+        table
+    }
+
+    /// A compact map whose entries expire with the watermark of all the process's input.
+    pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
+        let arena = Rc::new(RefCell::new(Arena::new()));
+        self.clock.demand(1);
+        self.keep(name, arena.clone());
+        self.arenas.push(arena.clone());
+        Expiring::new(arena)
+    }
+
+    /// Timers that follow the watermark of all the process's input.
+    pub fn timers(&mut self, name: &str) -> Timers<K> {
+        self.timers_by(name, self.clock.clone())
+    }
+
+    /// Timers that follow the watermark of one side alone, if the input has two.
+    pub fn timers_on(&mut self, name: &str, side: Side) -> Timers<K> {
+        let clock = self.sides.as_ref().map_or(&self.clock, |sides| &sides[side as usize]);
+        self.timers_by(name, clock.clone())
+    }
+
+    fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
+        let agenda = Rc::new(RefCell::new(Agenda::new()));
+        clock.demand(1);
+        self.keep(name, agenda.clone());
+        self.timers.push(Timers { agenda: agenda.clone(), clock: clock.clone() });
+        Timers { agenda, clock }
+    }
+
+    fn keep(&mut self, name: &str, store: SharedStore) {
+        self.graph.borrow_mut().stores.push((self.stage, name.into(), store));
+    }
+}
+
+struct Running<P: Process> {
+    process: P,
+    timers: Vec<Timers<P::Key>>,
+    arenas: Vec<Rc<RefCell<Arena>>>,
+    input: Clock,
+    output: Clock,
+    outlet: Outlet<P::Out>,
+}
+
+impl<P: Process> Operator for Running<P> {
+    fn advance(&mut self, step: &mut Step) {
+        loop {
+            let due = self.timers.iter().filter_map(|timers| {
+                Some((timers.agenda.borrow().due_by(timers.watermark())?, timers))
+            });
+            let Some((time, timers)) = due.min_by_key(|&(time, _)| time) else { break };
+            if !step.spend(2) {
+                return;
+            }
+            let (key, ()) = timers.agenda.borrow_mut().pop();
+            step.time = time.saturating_sub(1);
+            self.process.on_timer(&key, &mut Out { step, outlet: &self.outlet });
+        }
+        // Only now, so that a timer still finds whatever had not expired by its time.
+        let watermark = self.input.get();
+        for arena in &self.arenas {
+            while arena.borrow_mut().expire(watermark) && step.spend(CHUNK_FUEL) {}
+        }
+        self.output.raise(watermark);
+    }
+}
+
+type Handler<S, T, U> = Box<dyn Fn(&mut S, T, &mut Out<'_, U>)>;
+
+struct Scan<K, T, S, U> {
+    states: Table<K, S>,
+    handle: Handler<S, T, U>,
+}
+
+impl<K: Key, T: 'static, S: Data + Default, U: 'static> Process for Scan<K, T, S, U> {
+    type Key = K;
+    type In = T;
+    type Out = U;
+
+    fn on_event(&mut self, key: &K, event: T, out: &mut Out<'_, U>) {
+        (self.handle)(&mut self.states.entry(key), event, out);
+    }
+}
+
+impl<K: Key, T: Data> Keyed<K, T> {
+    /// Runs the [`Process`] that `make` returns. There is one for each partition, not each key.
+    pub fn process<P>(self, make: impl FnOnce(&mut State<K>) -> P) -> Stream<P::Out>
+    where
+        P: Process<Key = K, In = T>,
+    {
+        let Self { stream, key_of, sides, .. } = self.gathered();
+        let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
+        let (timers, arenas) = (Vec::new(), Vec::new());
+        let mut state = State { graph, stage, clock: input.clone(), sides, timers, arenas };
+        let process = make(&mut state);
+        let State { graph, timers, arenas, .. } = state;
+
+        let output = Clock::behind(vec![input.clone()]);
+        let next = Stream { clock: output.clone(), ..stream.sibling() };
+        let outlet = next.outlet.clone();
+        let running = Running { process, timers, arenas, input, output, outlet };
+        let running = Rc::new(RefCell::new(running));
+        graph.borrow_mut().operators.push((stage, running.clone()));
+        stream.outlet.attach(move |step, event| {
+            let Running { process, outlet, .. } = &mut *running.borrow_mut();
+            process.on_event(&key_of(&event), event, &mut Out { step, outlet });
+        });
+        next
+    }
+
+    /// Handles each event with its key's state, which starts as the default and never expires.
+    /// For anything more, see [`Keyed::process`].
+    pub fn scan<S: Data + Default, U: 'static>(
+        self,
+        name: &str,
+        handle: impl Fn(&mut S, T, &mut Out<'_, U>) + 'static,
+    ) -> Stream<U> {
+        self.process(|state| Scan { states: state.table(name), handle: Box::new(handle) })
+    }
+}

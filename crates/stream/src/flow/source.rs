@@ -1,0 +1,134 @@
+//! Sources: how a stream's records become events, and move event time.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::graph::{Feed, Inlet, Outlet, Step};
+use crate::time::Clock;
+use crate::{Time, millis};
+
+/// One record of an input stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Message<'a> {
+    /// Its key, unless that is null.
+    pub key: Option<&'a [u8]>,
+    /// Its value, unless that is null.
+    pub value: Option<&'a [u8]>,
+    /// Its partition.
+    pub partition: u32,
+    /// Its offset in that partition.
+    pub offset: u64,
+    /// When it was logged, by the log's clock. A replay sees the same time.
+    pub logged: Time,
+}
+
+/// What a [`Message`] turned out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decoded<T> {
+    /// An event, and when it happened.
+    Event(T, Time),
+    /// Word that event time has come this far, and nothing else.
+    Heartbeat(Time),
+}
+
+/// A record that could not be decoded: see [`Job::rejects`](crate::Job::rejects).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reject {
+    /// Its stream.
+    pub stream: String,
+    /// Its partition.
+    pub partition: u32,
+    /// Its offset in that partition.
+    pub offset: u64,
+    /// What was wrong with it.
+    pub error: String,
+}
+
+type Decoder<T> = Box<dyn FnMut(&Message<'_>) -> Result<Decoded<T>, String>>;
+
+/// A stream to [read](crate::Job::read), and how.
+///
+/// A partition's watermark is the greatest time in it, less the [lateness](Source::lateness). For
+/// this an event counts as no later than when it was logged, so one producer with a fast clock
+/// cannot close everyone's windows. There is no idleness timeout: a quiet partition holds event
+/// time back until it gets an event or a heartbeat.
+pub struct Source<T> {
+    stream: String,
+    decode: Decoder<T>,
+    lateness: Time,
+    feed: Feed,
+}
+
+impl<T: 'static> Source<T> {
+    /// A stream whose records `decode` understands. An error makes the record a [`Reject`].
+    pub fn new(
+        stream: &str,
+        decode: impl FnMut(&Message<'_>) -> Result<Decoded<T>, String> + 'static,
+    ) -> Self {
+        Self { stream: stream.into(), decode: Box::new(decode), lateness: 0, feed: Feed::Ordered }
+    }
+
+    /// A stream of JSON values. Each happened when it was logged, unless [`Source::timed_by`].
+    pub fn json(stream: &str) -> Self
+    where
+        T: DeserializeOwned,
+    {
+        Self::new(stream, |message| {
+            let event = serde_json::from_slice(message.value.ok_or("the value is null")?);
+            Ok(Decoded::Event(event.map_err(|error| error.to_string())?, message.logged))
+        })
+    }
+
+    /// Takes each event's time from the event.
+    pub fn timed_by(self, time_of: impl Fn(&T) -> Time + 'static) -> Self {
+        let mut decode = self.decode;
+        let decode = Box::new(move |message: &Message<'_>| match decode(message)? {
+            Decoded::Event(event, _) => {
+                let time = time_of(&event);
+                Ok(Decoded::Event(event, time))
+            }
+            heartbeat => Ok(heartbeat),
+        });
+        Self { decode, ..self }
+    }
+
+    /// How far behind the latest event of its partition an event may be, and still be waited for.
+    pub fn lateness(self, lateness: Duration) -> Self {
+        Self { lateness: millis(lateness), ..self }
+    }
+
+    /// Takes records as they come, instead of in the log's total order with the other sources.
+    /// Each partition keeps its own order, and a slow shard then delays only its own partitions.
+    pub fn ahead(self) -> Self {
+        Self { feed: Feed::Ahead, ..self }
+    }
+
+    pub(super) fn into_inlet(
+        self,
+        clock: Clock,
+        events: Outlet<T>,
+        rejects: Outlet<Reject>,
+    ) -> Inlet {
+        let Self { stream, mut decode, lateness, feed } = self;
+        let (name, watermark) = (stream.clone(), clock.clone());
+        let push = move |step: &mut Step, message: &Message<'_>| match decode(message) {
+            Ok(Decoded::Event(event, time)) => {
+                events.push_at(step, time, event);
+                watermark.raise(time.min(message.logged).saturating_sub(lateness));
+            }
+            Ok(Decoded::Heartbeat(time)) => watermark.raise(time.saturating_sub(lateness)),
+            Err(error) => {
+                assert!(rejects.is_attached(), "{error}; use Job::rejects to pass such records");
+                let Message { partition, offset, logged, .. } = *message;
+                rejects.push_at(
+                    step,
+                    logged,
+                    Reject { stream: name.clone(), partition, offset, error },
+                );
+            }
+        };
+        Inlet { stream, feed, clock, push: Box::new(push) }
+    }
+}

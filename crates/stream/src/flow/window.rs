@@ -1,0 +1,184 @@
+//! Tumbling and hopping windows, aggregated before the shuffle.
+//!
+//! Each partition first folds its events into *panes*: for each key, one partial aggregate for
+//! each stretch of time that no window's edge cuts. Only closed panes are shuffled, so a hot key
+//! costs its task one row from each partition, however many events it had.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::graph::{Feed, Operator, Outlet, Step};
+use crate::state::Agenda;
+use crate::time::{Clock, floor, gcd};
+use crate::{Data, Key, Keyed, Stream, Time, millis};
+
+/// All partitions close their panes at the same moment. They send them in this many pieces or so,
+/// one each period, so that the log and the next stage see a swell instead of a wall.
+const PIECES: usize = 16;
+const PIECE_PERIOD: Duration = Duration::from_millis(125);
+const MIN_PIECE_ROWS: usize = 512;
+
+/// The aggregate of one key's events in one window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window<K, A> {
+    /// The key.
+    pub key: K,
+    /// The window's first millisecond.
+    pub start: Time,
+    /// The millisecond after its last.
+    pub end: Time,
+    /// The aggregate.
+    pub value: A,
+}
+
+/// A keyed stream cut into windows of a fixed size, aligned to the epoch.
+#[must_use = "events that go nowhere are dropped"]
+pub struct Windowed<K, T> {
+    keyed: Keyed<K, T>,
+    size: Time,
+    hop: Time,
+}
+
+impl<K: Key, T: 'static> Keyed<K, T> {
+    /// Windows that follow each other without gap or overlap.
+    pub fn tumbling(self, size: Duration) -> Windowed<K, T> {
+        self.hopping(size, size)
+    }
+
+    /// Windows of which one starts every `hop`. An event counts in all that cover it.
+    pub fn hopping(self, size: Duration, hop: Duration) -> Windowed<K, T> {
+        Windowed { keyed: self, size: millis(size).max(1), hop: millis(hop).max(1) }
+    }
+
+    /// Each key's partial aggregates, in the task that has the key, each timed at its pane's last
+    /// millisecond.
+    pub(super) fn panes<A: Data + Default>(
+        self,
+        name: &str,
+        width: Time,
+        add: impl Fn(&mut A, Time, T) + 'static,
+    ) -> Stream<(K, A)> {
+        let (name, key_of) = (format!("{name} panes"), self.key_of);
+        let pace = self.shuffle.map(|_| Pace::default());
+        let panes = self.stream.fold(name, width, pace, move |agenda, end, time, event| {
+            add(agenda.entry(end, &key_of(&event)), time, event);
+        });
+        let keyed = panes.key_by(|(key, _): &(K, A)| key.clone());
+        Keyed { shuffle: self.shuffle.map(|_| Feed::Bulk), ..keyed }.shuffled()
+    }
+}
+
+impl<K: Key, T: 'static> Windowed<K, T> {
+    /// One aggregate for each key and window that had events, once the watermark of all
+    /// partitions has reached the window's end.
+    ///
+    /// An aggregate starts as the default; `add` folds an event into it, and `merge` another
+    /// aggregate. An event for a window that has closed is not dropped: it is counted in a further
+    /// aggregate for that window, which follows at once. To set such events aside instead, use
+    /// [`Stream::split_late`] first.
+    pub fn aggregate<A: Data + Default>(
+        self,
+        name: &str,
+        add: impl Fn(&mut A, T) + 'static,
+        merge: impl Fn(&mut A, &A) + 'static,
+    ) -> Stream<Window<K, A>> {
+        let Self { keyed, size, hop } = self;
+        let width = gcd(size, hop);
+        let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
+        let windows = panes.fold(name.into(), width, None, move |agenda, _, time, (key, pane)| {
+            let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
+            for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
+                merge(agenda.entry(end, &key), &pane);
+            }
+        });
+        windows.timed().map(move |(last, (key, value))| Window {
+            key,
+            start: (last + 1).saturating_sub(size),
+            end: last + 1,
+            value,
+        })
+    }
+
+    /// How many events each key had in each window.
+    pub fn count(self, name: &str) -> Stream<Window<K, u64>> {
+        self.aggregate(name, |count, _| *count += 1, |count, more| *count += more)
+    }
+}
+
+impl<T: 'static> Stream<T> {
+    /// Has `add` put each event, given the end of its pane and its time, in an agenda of which
+    /// each entry is emitted when it is due. Entries must be due at multiples of `width`.
+    fn fold<K: Key, A: Data + Default>(
+        self,
+        name: String,
+        width: Time,
+        pace: Option<Pace>,
+        add: impl Fn(&mut Agenda<K, A>, Time, Time, T) + 'static,
+    ) -> Stream<(K, A)> {
+        let (input, agenda) = (self.clock.clone(), Rc::new(RefCell::new(Agenda::new())));
+        input.demand(width);
+        let output = Clock::behind(vec![input.clone()]);
+        let next = Stream { clock: output.clone(), ..self.sibling() };
+        let closer =
+            Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
+        let mut graph = self.graph.borrow_mut();
+        graph.stores.push((self.stage, name, agenda.clone()));
+        graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
+        self.outlet.attach(move |step, event| {
+            let end = floor(step.time, width).saturating_add(width);
+            add(&mut agenda.borrow_mut(), end, step.time, event);
+        });
+        next
+    }
+}
+
+#[derive(Default)]
+struct Pace {
+    /// When the next piece may start.
+    next: Duration,
+    /// What is left of the current one.
+    rows: usize,
+}
+
+impl Pace {
+    /// Pieces grow with the `backlog`, so that pacing never limits throughput.
+    fn allows(&mut self, step: &mut Step, backlog: usize) -> bool {
+        if step.now >= self.next {
+            self.next = step.now + PIECE_PERIOD;
+            self.rows = MIN_PIECE_ROWS.max(backlog / PIECES);
+        }
+        if self.rows == 0 {
+            step.wake_at(self.next);
+        }
+        self.rows > 0
+    }
+}
+
+/// Emits the entries of an agenda as the watermark reaches them.
+struct Closer<K, A> {
+    agenda: Rc<RefCell<Agenda<K, A>>>,
+    pace: Option<Pace>,
+    input: Clock,
+    output: Clock,
+    outlet: Outlet<(K, A)>,
+}
+
+impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
+    fn advance(&mut self, step: &mut Step) {
+        let (mut agenda, watermark) = (self.agenda.borrow_mut(), self.input.get());
+        while let Some(end) = agenda.due_by(watermark) {
+            let last = end.saturating_sub(1);
+            self.output.raise(last);
+            let paced = self.pace.as_mut().is_none_or(|pace| pace.allows(step, agenda.len()));
+            if !(paced && step.spend(2)) {
+                return;
+            }
+            self.pace.iter_mut().for_each(|pace| pace.rows -= 1);
+            self.outlet.push_at(step, last, agenda.pop());
+        }
+        self.output.raise(watermark);
+    }
+}

@@ -1,0 +1,29 @@
+//! Stream jobs that take effect exactly once.
+//!
+//! A job is a function that says which streams it reads, what it does with their events, and which
+//! streams it writes. It runs as many *tasks*. Each commits by appending one *marker* to the log,
+//! which holds its outputs, its changes to state and how far it has read. There is no barrier and
+//! no coordination between tasks.
+//!
+//! - To write a job, start at [`Job`] and [`Stream`].
+//! - To test it without a cluster, use a [`Rehearsal`].
+
+mod encoding;
+mod flow;
+mod plan;
+mod rehearsal;
+mod state;
+mod task;
+mod time;
+mod worker;
+
+pub use encoding::{Data, Key};
+pub use flow::{
+    Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject, Sessions, Side,
+    Sink, Source, State, Stream, Timers, Window, Windowed,
+};
+pub use plan::{JobSpec, PlanError};
+pub use rehearsal::{Rehearsal, Written};
+pub use state::{Expiring, Table};
+pub use time::{Time, millis};
+pub use worker::Worker;

@@ -1,0 +1,97 @@
+//! A planned job as its tasks see it: who owns what, and under which tags.
+//!
+//! ```text
+//! the job's first space      changelogs, one for each task
+//! then, for each shuffle     its events, a tag for each receiving task
+//!                            its watermarks, one tag that all receiving tasks read
+//! ```
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tagline_control::Job;
+use tagline_log::{ShardId, Tag};
+
+use crate::encoding::{Misfit, take};
+
+/// What the planner tells the workers, in [`Plan::layout`](tagline_control::Plan::layout).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// See [`Graph::shape`](crate::flow::Graph::shape).
+    pub shape: String,
+    pub stages: Vec<Stage>,
+}
+
+/// The tasks of one stage. They are numbered from zero within it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stage {
+    /// The index in the job of its task 0.
+    pub first_task: u32,
+    pub tasks: u32,
+    /// The task that has each partition. If there are more tasks than partitions, task `t` shares
+    /// partition `t` modulo their number.
+    pub owners: Vec<u32>,
+}
+
+impl Stage {
+    pub fn partitions(&self) -> u32 {
+        self.owners.len() as u32
+    }
+
+    /// The task for a key's hash: always one that has the partition for that hash.
+    pub fn task_for(&self, hash: u32) -> u32 {
+        let partitions = self.partitions();
+        let partition = hash % partitions;
+        if self.tasks <= partitions {
+            return self.owners[partition as usize];
+        }
+        let sharers = (self.tasks - partition).div_ceil(partitions);
+        partition + hash / partitions % sharers * partitions
+    }
+
+    /// A task's partitions, in order. There is at least one.
+    pub fn partitions_of(&self, task: u32) -> Vec<u32> {
+        if self.tasks >= self.partitions() {
+            return vec![task % self.partitions()];
+        }
+        (0..self.partitions()).filter(|&it| self.owners[it as usize] == task).collect()
+    }
+}
+
+/// A job and its layout, shared by its tasks on one thread.
+pub(crate) struct Wiring {
+    pub job: Arc<Job>,
+    pub layout: Layout,
+}
+
+impl Wiring {
+    pub fn new(job: Arc<Job>) -> Result<Self, Misfit> {
+        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job })
+    }
+
+    /// The stage of the job's task with this index, and its number within that stage.
+    pub fn locate(&self, index: u32) -> (usize, u32) {
+        let stage = self.layout.stages.partition_point(|stage| stage.first_task <= index) - 1;
+        (stage, index - self.layout.stages[stage].first_task)
+    }
+
+    pub fn home(&self, index: u32) -> ShardId {
+        self.job.plan.tasks[index as usize].home
+    }
+
+    pub fn changelog(&self, index: u32) -> Tag {
+        Tag::local(self.home(index), self.job.first_space, index)
+    }
+
+    /// Where `task` of stage `to` gets the events of a shuffle.
+    pub fn events(&self, shuffle: usize, to: usize, task: u32) -> Tag {
+        let anchor = self.home(self.layout.stages[to].first_task + task);
+        Tag::shared(anchor, self.job.first_space + 1 + 2 * shuffle as u32, task)
+    }
+
+    /// Sorts after the shuffle's events, so within a marker too a watermark follows what it covers.
+    pub fn watermarks(&self, shuffle: usize, to: usize) -> Tag {
+        let events = self.events(shuffle, to, 0);
+        Tag::shared(events.anchor(), events.space() + 1, 0)
+    }
+}

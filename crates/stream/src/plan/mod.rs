@@ -1,0 +1,274 @@
+//! Planning: how many tasks each stage gets, and on which shards they and their streams live.
+//!
+//! A task can write a stream only on its home shard, so each partition is put on the shard of the
+//! task that owns it. The first stage's inputs go there too, if they are new.
+
+mod layout;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagline_control::{Access, Catalog, MAX_PARTITIONS, Plan, StreamUse, TaskPlan};
+use tagline_log::ShardId;
+
+pub(crate) use layout::Wiring;
+use layout::{Layout, Stage};
+
+use crate::encoding::put;
+use crate::flow::Graph;
+use crate::{Definition, Params};
+
+/// For a job that is told neither number, and finds no stream to go by.
+const DEFAULT_PARTITIONS: u32 = 4;
+/// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
+const LATER_STAGE_PERCENT: u32 = 12;
+const MAX_TASKS: u32 = 20_000;
+
+/// How a job is to be started.
+#[derive(Clone, Debug, Default)]
+pub struct JobSpec {
+    /// Its name, if that is not its kind.
+    pub name: Option<String>,
+    /// The partitions of each of its streams. By default as many as they have already, or one for
+    /// each task of the first stage.
+    pub partitions: Option<u32>,
+    /// How many tasks it has in all. By default one for each partition, and some for each later
+    /// stage.
+    pub tasks: Option<u32>,
+    /// How many other workers follow each task's state.
+    pub standbys: u32,
+    /// Its parameters.
+    pub params: Params,
+}
+
+/// Why a job cannot be started as asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// The job does not ask for this parameter.
+    #[error("the job has no parameter {name}; it has {}", known.join(", "))]
+    UnknownParameter {
+        /// What was given.
+        name: String,
+        /// What it asks for.
+        known: Vec<String>,
+    },
+    /// A parameter's value does not parse.
+    #[error("{value:?} is not a value for {name}: {reason}")]
+    BadParameter {
+        /// The parameter.
+        name: String,
+        /// What was given.
+        value: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The numbers of tasks and partitions do not fit the job or the streams that exist.
+    #[error("{0}")]
+    Unfit(String),
+}
+
+fn unfit<T>(reason: String) -> Result<T, PlanError> {
+    Err(PlanError::Unfit(reason))
+}
+
+impl Definition {
+    /// What to ask of the cluster that has `catalog`, to run a job of this kind.
+    ///
+    /// A job that exists keeps its numbers of tasks and partitions, unless `spec` gives others.
+    pub fn plan(&self, spec: &JobSpec, catalog: &Catalog) -> Result<Plan, PlanError> {
+        let graph = self.build(&spec.params)?;
+        let name = spec.name.as_deref().unwrap_or(self.kind());
+        let mut planner = Planner::new(&graph, catalog)?;
+        let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
+        let (partitions, counts) = planner.size(spec.partitions, tasks)?;
+        planner.check_partitions(partitions, spec.partitions.is_some())?;
+
+        // The smallest stage first: it can use the fewest shards, and may share an output.
+        let mut order: Vec<usize> = (0..counts.len()).collect();
+        order.sort_by_key(|&stage| counts[stage]);
+        let mut homes = vec![Vec::new(); counts.len()];
+        for stage in order {
+            homes[stage] = planner.place(stage, counts[stage], partitions)?;
+        }
+
+        let (mut stages, mut tasks) = (Vec::new(), Vec::new());
+        for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
+            let stage =
+                Stage { first_task: tasks.len() as u32, tasks: count, owners: deal(homes, count) };
+            let default = if number == 0 { "read".into() } else { format!("stage{number}") };
+            let name = graph.stage_names.get(number).unwrap_or(&default);
+            tasks.extend((0..count).map(|task| {
+                let home = homes[stage.partitions_of(task)[0] as usize];
+                TaskPlan { name: format!("{name}-{task}"), home, weight: 1 }
+            }));
+            stages.push(stage);
+        }
+        let mut layout = Vec::new();
+        put(&mut layout, &Layout { shape: graph.shape(), stages });
+        let stream = |(name, (access, known)): (&str, (Access, Option<Vec<ShardId>>))| StreamUse {
+            name: name.into(),
+            access,
+            homes: known.unwrap_or_else(|| homes[0].clone()),
+        };
+        Ok(Plan {
+            name: name.into(),
+            kind: self.kind().into(),
+            params: spec.params.clone(),
+            streams: planner.streams.into_iter().map(stream).collect(),
+            spaces: 1 + 2 * graph.shuffles.len() as u32,
+            tasks,
+            standbys: spec.standbys,
+            layout,
+        })
+    }
+}
+
+struct Planner<'a> {
+    graph: &'a Graph,
+    shards: Vec<ShardId>,
+    /// Each stream, with its partitions' homes if it exists or has been placed.
+    streams: BTreeMap<&'a str, (Access, Option<Vec<ShardId>>)>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(graph: &'a Graph, catalog: &Catalog) -> Result<Self, PlanError> {
+        let reads = graph.inlets.iter().map(|inlet| (&inlet.stream, Access::Read));
+        let writes = graph.sinks.iter().map(|(_, stream)| (stream, Access::Write));
+        let mut streams = BTreeMap::new();
+        for (name, access) in reads.chain(writes) {
+            let homes = catalog.stream(name).map(|stream| stream.homes.clone());
+            if let Some((Access::Read, _)) = streams.insert(name.as_str(), (access, homes)) {
+                return unfit(format!(
+                    "the job may read stream {name} once, and not also write it"
+                ));
+            }
+        }
+        match (graph.inlets.is_empty(), catalog.data_shards()) {
+            (true, _) => unfit("the job reads no stream".into()),
+            (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
+            (_, shards) => Ok(Self { graph, shards, streams }),
+        }
+    }
+
+    fn homes(&self, stream: &str) -> Option<&Vec<ShardId>> {
+        self.streams[stream].1.as_ref()
+    }
+
+    /// The number of partitions, and of each stage's tasks.
+    fn size(
+        &self,
+        partitions: Option<u32>,
+        tasks: Option<u32>,
+    ) -> Result<(u32, Vec<u32>), PlanError> {
+        let (stages, shards) = (self.graph.stages() as u32, self.shards.len() as u32);
+        let existing = self.streams.values().filter_map(|it| Some(it.1.as_ref()?.len() as u32));
+        let partitions = partitions.or(existing.max());
+        if partitions.is_some_and(|it| !(1..=MAX_PARTITIONS).contains(&it)) {
+            return unfit(format!("a stream has 1 to {MAX_PARTITIONS} partitions"));
+        }
+        // Even a small later stage gets a task on every shard, if that leaves enough for the first.
+        let later = |tasks: u32| {
+            (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(shards).min(tasks / stages)
+        };
+        let tasks = tasks.unwrap_or_else(|| {
+            let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards));
+            let mut totals =
+                (first.max(stages)..MAX_TASKS).filter(|&it| it - (stages - 1) * later(it) >= first);
+            totals.next().unwrap_or(MAX_TASKS)
+        });
+        if !(stages..=MAX_TASKS).contains(&tasks) {
+            return unfit(format!(
+                "the job needs from {stages} tasks (one for each of its stages) to {MAX_TASKS}"
+            ));
+        }
+        let first = tasks - (stages - 1) * later(tasks);
+        let partitions = partitions.unwrap_or(first);
+        let (first, rest) = (first.min(partitions), tasks - first.min(partitions));
+        if stages == 1 && rest > 0 {
+            return unfit(format!(
+                "the job has no shuffle, so {partitions} partitions can occupy only as many tasks"
+            ));
+        }
+        let later = (0..stages - 1).map(|stage| (rest + stage) / (stages - 1));
+        Ok((partitions, [first].into_iter().chain(later).collect()))
+    }
+
+    /// An input that exists may be narrower than the job, unless the number was asked for.
+    fn check_partitions(&self, partitions: u32, asked: bool) -> Result<(), PlanError> {
+        let width = |stream: &str| self.homes(stream).map_or(partitions, |it| it.len() as u32);
+        for inlets in &self.graph.aligned {
+            let streams: Vec<_> = inlets.iter().map(|&it| &self.graph.inlets[it].stream).collect();
+            if let Some([a, b]) = streams.array_windows().find(|[a, b]| width(a) != width(b)) {
+                return unfit(format!(
+                    "streams {a} and {b} are joined partition by partition, but have {} and {}",
+                    width(a),
+                    width(b)
+                ));
+            }
+        }
+        let mut fixed = self.streams.iter().filter(|(_, it)| asked || it.0 == Access::Write);
+        match fixed.find(|(stream, _)| width(stream) != partitions) {
+            Some((stream, _)) => unfit(format!(
+                "stream {stream} exists with {} partitions, and the job is to have {partitions}",
+                width(stream)
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// The home of each of a stage's partitions, which its outputs take on.
+    fn place(
+        &mut self,
+        stage: usize,
+        tasks: u32,
+        partitions: u32,
+    ) -> Result<Vec<ShardId>, PlanError> {
+        let graph = self.graph;
+        let outputs = || graph.sinks.iter().filter(|it| it.0 == stage).map(|it| it.1.as_str());
+        let Some((first, homes)) = outputs().find_map(|it| Some((it, self.homes(it)?.clone())))
+        else {
+            let shards = self.shards.iter().copied().take(tasks as usize);
+            let homes: Vec<_> = shards.cycle().take(partitions as usize).collect();
+            self.settle(outputs(), &homes);
+            return Ok(homes);
+        };
+        let advice = "delete it, and the job will create it where it belongs";
+        if let Some(other) = outputs().find(|it| self.homes(it).is_some_and(|it| *it != homes)) {
+            return unfit(format!(
+                "one task writes streams {first} and {other}, but {other} is on other shards; {advice}"
+            ));
+        }
+        if homes.iter().collect::<BTreeSet<_>>().len() > tasks as usize {
+            return unfit(format!(
+                "stream {first} is on more shards than the {tasks} tasks that would write it; use more tasks, or {advice}"
+            ));
+        }
+        self.settle(outputs(), &homes);
+        Ok(homes)
+    }
+
+    fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
+        self.streams.extend(streams.map(|it| (it, (Access::Write, Some(homes.to_vec())))));
+    }
+}
+
+/// Each partition's task, such that a task's partitions share a shard, and none has no partition.
+fn deal(homes: &[ShardId], tasks: u32) -> Vec<u32> {
+    if tasks as usize >= homes.len() {
+        return (0..homes.len() as u32).collect();
+    }
+    // Shards take turns: every shard's first partition, then every shard's second, and so on.
+    let mut seen = BTreeMap::<ShardId, usize>::new();
+    let rank = |home| *seen.entry(home).and_modify(|rank| *rank += 1).or_default();
+    let mut turns: Vec<_> = homes.iter().copied().map(rank).zip(0..).collect();
+    turns.sort_unstable();
+    let mut owners = vec![0; homes.len()];
+    let mut residents = BTreeMap::<ShardId, Vec<u32>>::new();
+    for (turn, (rank, partition)) in (0..).zip(turns) {
+        let residents = residents.entry(homes[partition]).or_default();
+        if turn < tasks {
+            residents.push(turn);
+        }
+        owners[partition] = residents[rank % residents.len()];
+    }
+    owners
+}

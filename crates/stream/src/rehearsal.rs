@@ -1,0 +1,246 @@
+//! Running a job in memory, for its unit tests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tagline_batch::{Batch, BatchBuilder, Unpacker};
+use tagline_control::{Catalog, Change, Edit, Settings};
+use tagline_log::{Mark, NodeId, Placement, ShardId, Slice, Stamp, Tag, Topology};
+
+use crate::encoding::partition_hash;
+use crate::flow::Feed;
+use crate::plan::Wiring;
+use crate::task::{Fault, Part, Task};
+use crate::{Definition, JobSpec, PlanError, Time};
+
+/// The rehearsal's one shard.
+const SHARD: ShardId = ShardId::CONTROL;
+/// Far enough ahead that a test's event times are in the past, unless it says otherwise.
+const FIRST_LOGGED: Time = 4_000_000_000_000;
+
+/// A record that a job wrote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Written {
+    /// Its partition.
+    pub partition: u32,
+    /// Its key, unless that is null.
+    pub key: Option<Vec<u8>>,
+    /// Its value.
+    pub value: Vec<u8>,
+}
+
+/// A job's real tasks, run on one thread against lists in memory instead of a cluster.
+///
+/// Events are shuffled and state is logged just as on a cluster, so a type that cannot be stored
+/// shows here. A panic in the job is a panic in the test.
+///
+/// ```
+/// # use tagline_stream::{Definition, Job, Rehearsal, Sink, Source};
+/// fn double(job: &mut Job) {
+///     job.read(Source::json("numbers")).map(|n: u32| n * 2).write(Sink::json("doubled"));
+/// }
+///
+/// let mut job = Rehearsal::new(Definition::new("double", double));
+/// job.send("numbers", "any key", &21);
+/// assert_eq!(job.take::<u32>("doubled"), [42]);
+/// ```
+pub struct Rehearsal {
+    definition: Definition,
+    wiring: Rc<Wiring>,
+    tasks: Vec<Reader>,
+    log: BTreeMap<Tag, Tail>,
+    stamp: Stamp,
+    now: Duration,
+    logged: Time,
+    unpacker: Unpacker,
+}
+
+/// A task, with the last stamp that each of its feeds was offered.
+struct Reader {
+    task: Task,
+    feeds: Vec<(Feed, Vec<Tag>, Stamp)>,
+}
+
+/// What is retained of one tag.
+#[derive(Default)]
+struct Tail {
+    slices: VecDeque<Slice>,
+    end_offset: u64,
+    total_bytes: u64,
+}
+
+impl Rehearsal {
+    /// The job with one partition and its default parameters.
+    pub fn new(definition: Definition) -> Self {
+        let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
+        Self::with(definition, &spec).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// The job as `spec` has it, or why a cluster would refuse that.
+    pub fn with(definition: Definition, spec: &JobSpec) -> Result<Self, PlanError> {
+        let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
+        let topology = Topology { shards, ..Topology::default() };
+        let catalog = Catalog::founded("rehearsal", &topology, Settings::default());
+        let start =
+            Edit::StartJob { plan: definition.plan(spec, &catalog)?, input_retention: None };
+        let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
+        let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };
+        let mut rehearsal = Self {
+            definition,
+            wiring: Rc::new(Wiring::new(job.clone()).expect("the layout was just written")),
+            tasks: Vec::new(),
+            log: BTreeMap::new(),
+            stamp: Stamp::ZERO,
+            now: Duration::ZERO,
+            logged: FIRST_LOGGED,
+            unpacker: Unpacker::new(),
+        };
+        rehearsal.crash();
+        Ok(rehearsal)
+    }
+
+    /// Sets the log's clock, for the records that are sent from now on. At first it is in 2096.
+    pub fn set_log_time(&mut self, time: Time) {
+        self.logged = time;
+    }
+
+    /// Adds a JSON record to the partition where Kafka's Java client would put `key`.
+    pub fn send(&mut self, stream: &str, key: &str, value: &impl Serialize) {
+        let partitions = self.wiring.layout.stages[0].partitions();
+        let value = serde_json::to_vec(value).expect("the value can be written as JSON");
+        let record = (Some(key.as_bytes()), Some(&value[..]));
+        self.send_batch(stream, partition_hash(key.as_bytes()) % partitions, [record]);
+    }
+
+    /// Adds records, each a key and a value, to one partition.
+    pub fn send_batch<'a>(
+        &mut self,
+        stream: &str,
+        partition: u32,
+        records: impl IntoIterator<Item = (Option<&'a [u8]>, Option<&'a [u8]>)>,
+    ) {
+        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+        records.into_iter().for_each(|(key, value)| batch.push(self.logged, key, value));
+        let (tag, count) = (self.tag(stream, partition), batch.count());
+        batch.finish(None, &mut data);
+        if count > 0 {
+            self.append(vec![Part { tag, count, data: data.into() }]);
+        }
+    }
+
+    /// Runs the job until it is idle, and takes the JSON values that it has written to `stream`
+    /// since the last take: those of partition 0 in order, then those of partition 1, and so on.
+    pub fn take<T: DeserializeOwned>(&mut self, stream: &str) -> Vec<T> {
+        let parse = |it: Written| serde_json::from_slice(&it.value).expect("the value is a T");
+        self.take_records(stream).into_iter().map(parse).collect()
+    }
+
+    /// As [`Rehearsal::take`], for records of any kind.
+    pub fn take_records(&mut self, stream: &str) -> Vec<Written> {
+        self.run();
+        let mut written = Vec::new();
+        for partition in 0..self.wiring.layout.stages[0].partitions() {
+            let tag = self.tag(stream, partition);
+            for slice in std::mem::take(&mut self.log.entry(tag).or_default().slices) {
+                let batch = Batch::parse(&slice.data).expect("tasks write sound batches");
+                self.unpacker.validate(batch).expect("tasks write sound batches");
+                written.extend(self.unpacker.records(batch).into_iter().flatten().flatten().map(
+                    |it| {
+                        let (key, value) =
+                            (it.key.map(Vec::from), it.value.unwrap_or_default().into());
+                        Written { partition, key, value }
+                    },
+                ));
+            }
+        }
+        written
+    }
+
+    /// Runs the job until it has processed and committed everything.
+    pub fn run(&mut self) {
+        while self.step() {}
+    }
+
+    /// Gives each task one turn and at most one marker, and says whether there is more to do.
+    pub fn step(&mut self) -> bool {
+        let before = self.stamp;
+        let mut tasks = std::mem::take(&mut self.tasks);
+        for reader in &mut tasks {
+            self.offer(reader);
+            let task = &mut reader.task;
+            task.turn(self.now, &mut self.unpacker).unwrap_or_else(|fault| panic!("{fault}"));
+            if let Some(marker) = task.poll_marker(self.now) {
+                task.saved(self.append(marker));
+            }
+            // Only changelogs are trimmed, so that a crash replays no more than on a cluster.
+            let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
+            for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
+                let slices = &mut self.log.entry(tag).or_default().slices;
+                slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
+            }
+        }
+        let due = tasks.iter().filter_map(|reader| reader.task.due()).min();
+        self.tasks = tasks;
+        if self.stamp == before {
+            self.now = self.now.max(due.unwrap_or_default());
+        }
+        due.is_some() || self.stamp > before
+    }
+
+    /// Loses all that the tasks have not committed, and restores them from their changelogs.
+    pub fn crash(&mut self) {
+        let restore = |index| -> Result<Reader, Fault> {
+            let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
+            let mut changelog =
+                self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+            changelog.try_for_each(|slice| task.replay(slice))?;
+            task.resume(None)?;
+            let feeds = task.feeds().map(|feed| (feed, task.subscription(feed)));
+            let feeds =
+                feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();
+            Ok(Reader { task, feeds })
+        };
+        let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
+        self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
+    }
+
+    /// How many bytes of changelog a [crash](Rehearsal::crash) would replay now.
+    pub fn changelog_bytes(&self) -> usize {
+        let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
+        tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
+    }
+
+    fn tag(&self, stream: &str, partition: u32) -> Tag {
+        let tag = self.wiring.job.tag(stream, partition);
+        tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))
+    }
+
+    fn offer(&self, Reader { task, feeds }: &mut Reader) {
+        for (feed, tags, offered) in feeds {
+            let tails = tags.iter().filter_map(|tag| self.log.get(tag));
+            let new = tails
+                .flat_map(|it| it.slices.iter().rev().take_while(|it| it.mark.stamp > *offered));
+            let mut slices: Vec<_> = new.cloned().collect();
+            slices.sort_by_key(Slice::position);
+            task.offer(*feed, slices);
+            *offered = self.stamp;
+        }
+    }
+
+    fn append(&mut self, record: Vec<Part>) -> Stamp {
+        self.stamp = self.stamp.plus(1);
+        for Part { tag, count, data } in record {
+            let tail = self.log.entry(tag).or_default();
+            let (stamp, offset, bytes_before) = (self.stamp, tail.end_offset, tail.total_bytes);
+            let logged_ms = self.logged as u64;
+            let mark = Mark { stamp, offset, count, logged_ms, peak_ms: 0, bytes_before };
+            (tail.end_offset, tail.total_bytes) =
+                (mark.end_offset(), bytes_before + data.len() as u64);
+            tail.slices.push_back(Slice { tag, shard: SHARD, mark, data });
+        }
+        self.stamp
+    }
+}

@@ -1,0 +1,89 @@
+//! Entries that fall due in event time: timers, and windows that are still open.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::marker::PhantomData;
+
+use super::Store;
+use super::table::Slots;
+use crate::encoding::{Misfit, put, recall};
+use crate::{Data, Time};
+
+/// A value for each pair of a due time and a key, taken out in order of time.
+pub(crate) struct Agenda<K, V> {
+    slots: Slots<V>,
+    /// Every occupied slot. Not logged: it is rebuilt from the keys.
+    due: BinaryHeap<Reverse<(Time, u32)>>,
+    key: Vec<u8>,
+    keys: PhantomData<K>,
+}
+
+impl<K: Data, V: Data + Default> Agenda<K, V> {
+    pub fn new() -> Self {
+        Self { slots: Slots::new(), due: BinaryHeap::new(), key: Vec::new(), keys: PhantomData }
+    }
+
+    pub fn len(&self) -> usize {
+        self.due.len()
+    }
+
+    #[inline]
+    pub fn entry(&mut self, due: Time, key: &K) -> &mut V {
+        self.key.clear();
+        put(&mut self.key, &(due, key));
+        let slot = self.slots.find(&self.key).unwrap_or_else(|| {
+            let slot = self.slots.insert(&self.key, V::default());
+            self.due.push(Reverse((due, slot)));
+            slot
+        });
+        self.slots.value_mut(slot)
+    }
+
+    /// The earliest due time that `watermark` has reached.
+    pub fn due_by(&self, watermark: Time) -> Option<Time> {
+        self.due.peek().map(|&Reverse((due, _))| due).filter(|&due| due <= watermark)
+    }
+
+    /// Takes out the entry that is due first. There must be one.
+    pub fn pop(&mut self) -> (K, V) {
+        let Reverse((_, slot)) = self.due.pop().expect("an entry is due");
+        let (_, key): (Time, K) = recall(self.slots.key(slot));
+        (key, self.slots.remove(slot))
+    }
+}
+
+impl<K, V: Data> Store for Agenda<K, V> {
+    fn pending_bytes(&self) -> usize {
+        self.slots.pending_bytes()
+    }
+
+    fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
+        self.slots.write_delta(place, out);
+    }
+
+    fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), Misfit> {
+        self.slots.apply(place, delta)
+    }
+
+    fn resume(&mut self) {
+        self.slots.resume();
+        let item = |slot| Reverse((recall(self.slots.key(slot)), slot));
+        self.due = self.slots.occupied().map(item).collect();
+    }
+
+    fn live_bytes(&self) -> u64 {
+        self.slots.live_bytes()
+    }
+
+    fn oldest(&mut self) -> Option<u64> {
+        self.slots.oldest()
+    }
+
+    fn renew_oldest(&mut self) -> usize {
+        self.slots.renew_oldest()
+    }
+
+    fn patience(&self) -> u64 {
+        self.slots.patience()
+    }
+}

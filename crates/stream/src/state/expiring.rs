@@ -1,0 +1,351 @@
+//! A map for very many entries that are written once or twice and then expire.
+//!
+//! Entries are packed into chunks as they come, in the very bytes that go to the changelog, under
+//! an index of five bytes a bucket. Expiry logs nothing: a chunk is dropped when its entries have
+//! expired, and with it the need for its stretch of the changelog. Only entries that outlive their
+//! neighbours are written again.
+//!
+//! ```text
+//! delta = watermark, entry*
+//! entry = key, value, expiry          key and value each start with their length
+//! ```
+
+use std::borrow::Borrow;
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use serde::Serialize;
+
+use super::Store;
+use super::index::{Index, hash};
+use crate::encoding::{Misfit, put, put_bytes, recall, take};
+use crate::{Data, Time};
+
+/// A handle is a chunk's number above this many bits of offset.
+const OFFSET_BITS: u32 = 16;
+const CHUNK_BYTES: usize = 1 << OFFSET_BITS;
+const MAX_CHUNKS: usize = 1 << (32 - OFFSET_BITS);
+/// The place of a chunk of which nothing is logged yet.
+const UNLOGGED: u64 = u64::MAX;
+
+/// A map whose entries each last until the watermark is above their expiry. Made by
+/// [`State::expiring`](crate::State::expiring).
+///
+/// It takes about ten bytes more than each entry's encoding. Values are decoded on every read,
+/// so keep them small.
+pub struct Expiring<K, V> {
+    arena: Rc<RefCell<Arena>>,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    entries: PhantomData<(K, V)>,
+}
+
+impl<K: Data, V: Data> Expiring<K, V> {
+    pub(crate) fn new(arena: Rc<RefCell<Arena>>) -> Self {
+        Self { arena, key: Vec::new(), value: Vec::new(), entries: PhantomData }
+    }
+
+    fn encode_key(&mut self, key: &(impl Serialize + ?Sized)) {
+        self.key.clear();
+        put(&mut self.key, key);
+    }
+
+    /// The key's value and expiry, unless it has expired.
+    pub fn get<Q>(&mut self, key: &Q) -> Option<(V, Time)>
+    where
+        K: Borrow<Q>,
+        Q: Serialize + ?Sized,
+    {
+        self.encode_key(key);
+        let arena = RefCell::borrow(&self.arena);
+        let entry = entry_at(&arena.chunks, arena.find(hash(&self.key), &self.key)?);
+        (entry.expiry >= arena.watermark).then(|| (recall(entry.value), entry.expiry))
+    }
+
+    /// Sets the key's value, until the watermark is above `expiry`.
+    pub fn insert(&mut self, key: &K, value: &V, expiry: Time) {
+        self.encode_key(key);
+        self.value.clear();
+        put(&mut self.value, value);
+        self.arena.borrow_mut().write(&self.key, &self.value, expiry);
+    }
+
+    /// Removes the key before its time.
+    pub fn remove(&mut self, key: &K) {
+        self.encode_key(key);
+        self.arena.borrow_mut().write(&self.key, &[], Time::MIN);
+    }
+}
+
+struct Entry<'a> {
+    key: &'a [u8],
+    value: &'a [u8],
+    expiry: Time,
+    /// All of the above, encoded.
+    bytes: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn take(input: &mut &'a [u8]) -> Result<Self, Misfit> {
+        let start = *input;
+        let (key, value, expiry) = take(input)?;
+        Ok(Self { key, value, expiry, bytes: &start[..start.len() - input.len()] })
+    }
+}
+
+/// The entries of a chunk, each with its offset.
+fn entries(chunk: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
+    let mut rest = chunk;
+    std::iter::from_fn(move || {
+        let offset = (chunk.len() - rest.len()) as u32;
+        Entry::take(&mut rest).ok().map(|entry| (offset, entry))
+    })
+}
+
+fn bytes_at(chunks: &[Chunk], handle: u32) -> &[u8] {
+    &chunks[(handle >> OFFSET_BITS) as usize].bytes[handle as usize % CHUNK_BYTES..]
+}
+
+fn entry_at(chunks: &[Chunk], handle: u32) -> Entry<'_> {
+    Entry::take(&mut bytes_at(chunks, handle)).expect("a handle points at an entry")
+}
+
+#[derive(Default)]
+struct Chunk {
+    bytes: Vec<u8>,
+    /// How many of its entries the index points to.
+    indexed: u32,
+    /// Counts the times that this number was given up, which outdates each [`ChunkId`] of it.
+    generation: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ChunkId {
+    number: u32,
+    generation: u32,
+}
+
+/// The entries of an [`Expiring`], as bytes.
+pub(crate) struct Arena {
+    chunks: Vec<Chunk>,
+    free: Vec<u32>,
+    /// The chunk that is being filled.
+    open: Option<ChunkId>,
+    index: Index,
+    /// Each chunk with the place of its first entry, oldest first.
+    ages: VecDeque<(u64, ChunkId)>,
+    /// Each full chunk with the watermark above which it is looked at.
+    reviews: BinaryHeap<Reverse<(Time, ChunkId)>>,
+    /// Entries that expire below this are gone, whether or not their bytes are.
+    watermark: Time,
+    delta: Vec<u8>,
+    /// A replay must learn the watermark before the changelog of a dropped chunk is trimmed.
+    has_dropped: bool,
+    live_bytes: u64,
+}
+
+impl Arena {
+    pub fn new() -> Self {
+        Self {
+            chunks: Vec::new(),
+            free: Vec::new(),
+            open: None,
+            index: Index::default(),
+            ages: VecDeque::new(),
+            reviews: BinaryHeap::new(),
+            watermark: Time::MIN + 1,
+            delta: Vec::new(),
+            has_dropped: false,
+            live_bytes: 0,
+        }
+    }
+
+    /// Expires what `watermark` is above, and frees one chunk if there is one to free.
+    pub fn expire(&mut self, watermark: Time) -> bool {
+        self.watermark = self.watermark.max(watermark);
+        self.next_review().map(|chunk| self.retire(chunk)).is_some()
+    }
+
+    #[inline]
+    fn find(&self, hash: u64, key: &[u8]) -> Option<u32> {
+        self.index.find(hash, |handle| recall::<&[u8]>(bytes_at(&self.chunks, handle)) == key)
+    }
+
+    fn is_current(&self, id: ChunkId) -> bool {
+        self.chunks[id.number as usize].generation == id.generation
+    }
+
+    fn write(&mut self, key: &[u8], value: &[u8], expiry: Time) {
+        let mut delta = std::mem::take(&mut self.delta);
+        let start = delta.len();
+        put_bytes(&mut delta, key);
+        put_bytes(&mut delta, value);
+        put(&mut delta, &expiry);
+        self.insert(&Entry { key, value, expiry, bytes: &delta[start..] }, UNLOGGED);
+        self.delta = delta;
+    }
+
+    /// An entry that has already expired only removes the one before it.
+    fn insert(&mut self, entry: &Entry<'_>, place: u64) {
+        let key_hash = hash(entry.key);
+        if let Some(old) = self.find(key_hash, entry.key) {
+            self.index.remove(key_hash, old);
+            self.live_bytes -= entry_at(&self.chunks, old).bytes.len() as u64;
+            let number = old >> OFFSET_BITS;
+            self.chunks[number as usize].indexed -= 1;
+            self.release_if_unused(number);
+        }
+        if entry.expiry < self.watermark {
+            return;
+        }
+        let number = self.chunk_with_room(entry.bytes.len(), place);
+        let chunk = &mut self.chunks[number as usize];
+        let handle = number << OFFSET_BITS | chunk.bytes.len() as u32;
+        chunk.bytes.extend_from_slice(entry.bytes);
+        chunk.indexed += 1;
+        self.live_bytes += entry.bytes.len() as u64;
+        self.index.insert(key_hash, handle, |it| hash(recall(bytes_at(&self.chunks, it))));
+    }
+
+    fn chunk_with_room(&mut self, bytes: usize, place: u64) -> u32 {
+        match self.open.filter(|&open| self.is_current(open)) {
+            Some(open) if self.chunks[open.number as usize].bytes.len() + bytes <= CHUNK_BYTES => {
+                return open.number;
+            }
+            Some(full) => self.schedule_review(full),
+            None => {}
+        }
+        let number = self.free.pop().unwrap_or_else(|| {
+            let count = self.chunks.len();
+            assert!(count < MAX_CHUNKS, "over 4 GiB of expiring state; use more partitions");
+            self.chunks.push(Chunk::default());
+            count as u32
+        });
+        let chunk = &mut self.chunks[number as usize];
+        chunk.bytes.reserve_exact(bytes.max(CHUNK_BYTES));
+        let id = ChunkId { number, generation: chunk.generation };
+        self.open = Some(id);
+        self.ages.push_back((place, id));
+        number
+    }
+
+    /// A chunk waits for its last entry to expire, unless that one is far out among the others.
+    fn schedule_review(&mut self, id: ChunkId) {
+        let chunk = &self.chunks[id.number as usize].bytes;
+        let mut expiries: Vec<Time> = entries(chunk).map(|(_, entry)| entry.expiry).collect();
+        let count = expiries.len();
+        let mut nth = |n| *expiries.select_nth_unstable(n).1;
+        let (quartile, median, last) = (nth(count / 4), nth(count / 2), nth(count - 1));
+        let spread = median.saturating_sub(quartile).saturating_add(250);
+        self.reviews.push(Reverse((last.min(median.saturating_add(spread.saturating_mul(4))), id)));
+    }
+
+    fn next_review(&mut self) -> Option<u32> {
+        loop {
+            let &Reverse((_, id)) = self.reviews.peek().filter(|it| it.0.0 < self.watermark)?;
+            self.reviews.pop();
+            if self.is_current(id) {
+                return Some(id.number);
+            }
+        }
+    }
+
+    /// Takes the chunk's expired entries out of the index.
+    fn purge(&mut self, number: u32) {
+        let chunk = &mut self.chunks[number as usize];
+        for (offset, entry) in entries(&chunk.bytes).filter(|it| it.1.expiry < self.watermark) {
+            if self.index.remove(hash(entry.key), number << OFFSET_BITS | offset) {
+                chunk.indexed -= 1;
+                self.live_bytes -= entry.bytes.len() as u64;
+            }
+        }
+        self.release_if_unused(number);
+    }
+
+    /// Drops a chunk, writing again whatever is still live in it.
+    fn retire(&mut self, number: u32) {
+        self.has_dropped = true;
+        self.open.take_if(|open| open.number == number);
+        self.purge(number);
+        let start = self.delta.len();
+        for (offset, entry) in entries(&self.chunks[number as usize].bytes) {
+            if self.find(hash(entry.key), entry.key) == Some(number << OFFSET_BITS | offset) {
+                self.delta.extend_from_slice(entry.bytes);
+            }
+        }
+        let delta = std::mem::take(&mut self.delta);
+        entries(&delta[start..]).for_each(|(_, entry)| self.insert(&entry, UNLOGGED));
+        self.delta = delta;
+    }
+
+    fn release_if_unused(&mut self, number: u32) {
+        let chunk = &mut self.chunks[number as usize];
+        if chunk.indexed == 0 {
+            *chunk = Chunk { generation: chunk.generation.wrapping_add(1), ..Chunk::default() };
+            self.free.push(number);
+        }
+    }
+}
+
+impl Store for Arena {
+    fn pending_bytes(&self) -> usize {
+        self.delta.len() + usize::from(self.has_dropped)
+    }
+
+    fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
+        put(out, &self.watermark);
+        out.append(&mut self.delta);
+        self.delta.shrink_to(CHUNK_BYTES / 4);
+        self.has_dropped = false;
+        let fresh = self.ages.iter_mut().rev().take_while(|(place, _)| *place == UNLOGGED);
+        fresh.for_each(|age| age.0 = place);
+    }
+
+    fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
+        self.watermark = take(&mut delta)?;
+        while !delta.is_empty() {
+            self.insert(&Entry::take(&mut delta)?, place);
+        }
+        // Survivors stay where they are: the task writes them again, and that frees the chunk.
+        while let Some(number) = self.next_review() {
+            self.purge(number);
+            let Chunk { bytes, generation, .. } = &self.chunks[number as usize];
+            if let Some(last) = entries(bytes).map(|(_, entry)| entry.expiry).max() {
+                self.reviews.push(Reverse((last, ChunkId { number, generation: *generation })));
+            }
+        }
+        self.oldest();
+        Ok(())
+    }
+
+    fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    fn oldest(&mut self) -> Option<u64> {
+        loop {
+            let &(place, id) = self.ages.front()?;
+            if self.is_current(id) {
+                return Some(place).filter(|&place| place != UNLOGGED);
+            }
+            self.ages.pop_front();
+        }
+    }
+
+    fn renew_oldest(&mut self) -> usize {
+        let before = self.delta.len();
+        if self.oldest().is_some() {
+            self.retire(self.ages[0].1.number);
+        }
+        self.delta.len() - before
+    }
+
+    /// Left alone, entries expire, so renewing them early is mostly wasted.
+    fn patience(&self) -> u64 {
+        4
+    }
+}

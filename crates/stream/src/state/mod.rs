@@ -1,0 +1,53 @@
+//! State: kept in memory, and made durable by the deltas that ride in markers.
+//!
+//! There is no separate snapshot. Every live entry has been written whole at some *place* in the
+//! task's changelog (a count of bytes from its start), so the changelog from the oldest such place
+//! is the snapshot. The [`Changelog`] keeps that stretch short by having the oldest entries
+//! written again, a few with each marker.
+
+mod agenda;
+mod changelog;
+mod expiring;
+mod index;
+mod table;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+pub(crate) use agenda::Agenda;
+pub(crate) use changelog::Changelog;
+pub(crate) use expiring::Arena;
+pub use expiring::Expiring;
+pub use table::Table;
+
+use crate::encoding::Misfit;
+
+/// A store, as both its operator and the task's changelog hold it.
+pub(crate) type SharedStore = Rc<RefCell<dyn Store>>;
+
+/// State that can be rebuilt from its deltas, starting at any place up to [`Store::oldest`].
+pub(crate) trait Store {
+    /// Roughly how long the next delta is. Zero only if nothing has changed.
+    fn pending_bytes(&self) -> usize;
+
+    /// Writes what has changed since the last delta. The marker will be at `place`.
+    fn write_delta(&mut self, place: u64, out: &mut Vec<u8>);
+
+    /// Applies a delta that was logged at `place`.
+    fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), Misfit>;
+
+    /// Called after the last delta is applied, before the first change is made.
+    fn resume(&mut self) {}
+
+    /// What it would take to log every live entry.
+    fn live_bytes(&self) -> u64;
+
+    /// The earliest place that a live entry depends on.
+    fn oldest(&mut self) -> Option<u64>;
+
+    /// Has the oldest entries go in the next delta, and says how many bytes that adds.
+    fn renew_oldest(&mut self) -> usize;
+
+    /// How many times the task's live state may be logged after an entry before it is renewed.
+    fn patience(&self) -> u64;
+}

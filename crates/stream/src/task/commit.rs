@@ -1,0 +1,94 @@
+//! When a task marks.
+//!
+//! Output is marked at once, unless too many markers are in flight, so under load markers grow
+//! instead of multiplying. Mere progress is marked slowly: losing it costs only work done again.
+
+use std::time::Duration;
+
+use tagline_log::Stamp;
+
+use super::Task;
+use super::marker::Marker;
+
+/// How long progress without output waits for a marker.
+const PROGRESS_DELAY: Duration = Duration::from_millis(500);
+/// The least time between a task's watermarks.
+const WATERMARK_PERIOD: Duration = Duration::from_millis(100);
+
+pub(super) struct Cadence {
+    /// The fixed time between commits, if there is one.
+    interval: Option<Duration>,
+    /// With a fixed interval, the time of the next commit.
+    next_commit: Duration,
+    next_watermark: Duration,
+    /// Since when there have been changes that no marker has.
+    changed_at: Option<Duration>,
+    /// The task does nothing more until it has committed.
+    pub is_forced: bool,
+}
+
+impl Cadence {
+    pub fn new(interval: Option<Duration>) -> Self {
+        let (next_commit, next_watermark) = (Duration::ZERO, Duration::ZERO);
+        Self { interval, next_commit, next_watermark, changed_at: None, is_forced: false }
+    }
+}
+
+impl Task {
+    /// The next record to append, if one is due. Call it after every turn, until it gives none.
+    pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
+        if self.has_changes() {
+            self.cadence.changed_at.get_or_insert(now);
+        }
+        if !self.markers.has_queued() && self.commit_due().is_some_and(|due| due <= now) {
+            self.commit(now);
+        }
+        self.markers.poll()
+    }
+
+    /// Notes that the oldest marker in flight was saved with this stamp.
+    pub fn saved(&mut self, stamp: Stamp) {
+        self.markers.saved(stamp);
+    }
+
+    /// When it next needs a turn or has a marker, unless slices come or a marker is saved first.
+    pub fn due(&self) -> Option<Duration> {
+        self.turn_due().into_iter().chain(self.commit_due()).min()
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        self.step.outbox.state_bytes > 0 || !self.step.outbox.is_empty()
+    }
+
+    fn commit_due(&self) -> Option<Duration> {
+        if !self.markers.has_room() {
+            return None;
+        } else if self.is_blocked() {
+            return Some(Duration::ZERO);
+        }
+        let Cadence { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
+        let is_prompt = interval.is_some() || !self.step.outbox.is_empty();
+        let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
+        let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
+        changes.into_iter().chain(watermark).min().map(|due| due.max(next_commit))
+    }
+
+    fn commit(&mut self, now: Duration) {
+        let (mut outputs, cadence) = (self.step.outbox.take(), &mut self.cadence);
+        if now >= cadence.next_watermark {
+            for announcer in self.announcers.iter_mut().filter(|it| it.has_news()) {
+                outputs.push(announcer.announce());
+                cadence.next_watermark = now + WATERMARK_PERIOD;
+            }
+        }
+        if let Some(interval) = cadence.interval {
+            // On the beat, so that a driver's coarse timer does not stretch every interval.
+            let on_beat = cadence.next_commit + interval;
+            cadence.next_commit =
+                if on_beat > now { on_beat.min(now + interval) } else { now + interval };
+        }
+        (cadence.changed_at, cadence.is_forced) = (None, false);
+        self.markers.commit(&mut self.changelog, outputs);
+        self.note_commit();
+    }
+}

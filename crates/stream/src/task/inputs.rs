@@ -1,0 +1,85 @@
+//! A task's inputs, and how far it has come in each.
+//!
+//! Progress is state like any other, so a marker commits it with everything else. It is kept as an
+//! offset for each tag on each shard. A read resumes just before the last record that was touched,
+//! and whatever lies below an offset is skipped, so a commit may fall in the middle of a slice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tagline_log::{Cursor, Position, ShardId, Slice, Stamp, Tag};
+
+use crate::flow::Feed;
+use crate::state::SharedStore;
+use crate::{Table, Time};
+
+/// What a tag is to a task.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Input {
+    /// A partition of a stream.
+    Source { lane: usize, inlet: usize },
+    /// The events of the shuffle with this number.
+    Events(usize),
+    /// Its senders' watermarks.
+    Watermarks(usize),
+}
+
+/// How far a task has come in one tag on one shard.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Reached {
+    /// The first offset that has not been processed.
+    pub offset: u64,
+    /// The stamp of the last slice of which anything has.
+    pub stamp: Stamp,
+    /// A source partition's watermark.
+    pub watermark: Option<Time>,
+}
+
+pub(super) struct Inputs {
+    pub roles: FxHashMap<Tag, (Feed, Input)>,
+    /// For each feed that has tags, the slices that have been taken from the log and not finished.
+    pub queues: BTreeMap<Feed, VecDeque<Slice>>,
+    pub reached: Table<(Tag, ShardId), Reached>,
+}
+
+impl Inputs {
+    pub fn new() -> Self {
+        Self { roles: FxHashMap::default(), queues: BTreeMap::new(), reached: Table::new() }
+    }
+
+    pub fn add(&mut self, tag: Tag, feed: Feed, input: Input) {
+        self.roles.insert(tag, (feed, input));
+        self.queues.entry(feed).or_default();
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.reached.store()
+    }
+
+    pub fn tags(&self, feed: Feed) -> Vec<Tag> {
+        self.roles.iter().filter(|(_, role)| role.0 == feed).map(|(&tag, _)| tag).collect()
+    }
+
+    /// A point in the feed behind which everything has been processed.
+    pub fn cursor(&self, feed: Feed) -> Cursor {
+        let mut cursor = Cursor::default();
+        self.reached.for_each(|(tag, shard), reached| {
+            if self.roles[&tag].0 == feed {
+                cursor.advance(Position { stamp: reached.stamp.previous(), shard });
+            }
+        });
+        cursor
+    }
+
+    pub fn offer(&mut self, feed: Feed, mut slices: Vec<Slice>) {
+        // Within a record, a watermark must come after the events that it covers.
+        let records = slices.chunk_by_mut(|a, b| a.position() == b.position());
+        records.for_each(|record| record.sort_unstable_by_key(|slice| slice.tag));
+        self.queues.get_mut(&feed).expect("only the task's feeds are read").extend(slices);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.queues.values().any(|queue| !queue.is_empty())
+    }
+}

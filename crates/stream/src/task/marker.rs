@@ -1,0 +1,197 @@
+//! Markers: the records by which a task commits, and how they are read back.
+//!
+//! A commit is nearly always one marker: its outputs in their tags, and its state delta and input
+//! cursors in the changelog. One that is too large for a record is *staged*: all of it, outputs
+//! included, goes to the changelog in pieces, and counts once the last piece is saved. Its outputs
+//! are then delivered one to a marker, by this instance or the next.
+//!
+//! ```text
+//! changelog slice = WHOLE, commit | FIRST, piece | MIDDLE, piece | LAST, piece | DELIVERED
+//! pieces, joined  = commit, outputs
+//! ```
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tagline_log::{Slice, Stamp, Tag};
+
+use super::Fault;
+use crate::encoding::{Misfit, put, take};
+use crate::state::Changelog;
+
+const WHOLE: u8 = 0;
+const FIRST: u8 = 1;
+const MIDDLE: u8 = 2;
+const LAST: u8 = 3;
+const DELIVERED: u8 = 4;
+
+/// A commit over this size is staged, in pieces of this size.
+const PIECE_BYTES: usize = 2 << 20;
+/// While this many markers are unsaved, the next one only grows.
+const MAX_IN_FLIGHT: usize = 2;
+/// The changelog can be trimmed in steps of about this size.
+const CHECKPOINT_BYTES: u64 = 16 << 10;
+
+/// One slice of a marker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub tag: Tag,
+    pub count: u32,
+    pub data: Bytes,
+}
+
+/// One record. Its first part is for the changelog.
+pub(crate) type Marker = Vec<Part>;
+
+/// A task's changelog tag: what has been read from it, and what is on its way there.
+pub(super) struct Markers {
+    tag: Tag,
+    /// The place of the first slice that was replayed.
+    replayed_from: Option<u64>,
+    /// The place and pieces of a staged commit whose last piece has not been replayed.
+    staged: Option<(u64, Vec<u8>)>,
+    /// The outputs of a replayed commit that no marker has delivered.
+    undelivered: VecDeque<Part>,
+    /// The place after the last marker that is known to be saved.
+    saved_to: u64,
+    /// The kind and length of each marker that has been handed out and is not known to be saved.
+    in_flight: VecDeque<(u8, u64)>,
+    queued: VecDeque<Marker>,
+    /// The place after all of those.
+    end: u64,
+    /// The place and stamp of some saved markers at which a replay can start.
+    checkpoints: VecDeque<(u64, Stamp)>,
+}
+
+impl Markers {
+    pub fn new(tag: Tag) -> Self {
+        Self {
+            tag,
+            replayed_from: None,
+            staged: None,
+            undelivered: VecDeque::new(),
+            saved_to: 0,
+            in_flight: VecDeque::new(),
+            queued: VecDeque::new(),
+            end: 0,
+            checkpoints: VecDeque::new(),
+        }
+    }
+
+    pub fn tag(&self) -> Tag {
+        self.tag
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn is_saved_to(&self, place: u64) -> bool {
+        self.saved_to >= place
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight.len() < MAX_IN_FLIGHT
+    }
+
+    /// Takes in the changelog's next slice.
+    pub fn replay(&mut self, slice: &Slice, changelog: &mut Changelog) -> Result<(), Misfit> {
+        let place = slice.mark.bytes_before;
+        let (&kind, mut body) = slice.data.split_first().ok_or(Misfit)?;
+        self.replayed_from.get_or_insert(place);
+        self.saved_to = place;
+        self.note_saved(kind, slice.data.len() as u64, slice.mark.stamp);
+        self.end = self.saved_to;
+        // Pieces that anything else follows are from an instance that ended before its last.
+        match (kind, self.staged.take()) {
+            (WHOLE, _) => changelog.apply(place, &mut body)?,
+            (FIRST, _) => self.staged = Some((place, body.to_vec())),
+            (MIDDLE, Some((place, mut pieces))) => {
+                pieces.extend_from_slice(body);
+                self.staged = Some((place, pieces));
+            }
+            (LAST, Some((place, pieces))) => {
+                let mut whole = &[&pieces, body].concat()[..];
+                changelog.apply(place, &mut whole)?;
+                self.undelivered = take(&mut whole)?;
+            }
+            (DELIVERED, _) => drop(self.undelivered.pop_front().ok_or(Misfit)?),
+            _ => return Err(Misfit),
+        }
+        self.trim_point(changelog.needed_from());
+        Ok(())
+    }
+
+    /// Ends the replay, having checked that it started early enough.
+    pub fn resume(&mut self, changelog: &Changelog) -> Result<(), Fault> {
+        if self.replayed_from.is_some_and(|from| from > changelog.needed_from()) {
+            return Err(Fault::Lost(self.tag));
+        }
+        self.staged = None;
+        for output in std::mem::take(&mut self.undelivered) {
+            self.queue(vec![DELIVERED], [output]);
+        }
+        Ok(())
+    }
+
+    /// Queues the markers that commit `outputs` together with all changes to state.
+    pub fn commit(&mut self, changelog: &mut Changelog, outputs: Vec<Part>) {
+        let mut commit = Vec::with_capacity(changelog.pending_bytes() + 64);
+        commit.push(WHOLE);
+        changelog.write_commit(self.end, &mut commit);
+        let bytes = commit.len() + outputs.iter().map(|it| it.data.len() + 16).sum::<usize>();
+        let tags = || outputs.iter().map(|it| it.tag).collect::<BTreeSet<_>>().len();
+        if bytes <= PIECE_BYTES / 2 || bytes <= PIECE_BYTES && tags() == outputs.len() {
+            return self.queue(commit, outputs);
+        }
+        put(&mut commit, &outputs);
+        // The last byte goes alone, so that there are always a first piece and a last.
+        let (most, last) = commit[1..].split_at(commit.len() - 2);
+        for (number, piece) in most.chunks(PIECE_BYTES).enumerate() {
+            self.queue([&[if number == 0 { FIRST } else { MIDDLE }], piece].concat(), []);
+        }
+        self.queue([&[LAST], last].concat(), []);
+        outputs.into_iter().for_each(|output| self.queue(vec![DELIVERED], [output]));
+    }
+
+    fn queue(&mut self, changelog: Vec<u8>, outputs: impl IntoIterator<Item = Part>) {
+        self.end += changelog.len() as u64;
+        let own = Part { tag: self.tag, count: 1, data: changelog.into() };
+        self.queued.push_back([own].into_iter().chain(outputs).collect());
+    }
+
+    /// The next marker to append, if there is room for it.
+    pub fn poll(&mut self) -> Option<Marker> {
+        let marker = self.has_room().then(|| self.queued.pop_front())??;
+        self.in_flight.push_back((marker[0].data[0], marker[0].data.len() as u64));
+        Some(marker)
+    }
+
+    /// Notes that the oldest marker in flight was saved with this stamp.
+    pub fn saved(&mut self, stamp: Stamp) {
+        let (kind, bytes) = self.in_flight.pop_front().expect("only appended markers are saved");
+        self.note_saved(kind, bytes, stamp);
+    }
+
+    fn note_saved(&mut self, kind: u8, bytes: u64, stamp: Stamp) {
+        let last = self.checkpoints.back();
+        let is_due = last.is_none_or(|&(place, _)| self.saved_to >= place + CHECKPOINT_BYTES);
+        if is_due && matches!(kind, WHOLE | FIRST) {
+            self.checkpoints.push_back((self.saved_to, stamp));
+        }
+        self.saved_to += bytes;
+    }
+
+    /// The highest stamp that can be trimmed without losing anything from `place` on.
+    pub fn trim_point(&mut self, place: u64) -> Option<Stamp> {
+        while self.checkpoints.get(1).is_some_and(|next| next.0 <= place) {
+            self.checkpoints.pop_front();
+        }
+        self.checkpoints.front().filter(|it| it.0 <= place).map(|it| it.1.previous())
+    }
+}

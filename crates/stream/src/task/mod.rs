@@ -1,0 +1,253 @@
+//! A task: one stage of a job, for some of its partitions or keys. No I/O, and no clock.
+//!
+//! A task first [replays](Task::replay) its changelog and [resumes](Task::resume). From then on it
+//! is [offered](Task::offer) slices, processes them a [turn](Task::turn) at a time, and gives out
+//! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
+//! the log saves only a prefix of them, so processing never waits for one to be saved.
+
+mod commit;
+mod inputs;
+mod marker;
+mod outbox;
+mod pins;
+mod turn;
+mod watermarks;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_control::TaskId;
+use tagline_log::{Cursor, ShardId, Slice, Tag};
+
+use commit::Cadence;
+use inputs::{Input, Inputs};
+use marker::Markers;
+pub(crate) use marker::Part;
+pub(crate) use outbox::Outbox;
+use pins::Pinning;
+pub(crate) use pins::Pins;
+use watermarks::{Announcer, Gatherer};
+
+use crate::encoding::Misfit;
+use crate::flow::{Feed, Graph, Step};
+use crate::plan::Wiring;
+use crate::state::Changelog;
+use crate::time::Clock;
+use crate::{Definition, PlanError, Time};
+
+/// Why a task cannot go on. Nothing of the step that met it is committed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error(transparent)]
+    Misfit(#[from] Misfit),
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error("this worker's version of the job does not fit the one that was started: {0}")]
+    Reshaped(String),
+    #[error("slices of tag {0} that the task needs are no longer in the log")]
+    Lost(Tag),
+    #[error("a batch cannot be read: {0}")]
+    Batch(#[from] tagline_batch::BatchError),
+}
+
+/// One input record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin {
+    tag: Tag,
+    shard: ShardId,
+    offset: u64,
+}
+
+/// One copy of the job's graph. The first stage has one for each partition, because event time and
+/// joins are a partition's own affair. A later stage has one in all.
+struct Lane {
+    graph: Graph,
+    /// The partitions that it may write.
+    writable: Rc<[u32]>,
+    /// When its operators should next be advanced.
+    wake: Option<Duration>,
+}
+
+pub(crate) struct Task {
+    id: TaskId,
+    wiring: Rc<Wiring>,
+    lanes: Vec<Lane>,
+    step: Step,
+    inputs: Inputs,
+    announcers: Vec<Announcer>,
+    gatherers: BTreeMap<usize, Gatherer>,
+    changelog: Changelog,
+    markers: Markers,
+    cadence: Cadence,
+    pinning: Pinning,
+    /// The record that is being processed.
+    origin: Option<Origin>,
+    /// The record at which the last instance failed. What comes before it is committed first.
+    suspect: Option<Origin>,
+}
+
+impl Task {
+    /// A task with no state yet.
+    pub fn new(definition: &Definition, wiring: Rc<Wiring>, index: u32) -> Result<Self, Fault> {
+        let (stage, number) = wiring.locate(index);
+        let partitions = wiring.layout.stages[stage].partitions_of(number);
+        let mut lanes = Vec::new();
+        for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
+            let mut graph = definition.build(&wiring.job.plan.params)?;
+            if graph.shape() != wiring.layout.shape {
+                return Err(Fault::Reshaped(wiring.layout.shape.clone()));
+            }
+            graph.operators.retain(|operator| operator.0 == stage);
+            graph.stores.retain(|store| store.0 == stage);
+            lanes.push(Lane { graph, writable: writable.into(), wake: Some(Duration::ZERO) });
+        }
+
+        let mut inputs = Inputs::new();
+        for (lane, Lane { graph, writable, .. }) in lanes.iter().enumerate().filter(|_| stage == 0)
+        {
+            for (inlet, it) in graph.inlets.iter().enumerate() {
+                match wiring.job.tag(&it.stream, writable[0]) {
+                    Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
+                    None => it.clock.raise(Time::MAX),
+                }
+            }
+        }
+        let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
+        for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
+            let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
+            if it.to == stage {
+                inputs.add(wiring.events(shuffle, stage, number), it.feed, Input::Events(shuffle));
+            }
+            if let (true, Some(_)) = (it.to == stage, grain) {
+                inputs.add(tag, it.feed, Input::Watermarks(shuffle));
+                let senders = wiring.layout.stages[it.from].tasks;
+                gatherers.insert(shuffle, Gatherer::new(senders, it.received.clone()));
+            }
+            if let (true, Some(grain)) = (it.from == stage, grain) {
+                let sent = lanes.iter().map(|lane| lane.graph.shuffles[shuffle].sent.clone());
+                let (clock, announced) = (Clock::least(sent.collect()), Time::MIN);
+                announcers.push(Announcer { tag, sender: number, clock, grain, announced });
+            }
+        }
+
+        let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
+        let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|store| store.2.clone());
+        let changelog = Changelog::new(own.chain(jobs).collect());
+        let sink = |(_, stream): &(_, String)| wiring.job.tag(stream, partitions[0]).ok_or(Misfit);
+        let sinks = lanes[0].graph.sinks.iter().map(sink).collect::<Result<_, _>>()?;
+        let outbox = Outbox::new(wiring.clone(), sinks);
+        Ok(Self {
+            id: TaskId { job: wiring.job.id, index },
+            step: Step { time: Time::MIN, now: Duration::ZERO, fuel: 0, wake: None, outbox },
+            markers: Markers::new(wiring.changelog(index)),
+            cadence: Cadence::new(lanes[0].graph.marker_interval),
+            pinning: Pinning::default(),
+            origin: None,
+            suspect: None,
+            wiring,
+            lanes,
+            inputs,
+            announcers,
+            gatherers,
+            changelog,
+        })
+    }
+
+    pub fn changelog(&self) -> Tag {
+        self.markers.tag()
+    }
+
+    /// Applies the next slice of the task's changelog.
+    pub fn replay(&mut self, slice: &Slice) -> Result<(), Fault> {
+        Ok(self.markers.replay(slice, &mut self.changelog)?)
+    }
+
+    /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
+    pub fn resume(&mut self, suspect: Option<Origin>) -> Result<(), Fault> {
+        self.markers.resume(&self.changelog)?;
+        self.changelog.resume();
+        self.gatherers.values_mut().for_each(Gatherer::resume);
+        self.inputs.reached.for_each(|(tag, _), reached| {
+            if let (Some(watermark), (_, Input::Source { lane, inlet })) =
+                (reached.watermark, self.inputs.roles[&tag])
+            {
+                self.lanes[lane].graph.inlets[inlet].clock.raise(watermark);
+            }
+        });
+        self.suspect = suspect;
+        Ok(())
+    }
+
+    pub fn feeds(&self) -> impl Iterator<Item = Feed> {
+        self.inputs.queues.keys().copied()
+    }
+
+    /// The tags of a feed, and where to go on reading them. Slices may be offered again.
+    pub fn subscription(&self, feed: Feed) -> (Vec<Tag>, Cursor) {
+        (self.inputs.tags(feed), self.inputs.cursor(feed))
+    }
+
+    /// Whether it has finished all that it was offered of this feed.
+    pub fn wants(&self, feed: Feed) -> bool {
+        self.inputs.queues[&feed].is_empty()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.inputs.has_backlog()
+    }
+
+    /// Hands it the feed's next slices. A record's slices must come together.
+    pub fn offer(&mut self, feed: Feed, slices: Vec<Slice>) {
+        self.inputs.offer(feed, slices);
+    }
+
+    /// The tags that it shuffles to.
+    pub fn destinations(&self) -> Vec<Tag> {
+        let (stage, _) = self.wiring.locate(self.id.index);
+        let shuffles = self.lanes[0].graph.shuffles.iter().enumerate();
+        let events = shuffles.filter(|(_, it)| it.from == stage).flat_map(|(shuffle, it)| {
+            let tasks = 0..self.wiring.layout.stages[it.to].tasks;
+            tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
+        });
+        events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
+    }
+
+    /// The first unprocessed offset of each input, on each shard that is known to have some of it.
+    pub fn offsets(&self) -> BTreeMap<(Tag, ShardId), u64> {
+        let mut offsets: BTreeMap<_, _> =
+            self.inputs.roles.keys().map(|&tag| ((tag, tag.anchor()), 0)).collect();
+        self.inputs.reached.for_each(|input, reached| offsets.extend([(input, reached.offset)]));
+        offsets
+    }
+
+    /// The least watermark that matters among its inputs, and which input has it.
+    pub fn watermark(&self) -> Option<(Time, String)> {
+        let clock = |input| match input {
+            Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
+            Input::Watermarks(shuffle) => Some(&self.lanes[0].graph.shuffles[shuffle].received),
+            Input::Events(_) => None,
+        };
+        let clocks =
+            self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
+        let heeded = clocks.filter(|(clock, _)| clock.grain().is_some());
+        let (time, tag) = heeded.map(|(clock, tag)| (clock.get(), tag)).min()?;
+        Some((time, self.name_of(tag)))
+    }
+
+    /// The record that was being processed when the task failed, and how to say so.
+    pub fn culprit(&self) -> Option<(Origin, String)> {
+        self.origin.map(|it| (it, format!("{} offset {}", self.name_of(it.tag), it.offset)))
+    }
+
+    fn name_of(&self, tag: Tag) -> String {
+        match self.inputs.roles[&tag].1 {
+            Input::Source { lane, inlet } => {
+                format!("{} partition {}", self.lanes[lane].graph.inlets[inlet].stream, tag.index())
+            }
+            Input::Events(shuffle) | Input::Watermarks(shuffle) => {
+                format!("shuffle {shuffle} (tag {tag})")
+            }
+        }
+    }
+}

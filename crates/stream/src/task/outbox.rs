@@ -1,0 +1,129 @@
+//! What a task has made since its last marker: a slice in the making for each tag.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tagline_batch::BatchBuilder;
+use tagline_log::Tag;
+
+use super::marker::Part;
+use crate::Time;
+use crate::encoding::partition_hash;
+use crate::plan::Wiring;
+
+/// A task takes no more input once its next marker is about this large.
+const FULL_BYTES: usize = 256 << 10;
+/// A slice takes nothing more once it is this large. Only one enormous step can get it there.
+const SLICE_BYTES: usize = 1 << 20;
+/// One record or event must leave room in a marker for a slice's worth of others.
+const MAX_ITEM_BYTES: usize = 4 << 20;
+
+pub(crate) struct Outbox {
+    wiring: Rc<Wiring>,
+    /// A partition 0 tag for each sink, on the task's home shard.
+    sinks: Vec<Tag>,
+    partitions: u32,
+    /// The partitions that what is being run may write, in order.
+    pub(super) writable: Rc<[u32]>,
+    batches: BTreeMap<Tag, BatchBuilder>,
+    shuffled: BTreeMap<Tag, (u32, Vec<u8>)>,
+    /// Slices that were full, oldest first.
+    closed: Vec<Part>,
+    bytes: usize,
+    /// What the next marker's state delta is expected to add.
+    pub(super) state_bytes: usize,
+}
+
+impl Outbox {
+    pub(super) fn new(wiring: Rc<Wiring>, sinks: Vec<Tag>) -> Self {
+        Self {
+            partitions: wiring.layout.stages[0].partitions(),
+            wiring,
+            sinks,
+            writable: Rc::new([]),
+            batches: BTreeMap::new(),
+            shuffled: BTreeMap::new(),
+            closed: Vec::new(),
+            bytes: 0,
+            state_bytes: 0,
+        }
+    }
+
+    /// A number that stays with the lane that is being run, and differs between lanes.
+    pub fn lane(&self) -> u32 {
+        self.writable[0]
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.bytes + self.state_bytes >= FULL_BYTES
+    }
+
+    /// Adds a record to a partition of the stream of sink number `sink`.
+    pub fn write(&mut self, sink: usize, time: Time, key: Option<&[u8]>, value: &[u8]) {
+        let partition = match (&self.writable[..], key) {
+            (writable @ [_, _, ..], Some(key)) => {
+                let hash = partition_hash(key);
+                let at = writable.binary_search(&(hash % self.partitions));
+                writable[at.unwrap_or(hash as usize % writable.len())]
+            }
+            (writable, _) => writable[0],
+        };
+        let tag = Tag::local(self.sinks[sink].anchor(), self.sinks[sink].space(), partition);
+        let batch = self.batches.entry(tag).or_default();
+        let before = batch.size();
+        batch.push(time.max(0), key, Some(value));
+        self.bytes += checked(batch.size() - before);
+        if batch.size() >= SLICE_BYTES {
+            self.closed.extend(self.batches.remove_entry(&tag).map(batch_part));
+        }
+    }
+
+    /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has `hash`.
+    pub fn send(
+        &mut self,
+        shuffle: usize,
+        to: usize,
+        hash: u32,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let tag = self.wiring.events(shuffle, to, self.wiring.layout.stages[to].task_for(hash));
+        let (count, events) =
+            self.shuffled.entry(tag).or_insert_with(|| (0, Vec::with_capacity(256)));
+        let before = events.len();
+        encode(events);
+        *count += 1;
+        self.bytes += checked(events.len() - before);
+        if events.len() >= SLICE_BYTES {
+            self.closed.extend(self.shuffled.remove_entry(&tag).map(shuffle_part));
+        }
+    }
+
+    /// Everything, with each tag's parts in order.
+    pub(super) fn take(&mut self) -> Vec<Part> {
+        let mut parts = std::mem::take(&mut self.closed);
+        parts.extend(std::mem::take(&mut self.batches).into_iter().map(batch_part));
+        parts.extend(std::mem::take(&mut self.shuffled).into_iter().map(shuffle_part));
+        (self.bytes, self.state_bytes) = (0, 0);
+        parts
+    }
+}
+
+fn checked(bytes: usize) -> usize {
+    assert!(bytes <= MAX_ITEM_BYTES, "an event of {bytes} bytes is over the limit of 4 MiB");
+    bytes
+}
+
+fn batch_part((tag, mut batch): (Tag, BatchBuilder)) -> Part {
+    let (count, mut data) = (batch.count(), Vec::new());
+    batch.finish(None, &mut data);
+    Part { tag, count, data: data.into() }
+}
+
+fn shuffle_part((tag, (count, events)): (Tag, (u32, Vec<u8>))) -> Part {
+    Part { tag, count, data: events.into() }
+}

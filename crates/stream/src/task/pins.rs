@@ -1,0 +1,80 @@
+//! What a task lets the log forget.
+//!
+//! Pins are worked out at a commit, and given out a whole sweep after that commit was saved. So
+//! they are safe whoever runs the task next, and a standby that is a little behind is not cut off.
+
+use std::collections::BTreeMap;
+
+use tagline_control::TaskId;
+use tagline_log::{HolderId, ShardId, Stamp, Tag};
+
+use super::Task;
+use super::inputs::Input;
+
+/// Holds to place, and then trims to make.
+#[derive(Default)]
+pub(crate) struct Pins {
+    pub holds: Vec<(ShardId, HolderId, Tag, Stamp)>,
+    pub trims: Vec<(ShardId, Tag, Stamp)>,
+}
+
+#[derive(Default)]
+pub(super) struct Pinning {
+    /// Pins, with the place in the changelog up to which markers must be saved first.
+    prepared: Option<(u64, Pins)>,
+    /// The place at which pins were last prepared.
+    prepared_at: Option<u64>,
+    /// Pins are to be prepared at the next commit.
+    is_wanted: bool,
+}
+
+impl Task {
+    /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
+    pub fn sweep(&mut self) -> Option<Pins> {
+        let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
+        let has_moved = self.pinning.prepared_at != Some(self.markers.end());
+        self.pinning.is_wanted = has_moved && self.pinning.prepared.is_none();
+        if !self.has_changes() {
+            self.note_commit();
+        }
+        ready.map(|(_, pins)| pins)
+    }
+
+    /// Called when all that the task has done is in markers.
+    pub(super) fn note_commit(&mut self) {
+        if std::mem::take(&mut self.pinning.is_wanted) {
+            self.pinning.prepared_at = Some(self.markers.end());
+            self.pinning.prepared = Some((self.markers.end(), self.pins()));
+        }
+    }
+
+    fn pins(&mut self) -> Pins {
+        let (stage, number) = self.wiring.locate(self.id.index);
+        let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
+        let mut pins = Pins::default();
+        self.inputs.reached.for_each(|(tag, shard), _| {
+            let (feed, input) = self.inputs.roles[&tag];
+            let stamp = cursors[&feed].on(shard);
+            if !matches!(input, Input::Events(_)) {
+                pins.holds.push((shard, self.id.holder(), tag, stamp));
+            }
+            match input {
+                // The stream's retention trims it, and the hold keeps that behind the job.
+                Input::Source { .. } => {}
+                Input::Events(_) => pins.trims.push((shard, tag, stamp)),
+                // The first reader trims for all, having made sure that each of them has a hold.
+                Input::Watermarks(_) if number == 0 => {
+                    let others = (1..self.wiring.layout.stages[stage].tasks)
+                        .map(|other| TaskId { index: self.id.index + other, ..self.id });
+                    pins.holds.extend(others.map(|it| (shard, it.holder(), tag, Stamp::ZERO)));
+                    pins.trims.push((shard, tag, stamp));
+                }
+                Input::Watermarks(_) => {}
+            }
+        });
+        let (tag, stamp) =
+            (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
+        pins.trims.extend(stamp.map(|stamp| (tag.anchor(), tag, stamp)));
+        pins
+    }
+}

@@ -1,0 +1,125 @@
+//! A turn: a fraction of a millisecond of one task's work, after which others get theirs.
+
+use std::time::Duration;
+
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::Slice;
+
+use super::inputs::{Input, Reached};
+use super::{Fault, Origin, Task};
+use crate::flow::Feed;
+use crate::{Message, Time};
+
+/// The events of each feed that one turn takes, and the least that it does for event time.
+const TURN_FUEL: usize = 512;
+/// What a feed gets while event time has work left over, which thus cannot pile up without bound.
+const RATIONED_FUEL: usize = 32;
+/// Going on with a batch means unpacking it again, so it is not cut into more turns than this.
+const BATCH_TURNS: usize = 4;
+
+impl Task {
+    /// Processes some of what it was offered, then some of what event time has made due.
+    pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), Fault> {
+        self.step.now = now;
+        let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
+        let mut events = 0;
+        for feed in [Feed::Ordered, Feed::Ahead, Feed::Bulk] {
+            self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
+            while self.step.fuel > 0
+                && !self.is_blocked()
+                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(|it| it.pop_front())
+            {
+                let (done, is_finished) = self.consume(&slice, unpacker)?;
+                (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
+                if !is_finished {
+                    self.inputs.queues.entry(feed).or_default().push_front(slice);
+                }
+            }
+        }
+        self.origin = None;
+        self.step.fuel = TURN_FUEL + 4 * events;
+        for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
+            self.step.outbox.writable.clone_from(&lane.writable);
+            lane.graph.operators.iter().for_each(|it| it.1.borrow_mut().advance(&mut self.step));
+            lane.wake = self.step.wake.take();
+        }
+        self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        Ok(())
+    }
+
+    /// When it next has work for a turn, if it is offered nothing more.
+    pub(super) fn turn_due(&self) -> Option<Duration> {
+        match (self.is_blocked(), self.inputs.has_backlog()) {
+            (true, _) => None,
+            (false, true) => Some(Duration::ZERO),
+            (false, false) => self.lanes.iter().filter_map(|lane| lane.wake).min(),
+        }
+    }
+
+    /// Whether markers have to go out before it does any more.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
+    }
+
+    /// Processes the part of a slice that is new, or a start of that. Gives how many events that
+    /// was, and whether it came to the end.
+    fn consume(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<(usize, bool), Fault> {
+        let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
+        let input = self.inputs.roles[&tag].1;
+        // A stream may have been trimmed before the job started. Nothing else may have a gap.
+        let unread = if let Input::Source { .. } = input { mark.offset } else { 0 };
+        let start = self.inputs.reached.get(&(tag, shard)).map_or(unread, |it| it.offset);
+        if start >= mark.end_offset() {
+            return Ok((0, true));
+        } else if start < mark.offset {
+            return Err(Fault::Lost(tag));
+        }
+        let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
+        let mut end = mark.end_offset().min(start + most as u64);
+        let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
+        if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start) {
+            (end, self.cadence.is_forced) = (suspect.offset, true);
+        }
+
+        let lane = &mut self.lanes[if let Input::Source { lane, .. } = input { lane } else { 0 }];
+        lane.wake = Some(Duration::ZERO);
+        let (step, origin) = (&mut self.step, &mut self.origin);
+        step.outbox.writable.clone_from(&lane.writable);
+        let (mut offset, mut watermark) = (start, None);
+        *origin = Some(Origin { tag, shard, offset });
+        match input {
+            Input::Source { inlet, .. } => {
+                let inlet = &mut lane.graph.inlets[inlet];
+                let (partition, logged) = (tag.index(), mark.logged_ms as Time);
+                let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
+                records
+                    .by_ref()
+                    .take((start - mark.offset) as usize)
+                    .try_for_each(|it| it.map(drop))?;
+                while offset < end && !step.outbox.is_full() {
+                    *origin = Some(Origin { tag, shard, offset });
+                    let record = records.next().ok_or(Fault::Lost(tag))??;
+                    let (key, value) = (record.key, record.value);
+                    (inlet.push)(step, &Message { key, value, partition, offset, logged });
+                    offset += 1;
+                }
+                watermark = Some(inlet.clock.get()).filter(|&time| time > Time::MIN);
+            }
+            Input::Events(shuffle) => {
+                let (shuffle, mut events) = (&mut lane.graph.shuffles[shuffle], &slice.data[..]);
+                (mark.offset..start).try_for_each(|_| (shuffle.receive)(None, &mut events))?;
+                while offset < end && !step.outbox.is_full() {
+                    *origin = Some(Origin { tag, shard, offset });
+                    (shuffle.receive)(Some(step), &mut events)?;
+                    offset += 1;
+                }
+            }
+            Input::Watermarks(shuffle) => {
+                self.gatherers.get_mut(&shuffle).expect("made together").receive(&slice.data)?;
+                offset += 1;
+            }
+        }
+        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp: mark.stamp, watermark });
+        Ok(((offset - start) as usize, offset == mark.end_offset()))
+    }
+}

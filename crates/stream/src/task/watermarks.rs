@@ -1,0 +1,87 @@
+//! Watermarks across a shuffle.
+//!
+//! A sender puts one slice in a tag that all receivers read, in the marker that has the last of
+//! the events that it covers or a later one. Receivers read that tag together with their events,
+//! so it never overtakes them. It is sent only when it passes a time that matters downstream.
+//!
+//! ```text
+//! slice = sender, watermark
+//! ```
+
+use std::collections::BTreeMap;
+
+use tagline_log::Tag;
+
+use super::marker::Part;
+use crate::encoding::{Misfit, put, take};
+use crate::state::SharedStore;
+use crate::time::{Clock, floor};
+use crate::{Table, Time};
+
+/// One task's watermark for one shuffle. It is not saved: a new instance just says it again.
+pub(super) struct Announcer {
+    pub tag: Tag,
+    /// The task's number in its stage.
+    pub sender: u32,
+    /// The least of its lanes' clocks.
+    pub clock: Clock,
+    pub grain: Time,
+    pub announced: Time,
+}
+
+impl Announcer {
+    pub fn has_news(&self) -> bool {
+        floor(self.clock.get(), self.grain) > self.announced
+    }
+
+    pub fn announce(&mut self) -> Part {
+        self.announced = floor(self.clock.get(), self.grain);
+        let mut data = Vec::new();
+        put(&mut data, &(self.sender, self.announced));
+        Part { tag: self.tag, count: 1, data: data.into() }
+    }
+}
+
+/// The watermarks of all senders of one shuffle, and the clock that shows the least of them.
+pub(super) struct Gatherer {
+    senders: u32,
+    latest: Table<u32, Time>,
+    /// How many senders are at each watermark.
+    census: BTreeMap<Time, u32>,
+    clock: Clock,
+}
+
+impl Gatherer {
+    pub fn new(senders: u32, clock: Clock) -> Self {
+        Self { senders, latest: Table::new(), census: BTreeMap::new(), clock }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.latest.store()
+    }
+
+    pub fn resume(&mut self) {
+        let mut known = Vec::new();
+        self.latest.for_each(|_, &watermark| known.push(watermark));
+        self.census.insert(Time::MIN, self.senders);
+        known.into_iter().for_each(|watermark| self.shift(Time::MIN, watermark));
+    }
+
+    pub fn receive(&mut self, mut slice: &[u8]) -> Result<(), Misfit> {
+        let (sender, watermark): (u32, Time) = take(&mut slice)?;
+        let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
+        if watermark > before {
+            self.latest.insert(&sender, watermark);
+            self.shift(before, watermark);
+        }
+        Ok(())
+    }
+
+    fn shift(&mut self, from: Time, to: Time) {
+        *self.census.entry(to).or_default() += 1;
+        match self.census.remove(&from) {
+            Some(count @ 2..) => drop(self.census.insert(from, count - 1)),
+            _ => self.clock.raise(*self.census.keys().next().expect("one was just added")),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! A task that has its state: feeding it from the log, and appending its markers.
+
+use std::time::Duration;
+
+use tagline_batch::Unpacker;
+use tagline_log::{AppendError, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey};
+
+use super::link::Link;
+use crate::flow::Feed;
+use crate::task::{Fault, Task};
+
+/// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
+const WINDOW_BYTES: usize = 512 << 10;
+
+struct Reading {
+    feed: Feed,
+    read: ReadKey,
+    /// Whether it started at the task's cursor, and not at the oldest slices retained.
+    is_resumed: bool,
+}
+
+pub(super) struct Live {
+    readings: Vec<Reading>,
+}
+
+impl Live {
+    pub fn open(link: &mut Link<'_>, task: &Task) -> Self {
+        Self { readings: task.feeds().map(|feed| subscribe(link, task, feed, true)).collect() }
+    }
+
+    pub fn turn(
+        &mut self,
+        now: Duration,
+        link: &mut Link<'_>,
+        task: &mut Task,
+        writer: WriterKey,
+        unpacker: &mut Unpacker,
+    ) -> Result<(), Fault> {
+        self.refill(link, task)?;
+        task.turn(now, unpacker)?;
+        while let Some(marker) = task.poll_marker(now) {
+            let mut record = Record::new();
+            marker.into_iter().for_each(|part| record.push(part.tag, part.count, part.data));
+            // If the writer has ended, the event that says so is on its way.
+            if let Err(AppendError::Invalid(error)) = link.session.append(writer, record) {
+                unreachable!("a marker is always a sound record, but {error}");
+            }
+        }
+        self.refill(link, task)
+    }
+
+    fn refill(&mut self, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
+        for reading in &mut self.readings {
+            if !task.wants(reading.feed) {
+                continue;
+            }
+            match link.session.take(reading.read) {
+                Ok(batch) => batch.into_iter().for_each(|it| task.offer(reading.feed, it.slices)),
+                // One cursor covers many tags, and some may have been trimmed before the job
+                // started. The task skips what it has had, and notices a real gap by its offsets.
+                Err(_) if reading.is_resumed => {
+                    link.close_read(reading.read);
+                    *reading = subscribe(link, task, reading.feed, false);
+                }
+                Err(ReadError::Trimmed(tag)) => return Err(Fault::Lost(tag)),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn close(self, link: &mut Link<'_>) {
+        self.readings.into_iter().for_each(|reading| link.close_read(reading.read));
+    }
+}
+
+fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> Reading {
+    let (tags, cursor) = task.subscription(feed);
+    let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
+    let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
+    let spec = ReadSpec { from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
+    Reading { feed, read: link.read(spec), is_resumed }
+}

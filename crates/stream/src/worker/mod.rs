@@ -1,0 +1,175 @@
+//! A worker's thread: many tasks taking turns on one log session. No I/O, and no clock.
+//!
+//! A task gets a turn only when the session has news for it or an alarm of its own rings, so idle
+//! tasks cost nothing. [`serve`] runs a few of these on real sockets; a simulator can run the same.
+
+mod janitor;
+mod link;
+mod live;
+mod replay;
+mod runner;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use tagline_batch::Unpacker;
+use tagline_control::{Duties, JobId, TaskId, TaskReport};
+use tagline_log::{Event, Session};
+
+use janitor::Janitor;
+use link::{Link, Owners};
+use runner::{Recipe, Runner, recipe};
+
+use crate::Definition;
+
+/// How often holds and trims are sent, and lag is measured.
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// The turns between two looks at the network.
+const TURNS_PER_CALL: usize = 16;
+
+/// Runs tasks over a [`Session`]. Equal calls give equal results.
+///
+/// Its driver passes on the controller's [duties](Worker::assign) and the session's
+/// [events](Worker::handle_event), calls [`Worker::work`] after each exchange with the network and
+/// at least every [tick](tagline_log::TICK), and sends off its [reports](Worker::poll_report).
+/// `now` is any monotonic time.
+pub struct Worker {
+    definitions: Vec<Definition>,
+    runners: BTreeMap<TaskId, Runner>,
+    owners: Owners,
+    /// Tasks that have work, in the order of their turns.
+    ready: VecDeque<TaskId>,
+    alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
+    janitor: Janitor,
+    next_sweep: Duration,
+    /// The last report that was queued for each task.
+    reported: BTreeMap<TaskId, TaskReport>,
+    reports: BTreeMap<TaskId, TaskReport>,
+    unpacker: Unpacker,
+}
+
+impl Worker {
+    /// A worker that can run these kinds of job, and has no duties yet.
+    pub fn new(definitions: &[Definition]) -> Self {
+        Self {
+            definitions: definitions.to_vec(),
+            runners: BTreeMap::new(),
+            owners: Owners::default(),
+            ready: VecDeque::new(),
+            alarms: BinaryHeap::new(),
+            janitor: Janitor::default(),
+            next_sweep: Duration::ZERO,
+            reported: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            unpacker: Unpacker::new(),
+        }
+    }
+
+    /// Makes `duties` all that it does.
+    pub fn assign(&mut self, session: &mut Session, duties: &Duties) {
+        let owners = &mut self.owners;
+        for (task, mut runner) in
+            self.runners.extract_if(.., |it, _| !duties.tasks.contains_key(it))
+        {
+            runner.stop(&mut Link { session, owners, task });
+            self.reported.remove(&task);
+            self.reports.remove(&task);
+        }
+        let mut recipes = BTreeMap::<JobId, Recipe>::new();
+        for (&task, &duty) in &duties.tasks {
+            match self.runners.get_mut(&task) {
+                Some(runner) if runner.duty() == duty => continue,
+                Some(runner) => {
+                    runner.reassign(&mut Link { session, owners: &mut self.owners, task }, duty)
+                }
+                None => {
+                    let make = || recipe(&self.definitions, &duties.jobs[&task.job]);
+                    let recipe = recipes.entry(task.job).or_insert_with(make).clone();
+                    self.runners.insert(task, Runner::new(recipe, duty));
+                }
+            }
+            self.reported.remove(&task);
+            self.reports.remove(&task);
+            self.wake(task);
+        }
+    }
+
+    /// Takes an event of the session. It ignores those that are not its own.
+    pub fn handle_event(&mut self, now: Duration, session: &mut Session, event: &Event) {
+        if let Some(task) = self.owners.of(event) {
+            let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
+            runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
+            self.wake(task);
+        } else if let Event::Answered { call, result } = event {
+            let ends = self.janitor.handle_answer(*call, result, session);
+            for ends in ends.chunk_by(|a, b| a.task == b.task) {
+                self.runners.get_mut(&ends[0].task).into_iter().for_each(|it| it.measure_lag(ends));
+                self.review(ends[0].task);
+            }
+        }
+    }
+
+    /// Gives some tasks a turn, and says whether there is more to do at once.
+    pub fn work(&mut self, now: Duration, session: &mut Session) -> bool {
+        while let Some(&Reverse((at, task))) = self.alarms.peek().filter(|it| it.0.0 <= now) {
+            self.alarms.pop();
+            if self
+                .runners
+                .get_mut(&task)
+                .is_some_and(|it| it.alarm.take_if(|it| *it == at).is_some())
+            {
+                self.wake(task);
+            }
+        }
+        if now >= self.next_sweep {
+            self.sweep(now, session);
+        }
+        for _ in 0..TURNS_PER_CALL {
+            let Some(task) = self.ready.pop_front() else { break };
+            let Some(runner) = self.runners.get_mut(&task) else { continue };
+            runner.is_queued = false;
+            let link = &mut Link { session, owners: &mut self.owners, task };
+            match runner.turn(now, link, &mut self.unpacker) {
+                Some(due) if due <= now => self.wake(task),
+                Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
+                    runner.alarm = Some(due);
+                    self.alarms.push(Reverse((due, task)));
+                }
+                _ => {}
+            }
+            self.review(task);
+        }
+        !self.ready.is_empty()
+    }
+
+    /// The next task whose report has changed.
+    pub fn poll_report(&mut self) -> Option<(TaskId, TaskReport)> {
+        self.reports.pop_first()
+    }
+
+    fn wake(&mut self, task: TaskId) {
+        if self.runners.get_mut(&task).is_some_and(|it| !std::mem::replace(&mut it.is_queued, true))
+        {
+            self.ready.push_back(task);
+        }
+    }
+
+    fn review(&mut self, task: TaskId) {
+        let Some(report) = self.runners.get(&task).map(Runner::report) else { return };
+        if self.reported.get(&task) != Some(report) {
+            self.reported.insert(task, report.clone());
+            self.reports.insert(task, report.clone());
+        }
+    }
+
+    fn sweep(&mut self, now: Duration, session: &mut Session) {
+        self.next_sweep = now + SWEEP_PERIOD;
+        for task in self.runners.keys().copied().collect::<Vec<_>>() {
+            let runner = self.runners.get_mut(&task).expect("just listed");
+            runner.sweep(now, task, &mut self.janitor);
+            self.review(task);
+        }
+        self.janitor.start(session);
+    }
+}

@@ -1,0 +1,81 @@
+//! Reading a task's changelog into it: for ever as a standby, or up to a fence to take over.
+
+use std::collections::VecDeque;
+
+use tagline_log::{Cursor, Position, ReadKey, ReadSpec, Slice, Source, Stamp, Start, Tag};
+
+use super::link::Link;
+use crate::task::{Fault, Task};
+
+/// How much of a changelog one turn applies.
+const TURN_BYTES: usize = 128 << 10;
+const WINDOW_BYTES: usize = 4 << 20;
+
+pub(super) struct Replay {
+    tag: Tag,
+    read: Option<ReadKey>,
+    queue: VecDeque<Slice>,
+    /// The last marker that was applied.
+    applied: Option<Position>,
+    /// The read has given all that it was asked for.
+    has_ended: bool,
+}
+
+impl Replay {
+    pub fn new(tag: Tag) -> Self {
+        Self { tag, read: None, queue: VecDeque::new(), applied: None, has_ended: false }
+    }
+
+    pub fn applied(&self) -> Option<Position> {
+        self.applied
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.has_ended && self.queue.is_empty()
+    }
+
+    /// Goes on from what has been applied. At first that is the oldest marker that is retained,
+    /// which is never later than the last commit needs.
+    pub fn read(&mut self, link: &mut Link<'_>, through: Option<Stamp>, source: Source) {
+        self.close(link);
+        self.has_ended = through.is_some_and(|it| it <= self.applied.unwrap_or_default().stamp);
+        let from = self.applied.map_or(Start::Earliest, |it| Start::After(Cursor::after(it)));
+        let spec = ReadSpec {
+            from,
+            through,
+            source,
+            window_bytes: WINDOW_BYTES,
+            ..ReadSpec::new([self.tag])
+        };
+        self.read = (!self.has_ended).then(|| link.read(spec));
+    }
+
+    /// Applies a turn's worth. Fails if a standby fell so far behind that there is a gap.
+    pub fn turn(&mut self, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
+        let mut bytes = 0;
+        while self.refill(link)? && bytes < TURN_BYTES {
+            let slice = self.queue.pop_front().expect("just refilled");
+            task.replay(&slice)?;
+            (bytes, self.applied) = (bytes + slice.weight(), Some(slice.position()));
+        }
+        Ok(())
+    }
+
+    fn refill(&mut self, link: &mut Link<'_>) -> Result<bool, Fault> {
+        if let (true, Some(read)) = (self.queue.is_empty(), self.read)
+            && let Some(batch) = link.session.take(read).map_err(|_| Fault::Lost(self.tag))?
+        {
+            (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
+        }
+        Ok(self.has_backlog())
+    }
+
+    pub fn close(&mut self, link: &mut Link<'_>) {
+        self.read.take().into_iter().for_each(|read| link.close_read(read));
+        self.queue.clear();
+    }
+}

@@ -1,0 +1,330 @@
+//! One duty of a worker, from its start to its end.
+//!
+//! ```text
+//! Waiting ──► Following ──► Fencing ──► Restoring ──► Running ──► Replaced
+//!    ▲  └──────────────────────▲
+//!    └── any failure, with backoff
+//! ```
+//!
+//! A takeover fences *first*, and then restores exactly through the last marker before the fence,
+//! so nothing that an earlier instance does can be missed or come later.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_batch::Unpacker;
+use tagline_control::{Duty, Job, Phase, TaskId, TaskReport};
+use tagline_log::{
+    Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, WriterKey,
+    WriterSpec,
+};
+
+use super::janitor::{End, Janitor};
+use super::link::Link;
+use super::live::Live;
+use super::replay::Replay;
+use crate::plan::Wiring;
+use crate::task::{Fault, Origin, Task};
+use crate::{Definition, Time};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// A task that runs this long has got over its last failure.
+const RECOVERED_AFTER: Duration = Duration::from_secs(10);
+
+/// What a job's tasks are made from, or why they cannot be.
+pub(super) type Recipe = Result<(Definition, Rc<Wiring>), String>;
+
+pub(super) fn recipe(definitions: &[Definition], job: &Arc<Job>) -> Recipe {
+    let definition = definitions.iter().find(|it| it.kind() == job.plan.kind);
+    let definition = definition.ok_or(format!("this worker cannot run {}", job.plan.kind))?;
+    Ok((*definition, Rc::new(Wiring::new(job.clone()).map_err(|error| error.to_string())?)))
+}
+
+enum State {
+    /// It has no task in memory, and makes one at this time.
+    Waiting(Duration),
+    Following(Replay, Goal),
+    Fencing(Replay),
+    /// With the last marker before the fence.
+    Restoring(Replay, Option<Position>),
+    Running(Live, Duration),
+    /// A later claim has the task, and the controller's word of it is on its way.
+    Replaced,
+}
+
+/// Where the changelog ended when a standby began, which it must reach to count as caught up.
+#[derive(Clone, Copy)]
+enum Goal {
+    Asked(CallId),
+    Known(Stamp),
+}
+
+pub(super) struct Runner {
+    recipe: Recipe,
+    duty: Duty,
+    state: State,
+    task: Option<Task>,
+    /// Outlives a failure, so that markers from before it are still saved.
+    writer: Option<WriterKey>,
+    backoff: Duration,
+    suspect: Option<Origin>,
+    /// How far each input is known to go.
+    ends: BTreeMap<(Tag, ShardId), u64>,
+    report: TaskReport,
+    /// When it is next due for a turn, if the worker has set an alarm for that.
+    pub alarm: Option<Duration>,
+    pub is_queued: bool,
+}
+
+impl Runner {
+    pub fn new(recipe: Recipe, duty: Duty) -> Self {
+        Self {
+            recipe,
+            duty,
+            state: State::Waiting(Duration::ZERO),
+            task: None,
+            writer: None,
+            backoff: FIRST_BACKOFF,
+            suspect: None,
+            ends: BTreeMap::new(),
+            report: TaskReport::default(),
+            alarm: None,
+            is_queued: false,
+        }
+    }
+
+    pub fn duty(&self) -> Duty {
+        self.duty
+    }
+
+    pub fn report(&self) -> &TaskReport {
+        &self.report
+    }
+
+    /// A standby that is told to run keeps its state. Any other change starts afresh.
+    pub fn reassign(&mut self, link: &mut Link<'_>, duty: Duty) {
+        match (self.take_state(), duty) {
+            (State::Following(replay, goal), Duty::Run { claim }) => {
+                if let Goal::Asked(call) = goal {
+                    link.cancel(call);
+                }
+                (self.duty, self.report.phase) = (duty, Phase::Restoring);
+                self.fence(link, claim, replay);
+            }
+            (state, _) => {
+                self.state = state;
+                self.stop(link);
+                *self = Self { is_queued: self.is_queued, ..Self::new(self.recipe.clone(), duty) };
+            }
+        }
+    }
+
+    /// Lets go of everything that it has in the session.
+    pub fn stop(&mut self, link: &mut Link<'_>) {
+        self.discard(link);
+        self.writer.take().into_iter().for_each(|writer| link.close_writer(writer));
+    }
+
+    fn take_state(&mut self) -> State {
+        std::mem::replace(&mut self.state, State::Replaced)
+    }
+
+    fn discard(&mut self, link: &mut Link<'_>) {
+        self.task = None;
+        if let State::Following(_, Goal::Asked(call)) = self.state {
+            link.cancel(call);
+        }
+        match self.take_state() {
+            State::Following(mut replay, _)
+            | State::Fencing(mut replay)
+            | State::Restoring(mut replay, _) => replay.close(link),
+            State::Running(live, _) => live.close(link),
+            State::Waiting(_) | State::Replaced => {}
+        }
+    }
+
+    pub fn handle_event(&mut self, now: Duration, link: &mut Link<'_>, event: &Event) {
+        match (event, &mut self.state) {
+            (Event::Saved { numbers, first, .. }, State::Running(..)) => {
+                let task = self.task.as_mut().expect("a running task is in memory");
+                (0..numbers.end - numbers.start).for_each(|it| task.saved(first.stamp.plus(it)));
+            }
+            (Event::Opened { fence, .. }, State::Fencing(_)) => {
+                let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
+                // A standby has only the last moments to fetch, and the leader has them first.
+                let source = replay.applied().map_or(Source::Follower, |_| Source::Leader);
+                replay.read(link, Some(fence.last.unwrap_or_default().stamp), source);
+                self.report.instance = fence.instance;
+                self.state = State::Restoring(replay, fence.last);
+            }
+            (Event::Ended { refusal: Refusal::Replaced, .. }, _) => {
+                tracing::info!(task = ?link.task, "replaced by a later instance");
+                self.stop(link);
+            }
+            (Event::Ended { refusal, .. }, _) => {
+                self.fail(now, link, format!("the log refused a marker: {refusal}"));
+            }
+            (Event::Answered { result, .. }, State::Following(_, goal)) => {
+                let last = match result {
+                    Ok(Answer::Tags(infos)) => infos.first().and_then(|info| info.last),
+                    _ => None,
+                };
+                *goal = Goal::Known(last.unwrap_or_default().stamp);
+            }
+            _ => {}
+        }
+    }
+
+    /// Does a little work, and says when there is more. A panic fails this task and no other.
+    pub fn turn(
+        &mut self,
+        now: Duration,
+        link: &mut Link<'_>,
+        unpacker: &mut Unpacker,
+    ) -> Option<Duration> {
+        match catch_unwind(AssertUnwindSafe(|| self.advance(now, link, unpacker))) {
+            Ok(Ok(())) => {}
+            // A standby that the task has trimmed past is only slow.
+            Ok(Err(Fault::Lost(_))) if self.is_following() => {
+                self.discard(link);
+                (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
+            }
+            Ok(Err(fault)) => self.fail(now, link, fault.to_string()),
+            Err(panic) => self.fail(now, link, format!("panicked: {}", message(&*panic))),
+        }
+        match &self.state {
+            State::Waiting(until) => Some(*until),
+            State::Following(replay, _) | State::Fencing(replay) | State::Restoring(replay, _) => {
+                replay.has_backlog().then_some(now)
+            }
+            State::Running(..) => self.task.as_ref().and_then(Task::due),
+            State::Replaced => None,
+        }
+    }
+
+    fn is_following(&self) -> bool {
+        matches!(self.state, State::Following(..) | State::Fencing(_))
+    }
+
+    fn advance(
+        &mut self,
+        now: Duration,
+        link: &mut Link<'_>,
+        unpacker: &mut Unpacker,
+    ) -> Result<(), Fault> {
+        let Some(task) = &mut self.task else {
+            let is_due = matches!(self.state, State::Waiting(until) if until <= now);
+            return if is_due { self.start(now, link) } else { Ok(()) };
+        };
+        match &mut self.state {
+            State::Following(replay, goal) => {
+                replay.turn(link, task)?;
+                let applied = replay.applied().unwrap_or_default().stamp;
+                if matches!(*goal, Goal::Known(goal) if goal <= applied) {
+                    self.report.phase = Phase::Following;
+                }
+            }
+            State::Fencing(replay) => replay.turn(link, task)?,
+            State::Restoring(replay, last) => {
+                replay.turn(link, task)?;
+                if !replay.is_over() {
+                    return Ok(());
+                } else if replay.applied() != *last {
+                    return Err(Fault::Lost(task.changelog()));
+                }
+                replay.close(link);
+                task.resume(self.suspect)?;
+                link.session.join(task.changelog().anchor(), task.destinations());
+                self.state = State::Running(Live::open(link, task), now);
+                self.report.phase = Phase::Running;
+            }
+            State::Running(live, _) => {
+                live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
+            }
+            State::Waiting(_) | State::Replaced => unreachable!("it has no task then"),
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, now: Duration, link: &mut Link<'_>) -> Result<(), Fault> {
+        let task = match self.recipe.clone() {
+            Ok((definition, wiring)) => Task::new(&definition, wiring, link.task.index)?,
+            Err(reason) => {
+                self.fail(now, link, reason);
+                return Ok(());
+            }
+        };
+        self.stop(link);
+        let (tag, mut replay) = (task.changelog(), Replay::new(task.changelog()));
+        self.task = Some(task);
+        // One that keeps failing shows as failed, and not as restoring again and again.
+        if self.report.error.is_none() {
+            self.report.phase = Phase::Restoring;
+        }
+        match self.duty {
+            Duty::Run { claim } => self.fence(link, claim, replay),
+            Duty::Standby => {
+                replay.read(link, None, Source::Follower);
+                let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
+                self.state = State::Following(replay, Goal::Asked(call));
+            }
+        }
+        Ok(())
+    }
+
+    fn fence(&mut self, link: &mut Link<'_>, claim: u64, replay: Replay) {
+        let home = self.task.as_ref().expect("it has started").changelog().anchor();
+        // Markers may use the disk's reserve, because only they let input be trimmed.
+        let spec = WriterSpec { id: link.task.writer(), home, claim, reserved: true };
+        self.writer = Some(link.open_writer(spec));
+        self.state = State::Fencing(replay);
+    }
+
+    fn fail(&mut self, now: Duration, link: &mut Link<'_>, mut error: String) {
+        let culprit = self.task.as_ref().and_then(Task::culprit);
+        if let Some((_, name)) = &culprit {
+            error = format!("at {name}: {error}");
+        }
+        tracing::error!(task = ?link.task, retry_in = ?self.backoff, "{error}");
+        self.suspect = culprit.map(|(origin, _)| origin);
+        self.discard(link);
+        self.state = State::Waiting(now + self.backoff);
+        self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        (self.report.phase, self.report.error) = (Phase::Failed, Some(error));
+    }
+
+    /// Gives the janitor this task's chores. One that has done nothing has none.
+    pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
+        let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
+        if now >= *since + RECOVERED_AFTER {
+            (self.backoff, self.report.error) = (FIRST_BACKOFF, None);
+        }
+        let pins = task.sweep();
+        if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
+            task.offsets().into_keys().for_each(|input| janitor.measure(id, input));
+            let watermark = task.watermark();
+            self.report.watermark_ms =
+                watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
+            self.report.held_by = watermark.map(|it| it.1);
+        }
+        pins.into_iter().for_each(|pins| janitor.pin(pins));
+    }
+
+    /// Takes word of where some of the task's inputs end.
+    pub fn measure_lag(&mut self, ends: &[End]) {
+        let (State::Running(..), Some(task)) = (&self.state, &self.task) else { return };
+        self.ends.extend(ends.iter().map(|end| (end.input, end.offset)));
+        let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
+        self.report.lag = task.offsets().into_iter().filter_map(behind).sum();
+    }
+}
+
+fn message(panic: &(dyn Any + Send)) -> &str {
+    let owned = || panic.downcast_ref::<String>().map(String::as_str);
+    panic.downcast_ref::<&str>().copied().or_else(owned).unwrap_or("with no message")
+}
