@@ -5,6 +5,7 @@
 //! is on the data path: with the control shard down, nothing changes, and everything goes on.
 
 mod admin;
+mod agent;
 mod attendant;
 mod catalog;
 pub mod controller;
@@ -16,6 +17,7 @@ mod report;
 pub mod status;
 
 pub use admin::{Admin, AdminError};
+pub use agent::Agent;
 pub use attendant::Attendant;
 pub use catalog::*;
 pub use edit::{Edit, Rejection};

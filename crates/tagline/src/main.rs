@@ -48,6 +48,11 @@ impl ClusterArg {
     }
 }
 
+/// How many cores this process may use, for defaults that suit the machine.
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 fn main() -> ExitCode {
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -2,6 +2,7 @@
 
 mod job;
 mod log;
+mod node;
 mod settings;
 mod status;
 mod up;
@@ -12,6 +13,8 @@ use clap::CommandFactory;
 pub enum Command {
     /// Run a whole cluster on this machine, a process for each node and worker
     Up(up::Args),
+    /// Run one log node
+    Node(node::Args),
     /// Show nodes, shards and tasks
     Status(status::Args),
     /// Start, watch and stop jobs
@@ -34,6 +37,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Up(args) => up::run(args).await,
+            Self::Node(args) => node::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,
             Self::Log(args) => log::run(args).await,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tagline_control::{Founder, genesis};
 
 use super::child::CommandLine;
+use crate::cores;
 
 const FILE: &str = "cluster.json";
 const HOST: &str = "127.0.0.1";
@@ -51,10 +52,6 @@ pub struct Shape {
     replicas: u16,
     pub workers: u16,
     racks: u16,
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Shape {

@@ -1,0 +1,189 @@
+//! Where a node's questions are answered: by the controller if the node is that, and otherwise
+//! with what the node knows for itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse};
+use tagline_log::{Client, Failure, Question, ShardId};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::office::Office;
+use super::{Leading, offer};
+use crate::controller::{Asker, TICK};
+use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
+use crate::{Catalog, Reply, Request, WorkerBeat};
+
+/// How long a beat shows that its worker is up.
+const SIGHTING: Duration = Duration::from_secs(1);
+const MAX_SIGHTINGS: usize = 20_000;
+
+pub(super) struct Desk {
+    client: Client,
+    cluster: String,
+    catalog: watch::Sender<Catalog>,
+    epoch: Instant,
+    office: Option<Office>,
+    /// Questions that the controller has yet to answer. It limits how many.
+    open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
+    askers: u64,
+    /// Each worker's last beat, by its name.
+    sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
+}
+
+impl Desk {
+    pub fn new(client: Client, cluster: &str, catalog: watch::Sender<Catalog>) -> Self {
+        Self {
+            client,
+            cluster: cluster.into(),
+            catalog,
+            epoch: Instant::now(),
+            office: None,
+            open: BTreeMap::new(),
+            askers: 0,
+            sightings: BTreeMap::new(),
+        }
+    }
+
+    /// Runs until the log stops.
+    pub async fn serve(mut self, mut questions: mpsc::Receiver<Question>, mut leading: Leading) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut term = None;
+        let mut takeover = Fuse::terminated();
+        leading.mark_changed();
+        loop {
+            tokio::select! {
+                question = questions.recv() => match question {
+                    Some(question) => self.handle(question),
+                    None => return,
+                },
+                Ok(()) = leading.changed() => {
+                    let now = leading.borrow_and_update().get(&ShardId::CONTROL).copied();
+                    if std::mem::replace(&mut term, now) != now {
+                        takeover = self.start_over(term);
+                    }
+                }
+                office = &mut takeover => self.office = Some(office),
+                saved = save(&mut self.office) => if let Err(failure) = saved {
+                    tracing::warn!(%failure, "the catalog could not be written");
+                    takeover = self.start_over(term);
+                },
+                _ = ticks.tick(), if self.office.is_some() => {
+                    // A beat that has arrived must not be judged late.
+                    for _ in 0..questions.len() {
+                        questions.try_recv().into_iter().for_each(|it| self.handle(it));
+                    }
+                    self.tick();
+                }
+            }
+            self.flush().await;
+        }
+    }
+
+    /// Stops being the controller, and sets about becoming it again if this node leads in `term`.
+    fn start_over(&mut self, term: Option<u64>) -> Fuse<BoxFuture<'static, Office>> {
+        self.office = None;
+        for (_, reply) in std::mem::take(&mut self.open) {
+            drop(reply.send(encode(&Reply::NotController)));
+        }
+        term.map_or(Fuse::terminated(), |term| {
+            Office::take(self.client.clone(), self.cluster.clone(), term, self.epoch).boxed().fuse()
+        })
+    }
+
+    fn handle(&mut self, Question { body, reply, .. }: Question) {
+        self.askers += 1;
+        let asker = Asker(self.askers);
+        match self.answer(asker, &body) {
+            Some(answer) => drop(reply.send(encode(&answer))),
+            None => drop(self.open.insert(asker, reply)),
+        }
+    }
+
+    /// The answer, unless the controller will give it later.
+    fn answer(&mut self, asker: Asker, body: &[u8]) -> Option<Reply> {
+        let now = self.epoch.elapsed();
+        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(body) };
+        let controller = self.office.as_mut().map(|office| &mut office.controller);
+        let is_controller = controller.is_some();
+        match (request, controller) {
+            (None, _) => return Some(Reply::Unreadable),
+            (Some(Request::Catalog), _) => {
+                let catalog = Box::new(self.catalog.borrow().clone());
+                return Some(Reply::Catalog { catalog, controller: is_controller });
+            }
+            (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
+            (Some(Request::Worker(beat)), controller) => {
+                controller.into_iter().for_each(|it| it.handle_worker(now, asker, &beat));
+                self.sight(asker, beat);
+            }
+            (Some(Request::Node(beat)), Some(it)) => it.handle_node(asker, &beat),
+            (Some(Request::Edit { token, edit }), Some(it)) => {
+                it.handle_edit(now, asker, token, &edit)
+            }
+            (Some(_), None) => {}
+        }
+        (!is_controller).then_some(Reply::NotController)
+    }
+
+    fn sight(&mut self, asker: Asker, beat: WorkerBeat) {
+        if self.sightings.len() >= MAX_SIGHTINGS {
+            self.sightings.clear();
+        }
+        self.sightings.insert(beat.worker.name.clone(), (Instant::now(), asker, beat));
+    }
+
+    fn sightings(&mut self) -> Sightings {
+        self.notice_hangups();
+        self.sightings.retain(|_, (at, ..)| at.elapsed() < SIGHTING);
+        let aged = |(at, _, beat): &(Instant, _, WorkerBeat)| {
+            (beat.clone(), at.elapsed().as_millis() as u64)
+        };
+        Sightings {
+            controller: self.office.is_some(),
+            catalog_version: self.catalog.borrow().version,
+            workers: self.sightings.values().map(aged).collect(),
+        }
+    }
+
+    fn tick(&mut self) {
+        self.notice_hangups();
+        if let Some(office) = &mut self.office {
+            office.controller.handle_tick(self.epoch.elapsed());
+        }
+    }
+
+    fn notice_hangups(&mut self) {
+        let Some(office) = &mut self.office else { return };
+        let closed: BTreeMap<_, _> = self.open.extract_if(.., |_, it| it.is_closed()).collect();
+        for &asker in closed.keys() {
+            office.controller.handle_hangup(self.epoch.elapsed(), asker);
+        }
+        if !closed.is_empty() {
+            self.sightings.retain(|_, (_, asker, _)| !closed.contains_key(asker));
+        }
+    }
+
+    async fn flush(&mut self) {
+        let Some(office) = &mut self.office else { return };
+        office.flush().await;
+        // First, so that whoever is told of an edit finds it in this node's catalog.
+        offer(&self.catalog, office.controller.catalog());
+        while let Some((asker, answer)) = office.controller.poll_reply() {
+            if let Some(reply) = self.open.remove(&asker) {
+                drop(reply.send(encode(&answer)));
+            }
+        }
+    }
+}
+
+async fn save(office: &mut Option<Office>) -> Result<(), Failure> {
+    match office {
+        Some(office) => office.save().await,
+        None => std::future::pending().await,
+    }
+}

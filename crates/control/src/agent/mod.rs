@@ -1,0 +1,140 @@
+//! What every log node runs beside the log.
+//!
+//! The agent follows the catalog and gives the log its topology, tells the controller that the node
+//! is alive, applies retention to the shards that the node leads, and is the controller while the
+//! node leads the control shard. With that shard down, it goes on with the catalog that it has.
+
+mod desk;
+mod office;
+mod retention;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_log::{Client, NodeId, ReadSpec, Role, Server, ShardId};
+use tokio::sync::watch;
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use crate::protocol::decode;
+use crate::{Admin, CATALOG_TAG, Catalog, Node, NodeBeat, Reply, Request};
+
+const BEAT: Duration = Duration::from_millis(500);
+/// The pause before something that needs the control shard is tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// The shards that this node leads, with their terms.
+type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
+
+/// A running agent. Dropping it stops it, and its node.
+pub struct Agent {
+    catalog: watch::Receiver<Catalog>,
+    tasks: JoinSet<()>,
+}
+
+impl Agent {
+    /// Takes charge of a node of `cluster`. The current runtime should be one that nothing keeps
+    /// busy: a slow controller is slow to replace workers.
+    ///
+    /// # Panics
+    /// If the server's questions have been taken.
+    pub fn start(mut server: Server, cluster: &str, node: Node) -> Self {
+        let questions = server.take_questions().expect("the agent answers the node's questions");
+        let (publisher, catalog) = watch::channel(Catalog::default());
+        let (client, leading) = (server.client(), server.leading());
+        let desk = desk::Desk::new(client.clone(), cluster, publisher.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(desk.serve(questions, leading.clone()));
+        tasks.spawn(follow_catalog(client.clone(), publisher.clone()));
+        tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, publisher));
+        tasks.spawn(retention::enforce(client.clone(), catalog.clone(), leading));
+        tasks.spawn(shape_log(server, client, catalog.clone()));
+        Self { catalog, tasks }
+    }
+
+    /// The newest catalog that this node has. Its version is zero until it has one.
+    pub fn catalog(&self) -> watch::Receiver<Catalog> {
+        self.catalog.clone()
+    }
+
+    /// Waits until a part of the agent has crashed, after which the node should too.
+    pub async fn failed(&mut self) -> JoinError {
+        loop {
+            if let Err(crash) = self.tasks.join_next().await.expect("some parts never end") {
+                return crash;
+            }
+        }
+    }
+}
+
+/// Publishes `catalog` if it is news.
+fn offer(publisher: &watch::Sender<Catalog>, catalog: &Catalog) {
+    if catalog.version > publisher.borrow().version {
+        publisher.send_replace(catalog.clone());
+    }
+}
+
+async fn follow_catalog(client: Client, publisher: watch::Sender<Catalog>) {
+    // A read that a trim overtakes starts again, and picks up at the next snapshot.
+    loop {
+        let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
+        while let Ok(Some(batch)) = reader.next().await {
+            for slice in batch.slices {
+                match decode(&slice.data) {
+                    Some(entry) => drop(publisher.send_if_modified(|it| it.follow(entry))),
+                    None => tracing::error!("the catalog is in a newer format; upgrade this node"),
+                }
+            }
+        }
+    }
+}
+
+async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<Catalog>) {
+    let mut version = 0;
+    while let Ok(newer) = catalog.wait_for(|it| it.topology_version() > version).await {
+        let topology = newer.topology();
+        version = topology.version;
+        client.learn(topology.clone());
+        server.set_topology(topology);
+    }
+}
+
+/// Beats for ever. While the controller cannot be reached, the other nodes are asked for their
+/// catalog in turn, since this one may have restarted with none.
+async fn beat(admin: Admin, id: NodeId, node: Node, publisher: watch::Sender<Catalog>) {
+    let mut controller = None;
+    for turn in 0.. {
+        let delivered = timeout(BEAT, send_beat(&admin, &mut controller, id, &node)).await;
+        if delivered == Ok(Some(Reply::Noted)) {
+            sleep(BEAT).await;
+            continue;
+        }
+        controller = None;
+        if publisher.borrow().version == 0 {
+            let nodes = admin.client().topology().await.nodes;
+            let peer = nodes.keys().nth(turn % nodes.len().max(1)).copied();
+            if let Some(catalog) = admin.newest_catalog(Vec::from_iter(peer)).await {
+                offer(&publisher, &catalog);
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn send_beat(
+    admin: &Admin,
+    controller: &mut Option<NodeId>,
+    id: NodeId,
+    node: &Node,
+) -> Option<Reply> {
+    let to = match *controller {
+        Some(known) => known,
+        None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
+    };
+    let status = admin.client().status(id).await.ok()?;
+    let led = status.replicas.into_iter().filter(|replica| replica.role == Role::Leader);
+    let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
+    let beat =
+        NodeBeat { id, node: node.clone(), topology_version: status.topology_version, voters };
+    admin.ask(to, &Request::Node(beat)).await
+}

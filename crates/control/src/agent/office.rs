@@ -1,0 +1,102 @@
+//! A controller's hold on the catalog's tag: taking over, appending, and trimming.
+//!
+//! Taking over is a fence and *then* a read, so the new controller starts from everything that any
+//! earlier one saved, and none of them can save more.
+
+use std::collections::VecDeque;
+
+use tagline_log::{
+    Appended, Client, Command, Failure, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
+    WriterSpec,
+};
+use tokio::time::{Instant, sleep};
+
+use super::RETRY_PAUSE;
+use crate::controller::Controller;
+use crate::protocol::decode;
+use crate::{CATALOG_TAG, Catalog, Entry, Settings};
+
+/// Job ids start at 1, so no task has this name.
+const WRITER: WriterId = WriterId(0);
+
+pub(super) struct Office {
+    pub controller: Controller,
+    client: Client,
+    writer: Writer,
+    /// Each unsaved draft's fate, and whether it is a snapshot.
+    unsaved: VecDeque<(Appended, bool)>,
+    last_snapshot: Stamp,
+}
+
+impl Office {
+    /// Becomes the controller for this term of the control shard, trying for as long as it takes.
+    /// The controller's time counts from `epoch`.
+    pub async fn take(client: Client, cluster: String, term: u64, epoch: Instant) -> Self {
+        let spec = WriterSpec { id: WRITER, home: ShardId::CONTROL, claim: term, reserved: true };
+        loop {
+            if let Ok(writer) = client.writer(spec).await
+                && let Some((catalog, last_snapshot)) = inherit(&client, &cluster, &writer).await
+            {
+                tracing::info!(term, version = catalog.version, "this node is the controller");
+                let controller = Controller::new(epoch.elapsed(), catalog);
+                return Self {
+                    controller,
+                    client,
+                    writer,
+                    unsaved: VecDeque::new(),
+                    last_snapshot,
+                };
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Appends all that the controller has drafted.
+    pub async fn flush(&mut self) {
+        while let Some(draft) = self.controller.poll_draft() {
+            let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
+            let appended = appended.expect("the controller keeps its catalog within a record");
+            self.unsaved.push_back((appended, draft.is_snapshot));
+        }
+    }
+
+    /// Waits until the next draft is saved, and tells the controller. After a failure the office
+    /// is over. Cancel-safe.
+    pub async fn save(&mut self) -> Result<(), Failure> {
+        let Some((appended, is_snapshot)) = self.unsaved.front_mut() else {
+            return std::future::pending().await;
+        };
+        let stamp = appended.await?.stamp;
+        if *is_snapshot {
+            // One more snapshot's worth is kept, so that a node a little behind can read on.
+            let kept = std::mem::replace(&mut self.last_snapshot, stamp);
+            let trim = Command::Trim(vec![(CATALOG_TAG, kept.previous())]);
+            tokio::spawn(self.client.call(ShardId::CONTROL, trim));
+        }
+        self.unsaved.pop_front();
+        self.controller.handle_saved();
+        Ok(())
+    }
+}
+
+/// The catalog as of the writer's fence, or a new cluster's if nobody ever wrote one, and the stamp
+/// of its last snapshot.
+async fn inherit(client: &Client, cluster: &str, writer: &Writer) -> Option<(Catalog, Stamp)> {
+    let Some(last) = writer.fence().last else {
+        let first = Catalog::founded(cluster, &client.topology().await, Settings::default());
+        return Some((first, Stamp::ZERO));
+    };
+    let spec = ReadSpec { through: Some(last.stamp), ..ReadSpec::new([CATALOG_TAG]) };
+    let mut reader = client.reader(spec);
+    let (mut catalog, mut snapshot) = (Catalog::default(), None);
+    while let Some(batch) = reader.next().await.ok()? {
+        for slice in batch.slices {
+            let entry = decode(&slice.data)?;
+            if matches!(entry, Entry::Snapshot(_)) {
+                snapshot = Some(slice.mark.stamp);
+            }
+            catalog.follow(entry);
+        }
+    }
+    Some((catalog, snapshot?))
+}

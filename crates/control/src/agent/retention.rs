@@ -1,0 +1,181 @@
+//! Retention: each node trims the shards that it leads.
+//!
+//! Streams are trimmed by age and size, but never past what a job still needs: the log clamps each
+//! trim to the tag's holds, and an input that its job has not yet held is left alone. What belonged
+//! to a deleted stream or a removed job is dropped whole. A catalog that is out of date misses
+//! deletions, and never invents one.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use futures::future::{join_all, try_join_all};
+use tagline_log::{Client, Command, Failure, HolderId, Mark, Seek, ShardId, Stamp, Tag, TagInfo};
+use tokio::sync::watch;
+
+use super::Leading;
+use crate::{Access, Catalog, JobId, Retention, Stream};
+
+const ROUND: Duration = Duration::from_secs(1);
+/// How many searches one shard is given at once.
+const SEEKS_AT_ONCE: usize = 128;
+
+/// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
+/// tell from it that there is nothing to search for.
+type Floors = BTreeMap<Tag, (Retention, Mark)>;
+
+pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, leading: Leading) {
+    let client = client.with_patience(3 * ROUND);
+    let mut shards: BTreeMap<ShardId, Floors> = BTreeMap::new();
+    loop {
+        tokio::time::sleep(ROUND).await;
+        let (catalog, led) = (catalog.borrow().clone(), leading.borrow().clone());
+        let data = catalog.data_shards().into_iter().filter(|shard| led.contains_key(shard));
+        shards = data.map(|shard| (shard, shards.remove(&shard).unwrap_or_default())).collect();
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let (client, catalog, now_ms) = (&client, &catalog, now.as_millis() as u64);
+        let rounds = shards.iter_mut().map(|(&shard, floors)| async move {
+            if let Err(failure) = (Round { client, catalog, shard, now_ms }).run(floors).await {
+                tracing::debug!(%shard, %failure, "retention waits for the next round");
+            }
+        });
+        join_all(rounds).await;
+    }
+}
+
+/// One look at one shard.
+struct Round<'a> {
+    client: &'a Client,
+    catalog: &'a Catalog,
+    shard: ShardId,
+    now_ms: u64,
+}
+
+/// A partition that has slices.
+struct Partition<'a> {
+    stream: &'a Stream,
+    info: &'a TagInfo,
+    last: Mark,
+    floor: Mark,
+}
+
+impl Round<'_> {
+    async fn run(&self, floors: &mut Floors) -> Result<(), Failure> {
+        let tags = self.client.list(self.shard).await?;
+        let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
+        if !releases.is_empty() {
+            self.client.call(self.shard, Command::Release(releases)).await?;
+        }
+        let dead = tags.iter().filter(|info| self.catalog.is_dead_space(info.tag.space()));
+        let mut trims: Vec<_> = dead.filter_map(|it| Some((it.tag, it.last?.stamp))).collect();
+
+        let mut partitions = Vec::new();
+        for some in tags.chunks(SEEKS_AT_ONCE) {
+            let found = try_join_all(some.iter().map(|info| self.partition(info, floors))).await?;
+            partitions.extend(found.into_iter().flatten());
+        }
+        // Tags are ordered by space first, so this brings each stream's partitions together.
+        partitions.sort_by_key(|it| it.info.tag);
+        for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
+            let cap = self.size_cap(stream);
+            for some in stream.chunks_mut(SEEKS_AT_ONCE) {
+                let ends =
+                    try_join_all(some.iter_mut().map(|it| self.raise_floor(it, cap))).await?;
+                trims.extend(some.iter().zip(ends).filter_map(|(it, end)| self.trim(it, end)));
+            }
+        }
+        *floors =
+            partitions.iter().map(|it| (it.info.tag, (it.stream.retention, it.floor))).collect();
+        if !trims.is_empty() {
+            self.client.call(self.shard, Command::Trim(trims)).await?;
+        }
+        Ok(())
+    }
+
+    fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
+        let needless = |holder| {
+            self.catalog.is_removed(JobId::of_holder(holder))
+                || self.catalog.is_dead_space(info.tag.space())
+        };
+        info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
+    }
+
+    async fn partition<'a>(
+        &'a self,
+        info: &'a TagInfo,
+        floors: &Floors,
+    ) -> Result<Option<Partition<'a>>, Failure> {
+        let (Some(stream), Some(last)) = (self.catalog.stream_in(info.tag.space()), info.last)
+        else {
+            return Ok(None);
+        };
+        let floor = match floors.get(&info.tag) {
+            Some(&(policy, floor)) if policy == stream.retention => Some(floor),
+            _ => self.client.seek(self.shard, info.tag, Seek::Stamp(Stamp::ZERO)).await?,
+        };
+        Ok(floor.map(|floor| Partition { stream, info, last, floor }))
+    }
+
+    /// The most that any of these partitions, all of one stream, may keep.
+    fn size_cap(&self, partitions: &[Partition]) -> u64 {
+        let Stream { retention, homes, .. } = partitions[0].stream;
+        let share = retention.stream_bytes.map(|bytes| {
+            let here = homes.iter().filter(|&&home| home == self.shard).count();
+            let sizes = partitions.iter().map(|it| it.info.total_bytes - it.floor.bytes_before);
+            level(sizes.collect(), (bytes / homes.len() as u64).saturating_mul(here as u64))
+        });
+        share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
+    /// Size alone never takes a partition's last slice.
+    async fn raise_floor(&self, partition: &mut Partition<'_>, cap: u64) -> Result<Stamp, Failure> {
+        let Partition { stream, info, last, floor } = partition;
+        let oldest_ms = stream.retention.ms.map_or(0, |ms| self.now_ms.saturating_sub(ms));
+        if last.logged_ms < oldest_ms {
+            *floor = *last;
+            return Ok(last.stamp);
+        }
+        let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
+        for limit in [Seek::LoggedMs(oldest_ms), Seek::BytesBefore(surplus)] {
+            if !limit.is_met_by(floor)
+                && let Some(found) = self.client.seek(self.shard, info.tag, limit).await?
+            {
+                // What came after the listing is left to the next round.
+                *floor = if found.stamp < last.stamp { found } else { *last };
+            }
+        }
+        Ok(if floor.offset == 0 { Stamp::ZERO } else { floor.stamp.previous() })
+    }
+
+    /// The trim to ask for, if it would change anything.
+    fn trim(&self, Partition { stream, info, .. }: &Partition, end: Stamp) -> Option<(Tag, Stamp)> {
+        let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
+        let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
+        let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
+        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some((info.tag, end))
+    }
+}
+
+/// The greatest size to which the larger of `sizes` can be cut for all to fit in `budget`.
+fn level(mut sizes: Vec<u64>, mut budget: u64) -> u64 {
+    sizes.sort_unstable();
+    for (left, size) in (1..=sizes.len() as u64).rev().zip(sizes) {
+        if size > budget / left {
+            return budget / left;
+        }
+        budget -= size;
+    }
+    u64::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use super::level;
+
+    #[test]
+    fn a_hot_partition_may_use_what_the_cold_ones_leave() {
+        assert_eq!(level(vec![5, 500, 5], 100), 90);
+        assert_eq!(level(vec![70, 500, 10], 100), 45);
+        assert_eq!(level(vec![5, 90, 5], 100), u64::MAX);
+    }
+}

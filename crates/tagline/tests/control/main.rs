@@ -1,0 +1,8 @@
+//! The control plane and the command line, on real processes.
+
+mod nodes;
+mod raw_log;
+mod retention;
+mod rig;
+mod up;
+mod workers;

@@ -1,0 +1,138 @@
+use std::process::Command;
+
+use futures::{StreamExt, stream};
+use tagline_control::status::Status;
+use tagline_control::{Edit, Retention};
+use tagline_log::NodeId;
+use tagline_testbed::cluster::{Cli, Process, free_ports};
+
+use crate::rig::{TAGLINE, cluster, connect, kill, log_node, status_when};
+
+fn words(text: &str) -> Vec<String> {
+    text.split(' ').map(String::from).collect()
+}
+
+fn refusal(arguments: &str) -> String {
+    let output = Command::new(TAGLINE).args(words(arguments)).output().unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn is_whole(status: &Status) -> bool {
+    status.shards.iter().all(|it| it.leader.is_some() && it.in_sync.len() == 3 && it.replicas.len() == 3)
+}
+
+#[tokio::test]
+async fn a_folder_in_use_or_of_another_cluster_is_refused_and_so_is_a_taken_id() {
+    let cluster = cluster(1, &[]);
+    let (dir, port) = (cluster.home().join("cluster/node-1"), free_ports(1).unwrap());
+    let here = format!("node --id 1 --listen 127.0.0.1:{port}");
+    let found = format!("{here} --create 1=127.0.0.1:{port} --dir {}", dir.display());
+    assert!(refusal(&found).contains("in use by another process"));
+
+    let fresh = cluster.home().join("fresh");
+    let join = format!("{here} --join {} --dir {}", cluster.address(), fresh.display());
+    assert!(refusal(&join).contains(&format!("node 1 is at {}", cluster.address())));
+    assert!(refusal(&format!("{here} --dir {}", fresh.display())).contains("--create"));
+
+    kill(log_node(&cluster, 1)).await;
+    assert!(refusal(&found).contains("belongs to node 1 of cluster \"local-"));
+}
+
+#[tokio::test]
+async fn a_node_that_stays_dead_is_replaced_by_one_that_joined() {
+    let mut cluster = cluster(3, &["--heal-after", "2s"]);
+    let admin = connect(&cluster).await;
+    cluster.cli().run(&["log", "append", "--tag", "notes", "kept"]).unwrap();
+    kill(log_node(&cluster, 2)).await;
+
+    let (dir, address) = (cluster.home().join("spare"), format!("127.0.0.1:{}", free_ports(1).unwrap()));
+    let mut spare = words(&format!("node --id 9 --rack rack-2 --listen {address} --join {}", cluster.address()));
+    spare.splice(0..0, [TAGLINE.to_string()]);
+    spare.extend(["--dir".into(), dir.display().to_string()]);
+    cluster.spawn(&spare).unwrap();
+    status_when(&admin, "node 9 has node 2's replicas", is_whole).await;
+
+    kill(log_node(&cluster, 1)).await;
+    assert!(Cli::new(TAGLINE, address).run(&["log", "last", "notes"]).unwrap().contains("kept"));
+}
+
+#[tokio::test]
+async fn a_wiped_founder_comes_back_into_the_cluster_that_exists() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    cluster.cli().run(&["log", "append", "--tag", "notes", "kept"]).unwrap();
+    let command = kill(log_node(&cluster, 1)).await;
+    std::fs::remove_dir_all(cluster.home().join("cluster/node-1")).unwrap();
+    cluster.spawn(&command).unwrap();
+    status_when(&admin, "node 1 has caught up", is_whole).await;
+    kill(log_node(&cluster, 2)).await;
+    assert!(cluster.cli().run(&["log", "last", "notes"]).unwrap().contains("kept"));
+}
+
+#[tokio::test]
+async fn status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    let (second, third) = (log_node(&cluster, 2), log_node(&cluster, 3));
+    kill(third).await;
+    let command = kill(second).await;
+    cluster.spawn(&command).unwrap();
+    let stuck = status_when(&admin, "status says what to do", |status| {
+        status.warnings.iter().any(|it| it.contains("`tagline node vouch 2`"))
+    });
+    assert!(!stuck.await.nodes[2].up);
+    cluster.cli().run(&["node", "vouch", "2"]).unwrap();
+    cluster.cli().run(&["log", "append", "--tag", "notes", "again"]).unwrap();
+}
+
+#[tokio::test]
+async fn with_the_control_shard_down_status_answers_and_other_shards_go_on() {
+    let cluster = cluster(6, &[]);
+    let admin = connect(&cluster).await;
+    cluster.cli().run(&["log", "append", "--tag", "notes", "before"]).unwrap();
+    let status = admin.status().await;
+    let (control, data) = (&status.shards[0].replicas, &status.shards[1].replicas);
+    // Two of the control shard's three, leaving shard 1 its majority.
+    let mut frozen = control.clone();
+    frozen.sort_by_key(|id| data.contains(id));
+    let frozen: Vec<_> = frozen[..2].iter().map(|id| log_node(&cluster, id.0)).collect();
+    frozen.iter().for_each(|it| it.pause().unwrap());
+
+    let status = status_when(&admin, "there is no controller", |status| {
+        status.shards[0].leader.is_none() && status.nodes.iter().filter(|it| it.up).count() == 4
+    });
+    let survivor = status.await.nodes.into_iter().find(|it| it.up).unwrap();
+    let cli = Cli::new(TAGLINE, survivor.address);
+    assert!(cli.run(&["status"]).unwrap().contains("shard 0 has no leader"));
+    cli.run(&["log", "append", "--tag", "notes", "meanwhile"]).unwrap();
+    assert_eq!(cli.run(&["log", "read", "--tag", "notes"]).unwrap().lines().count(), 2);
+
+    frozen.iter().for_each(|it| it.resume().unwrap());
+    cli.run(&["log", "append", "--tag", "new", "after"]).unwrap();
+}
+
+#[tokio::test]
+async fn edits_made_while_controllers_are_killed_are_each_made_once() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    let create = |name| Edit::CreateStream { name, partitions: None, retention: Retention::DEFAULT };
+    for round in 0..3 {
+        let whole = |status: &Status| is_whole(status) && status.controller.is_some();
+        let status = status_when(&admin, "all is well", whole).await;
+        let controller = status.nodes.iter().find(|it| Some(NodeId(it.id)) == status.controller);
+        let controller = Process::new(controller.unwrap().pid);
+        let mut command = None;
+        let edits = stream::iter(0..300).map(|it| admin.edit(create(format!("s-{round}-{it}"))));
+        let mut verdicts = edits.buffer_unordered(20).enumerate();
+        while let Some((done, verdict)) = verdicts.next().await {
+            verdict.unwrap();
+            if done == 100 {
+                command = Some(kill(controller).await);
+            }
+        }
+        let again = cluster.spawn(&command.unwrap()).unwrap();
+        status_when(&admin, "it is back", |it| it.nodes.iter().any(|it| it.pid == again.pid())).await;
+    }
+    assert_eq!(admin.catalog().await.unwrap().streams.len(), 900);
+}

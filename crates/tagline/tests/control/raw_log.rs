@@ -1,0 +1,53 @@
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use tagline_testbed::cluster::Cli;
+
+use crate::rig::cluster;
+
+fn run(cli: &Cli, arguments: &str) -> Vec<String> {
+    let output = cli.run(&Vec::from_iter(arguments.split(' '))).unwrap();
+    output.lines().map(String::from).collect()
+}
+
+/// Each slice as `TAG:DATA`.
+fn slices(cli: &Cli, arguments: &str) -> Vec<String> {
+    let lines = run(cli, arguments);
+    lines.iter().map(|line| line.split_once('\t').unwrap().1.replace('\t', ":")).collect()
+}
+
+#[test]
+fn tags_are_appended_to_read_from_a_position_and_trimmed() {
+    let cluster = cluster(1, &[]);
+    let cli = cluster.cli();
+    run(cli, "log append --tag a,b --shard 1 one");
+    let positions = run(cli, "log append --tag a --shard 2 two three");
+    assert_eq!(slices(cli, "log read --tag a,b"), ["a:one", "b:one", "a:two", "a:three"]);
+    assert_eq!(slices(cli, "log read --tag b --ahead"), ["b:one"]);
+    assert_eq!(slices(cli, &format!("log read --tag a --from {}", positions[1])), ["a:three"]);
+    assert_eq!(slices(cli, "log last a"), ["a:three"]);
+    run(cli, &format!("log trim a --through {}", positions[0]));
+    assert_eq!(slices(cli, "log read --tag a,b"), ["b:one", "a:three"]);
+    let typo = cli.run(&["log", "read", "--tag", "c"]).unwrap_err();
+    assert!(typo.to_string().contains("there is no tag named c"));
+}
+
+#[test]
+fn a_follower_gets_every_line_of_standard_input_in_order() {
+    let cluster = cluster(1, &[]);
+    let lines: Vec<_> = (0..5000).map(|it| it.to_string()).collect();
+    let mut follower = cluster.cli().command();
+    follower.args(["log", "read", "--tag", "numbers", "--follow", "--limit", "5000"]);
+    let mut follower = follower.stdout(Stdio::piped()).spawn().unwrap();
+
+    let mut appender = cluster.cli().command();
+    appender.args(["log", "append", "--tag", "numbers"]).stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut appender = appender.spawn().unwrap();
+    appender.stdin.take().unwrap().write_all(lines.join("\n").as_bytes()).unwrap();
+    assert!(appender.wait().unwrap().success());
+
+    let read = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let read: Vec<_> = read.map(|it| it.unwrap().rsplit('\t').next().unwrap().to_owned()).collect();
+    assert!(follower.wait().unwrap().success());
+    assert_eq!(read, lines);
+}

@@ -1,0 +1,76 @@
+use tagline_control::{Admin, Edit, Retention, TaskId};
+use tagline_log::{Command, Item, NodeId, Seek, Stamp, Tag};
+
+use crate::rig::{cluster, connect, eventually, plan};
+
+const FOR_EVER: Retention = Retention { ms: None, partition_bytes: None, stream_bytes: None };
+const AT_ONCE: Retention = Retention { ms: Some(1), ..FOR_EVER };
+
+/// Creates a stream, and gives its first partition ten slices of 100 bytes.
+async fn filled(admin: &Admin, name: &str, retention: Retention) -> Tag {
+    let create = Edit::CreateStream { name: name.into(), partitions: Some(1), retention };
+    let catalog = admin.catalog_with(admin.edit(create).await.unwrap()).await.unwrap();
+    fill(admin, catalog.stream(name).unwrap().tag(0).unwrap()).await
+}
+
+async fn fill(admin: &Admin, tag: Tag) -> Tag {
+    for _ in 0..10 {
+        let item = Item { tag, count: 1, time_ms: 0, serial: None, data: vec![0; 100].into() };
+        admin.client().publish(NodeId(1), tag.anchor(), vec![item]).await.unwrap()[0].unwrap();
+    }
+    tag
+}
+
+async fn kept(admin: &Admin, tag: Tag) -> u64 {
+    let first = admin.client().seek(tag.anchor(), tag, Seek::Stamp(Stamp::ZERO)).await.unwrap();
+    first.map_or(0, |mark| 10 - mark.offset)
+}
+
+async fn wait_until_kept(admin: &Admin, tag: Tag, slices: u64) {
+    let what = format!("{tag} has {slices} slices");
+    eventually(&what, async || (kept(admin, tag).await == slices).then_some(())).await;
+}
+
+#[tokio::test]
+async fn streams_are_trimmed_by_age_by_size_and_when_deleted() {
+    let cluster = cluster(1, &[]);
+    let admin = connect(&cluster).await;
+    let young = filled(&admin, "young", Retention::DEFAULT).await;
+    let old = filled(&admin, "old", AT_ONCE).await;
+    let wide = filled(&admin, "wide", Retention { partition_bytes: Some(350), ..FOR_EVER }).await;
+    let long = filled(&admin, "long", Retention { stream_bytes: Some(500), ..FOR_EVER }).await;
+    for (tag, slices) in [(old, 0), (wide, 3), (long, 5), (young, 10)] {
+        wait_until_kept(&admin, tag, slices).await;
+    }
+    admin.edit(Edit::DeleteStream("young".into())).await.unwrap();
+    wait_until_kept(&admin, young, 0).await;
+}
+
+#[tokio::test]
+async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
+    let cluster = cluster(1, &[]);
+    let admin = connect(&cluster).await;
+    let start = Edit::StartJob { plan: plan(1), input_retention: Some(AT_ONCE) };
+    let catalog = admin.catalog_with(admin.edit(start).await.unwrap()).await.unwrap();
+    let job = catalog.job("count").unwrap();
+    let input = fill(&admin, job.tag("in", 0).unwrap()).await;
+    let state = fill(&admin, Tag::local(input.anchor(), job.first_space, 0)).await;
+
+    // Once streams on both shards have been trimmed, retention has looked at the input too.
+    for name in ["first", "second"] {
+        wait_until_kept(&admin, filled(&admin, name, AT_ONCE).await, 0).await;
+    }
+    assert_eq!(kept(&admin, input).await, 10);
+
+    let (shard, holder) = (input.anchor(), TaskId { job: job.id, index: 0 }.holder());
+    let fourth = admin.client().seek(shard, input, Seek::Offset(3)).await.unwrap().unwrap();
+    let holds = vec![(holder, input, fourth.stamp), (holder, state, Stamp::ZERO)];
+    admin.client().call(shard, Command::Hold(holds)).await.unwrap();
+    admin.edit(Edit::StopJob("count".into())).await.unwrap();
+    wait_until_kept(&admin, input, 6).await;
+    assert_eq!(kept(&admin, state).await, 10);
+
+    cluster.cli().run(&["job", "remove", "count"]).unwrap();
+    wait_until_kept(&admin, input, 0).await;
+    wait_until_kept(&admin, state, 0).await;
+}

@@ -1,0 +1,75 @@
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Role, free_ports};
+
+use crate::rig::{PATIENCE, TAGLINE, eventually, log_node};
+
+/// `tagline up` with nobody to clear up after it.
+struct Up(Child, Cli);
+
+impl Up {
+    fn command(dir: &Path, port: u16) -> Command {
+        let mut command = Command::new(TAGLINE);
+        command.args(["up", "--workers", "0", "--port", &port.to_string(), "--dir"]).arg(dir);
+        command
+    }
+
+    fn start(dir: &Path, port: u16) -> Self {
+        let mut child = Self::command(dir, port).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let up = Self(child, Cli::new(TAGLINE, format!("127.0.0.1:{port}")));
+        assert!(lines.next().unwrap().unwrap().starts_with("ready"));
+        up
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[tokio::test]
+async fn however_up_ends_no_process_is_left_and_the_same_folder_resumes() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(3).unwrap());
+    for (round, signal) in [Signal::INT, Signal::KILL, Signal::TERM].into_iter().enumerate() {
+        let up = Up::start(dir.path(), port);
+        up.1.run(&["log", "append", "--tag", "rounds", "one more"]).unwrap();
+        assert_eq!(up.1.run(&["log", "read", "--tag", "rounds"]).unwrap().lines().count(), round + 1);
+
+        let children: Vec<_> = up.1.status().unwrap().nodes.iter().map(|it| it.process()).collect();
+        children[1].pause().unwrap();
+        kill_process(Pid::from_child(&up.0), signal).unwrap();
+        eventually("all have ended", async || children.iter().all(|it| it.has_ended()).then_some(()))
+            .await;
+    }
+}
+
+#[test]
+fn a_folder_in_use_or_of_another_shape_is_refused() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(4).unwrap());
+    let complaint = |port| {
+        let output = Up::command(dir.path(), port).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let up = Up::start(dir.path(), port);
+    assert!(complaint(port).contains("in use by another `tagline up`"));
+    drop(up);
+    assert!(complaint(port + 1).contains(&format!("a cluster with --port {port}")));
+}
+
+#[test]
+fn a_child_that_dies_is_started_again() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout { workers: 0, ..Layout::default() }).unwrap();
+    let first = log_node(&cluster, 2);
+    first.kill().unwrap();
+    let is_back = |status: &tagline_testbed::cluster::Status| {
+        status.node(Role::Log, 2).is_some_and(|it| it.up && it.process() != first)
+    };
+    cluster.cli().wait_until("node 2 is back", PATIENCE, is_back).unwrap();
+}
