@@ -19,7 +19,10 @@ fn refusal(arguments: &str) -> String {
 }
 
 fn is_whole(status: &Status) -> bool {
-    status.shards.iter().all(|it| it.leader.is_some() && it.in_sync.len() == 3 && it.replicas.len() == 3)
+    status
+        .shards
+        .iter()
+        .all(|it| it.leader.is_some() && it.in_sync.len() == 3 && it.replicas.len() == 3)
 }
 
 #[tokio::test]
@@ -46,8 +49,12 @@ async fn a_node_that_stays_dead_is_replaced_by_one_that_joined() {
     cluster.cli().run(&["log", "append", "--tag", "notes", "kept"]).unwrap();
     kill(log_node(&cluster, 2)).await;
 
-    let (dir, address) = (cluster.home().join("spare"), format!("127.0.0.1:{}", free_ports(1).unwrap()));
-    let mut spare = words(&format!("node --id 9 --rack rack-2 --listen {address} --join {}", cluster.address()));
+    let (dir, address) =
+        (cluster.home().join("spare"), format!("127.0.0.1:{}", free_ports(1).unwrap()));
+    let mut spare = words(&format!(
+        "node --id 9 --rack rack-2 --listen {address} --join {}",
+        cluster.address()
+    ));
     spare.splice(0..0, [TAGLINE.to_string()]);
     spare.extend(["--dir".into(), dir.display().to_string()]);
     cluster.spawn(&spare).unwrap();
@@ -116,7 +123,8 @@ async fn with_the_control_shard_down_status_answers_and_other_shards_go_on() {
 async fn edits_made_while_controllers_are_killed_are_each_made_once() {
     let mut cluster = cluster(3, &[]);
     let admin = connect(&cluster).await;
-    let create = |name| Edit::CreateStream { name, partitions: None, retention: Retention::DEFAULT };
+    let create =
+        |name| Edit::CreateStream { name, partitions: None, retention: Retention::DEFAULT };
     for round in 0..3 {
         let whole = |status: &Status| is_whole(status) && status.controller.is_some();
         let status = status_when(&admin, "all is well", whole).await;
@@ -132,7 +140,8 @@ async fn edits_made_while_controllers_are_killed_are_each_made_once() {
             }
         }
         let again = cluster.spawn(&command.unwrap()).unwrap();
-        status_when(&admin, "it is back", |it| it.nodes.iter().any(|it| it.pid == again.pid())).await;
+        status_when(&admin, "it is back", |it| it.nodes.iter().any(|it| it.pid == again.pid()))
+            .await;
     }
     assert_eq!(admin.catalog().await.unwrap().streams.len(), 900);
 }

@@ -41,7 +41,10 @@ fn a_follower_gets_every_line_of_standard_input_in_order() {
     let mut follower = follower.stdout(Stdio::piped()).spawn().unwrap();
 
     let mut appender = cluster.cli().command();
-    appender.args(["log", "append", "--tag", "numbers"]).stdin(Stdio::piped()).stdout(Stdio::null());
+    appender
+        .args(["log", "append", "--tag", "numbers"])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null());
     let mut appender = appender.spawn().unwrap();
     appender.stdin.take().unwrap().write_all(lines.join("\n").as_bytes()).unwrap();
     assert!(appender.wait().unwrap().success());

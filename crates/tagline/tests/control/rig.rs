@@ -55,7 +55,11 @@ pub fn plan(tasks: u32) -> Plan {
     Plan {
         name: "count".into(),
         kind: "count".into(),
-        streams: vec![StreamUse { name: "in".into(), access: Access::Read, homes: vec![ShardId(1)] }],
+        streams: vec![StreamUse {
+            name: "in".into(),
+            access: Access::Read,
+            homes: vec![ShardId(1)],
+        }],
         spaces: 1,
         tasks: (0..tasks).map(task).collect(),
         ..Plan::default()

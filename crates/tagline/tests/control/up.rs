@@ -39,13 +39,18 @@ async fn however_up_ends_no_process_is_left_and_the_same_folder_resumes() {
     for (round, signal) in [Signal::INT, Signal::KILL, Signal::TERM].into_iter().enumerate() {
         let up = Up::start(dir.path(), port);
         up.1.run(&["log", "append", "--tag", "rounds", "one more"]).unwrap();
-        assert_eq!(up.1.run(&["log", "read", "--tag", "rounds"]).unwrap().lines().count(), round + 1);
+        assert_eq!(
+            up.1.run(&["log", "read", "--tag", "rounds"]).unwrap().lines().count(),
+            round + 1
+        );
 
         let children: Vec<_> = up.1.status().unwrap().nodes.iter().map(|it| it.process()).collect();
         children[1].pause().unwrap();
         kill_process(Pid::from_child(&up.0), signal).unwrap();
-        eventually("all have ended", async || children.iter().all(|it| it.has_ended()).then_some(()))
-            .await;
+        eventually("all have ended", async || {
+            children.iter().all(|it| it.has_ended()).then_some(())
+        })
+        .await;
     }
 }
 
@@ -65,7 +70,8 @@ fn a_folder_in_use_or_of_another_shape_is_refused() {
 
 #[test]
 fn a_child_that_dies_is_started_again() {
-    let cluster = LocalCluster::start(TAGLINE, &Layout { workers: 0, ..Layout::default() }).unwrap();
+    let cluster =
+        LocalCluster::start(TAGLINE, &Layout { workers: 0, ..Layout::default() }).unwrap();
     let first = log_node(&cluster, 2);
     first.kill().unwrap();
     let is_back = |status: &tagline_testbed::cluster::Status| {

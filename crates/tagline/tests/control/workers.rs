@@ -13,7 +13,8 @@ fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
     let (name, address) = (name.to_owned(), cluster.address().to_owned());
     let kinds = vec!["count".into()];
     let worker = Worker { name, incarnation: rand::random(), kinds, ..Worker::default() };
-    let ((publisher, mut duties), (reports, inbox)) = (watch::channel(Duties::default()), mpsc::channel(64));
+    let ((publisher, mut duties), (reports, inbox)) =
+        (watch::channel(Duties::default()), mpsc::channel(64));
     let work = async move {
         while duties.changed().await.is_ok() {
             for (&task, duty) in &duties.borrow_and_update().tasks {
@@ -21,7 +22,9 @@ fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
                     Duty::Run { claim } => (Phase::Running, claim),
                     Duty::Standby => (Phase::Following, 0),
                 };
-                reports.try_send((task, TaskReport { phase, instance, ..TaskReport::default() })).unwrap();
+                reports
+                    .try_send((task, TaskReport { phase, instance, ..TaskReport::default() }))
+                    .unwrap();
             }
         }
     };
