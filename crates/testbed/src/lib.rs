@@ -16,5 +16,6 @@ pub mod commands;
 mod kafka;
 mod load;
 mod oracle;
+mod raw;
 mod stream;
 mod trial;

@@ -5,7 +5,9 @@
 
 mod billing;
 mod demo;
+mod log;
 mod setup;
 
 pub use billing::BenchBilling;
 pub use demo::Demo;
+pub use log::{BenchLog, BenchMarkers};

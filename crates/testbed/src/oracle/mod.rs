@@ -25,7 +25,7 @@ use serde::Serialize;
 use self::clicks::Clicks;
 use self::ledger::Ledgers;
 use self::rows::{Charge, Cutoff, Reject, Spend, Unbilled, parse};
-pub(crate) use self::timings::{Summary, Timings};
+pub(crate) use self::timings::{Latencies, Summary, Timings};
 use self::watermarks::Watermarks;
 use self::windows::{Counts, Windows};
 use crate::load::{Advertiser, Advertisers, Event, Script};

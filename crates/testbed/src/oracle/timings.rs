@@ -34,12 +34,20 @@ pub(crate) struct Summary {
 }
 
 impl Latencies {
-    pub(super) fn record(&mut self, due: Duration, read_at: Duration) {
+    pub fn record(&mut self, due: Duration, read_at: Duration) {
         let second = due.as_secs() as usize;
         self.seconds.resize_with(self.seconds.len().max(second + 1), histogram);
         let micros = read_at.saturating_sub(due).as_micros() as u64;
         self.seconds[second].record(micros).expect("the histogram grows as needed");
         self.last_read_at = self.last_read_at.max(read_at);
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), histogram);
+        for (sum, second) in self.seconds.iter_mut().zip(&other.seconds) {
+            sum.add(second).expect("the histogram grows as needed");
+        }
+        self.last_read_at = self.last_read_at.max(other.last_read_at);
     }
 
     pub fn last_read_at(&self) -> Duration {

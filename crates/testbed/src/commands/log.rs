@@ -1,0 +1,214 @@
+//! `tagline bench log` and `tagline bench markers`: the log by itself, through its Rust client.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::parse_duration;
+use serde_json::json;
+use tagline_log::Order;
+
+use crate::cluster::{Layout, LocalCluster, Process, Role};
+use crate::raw::{Outcome, Target, Traffic};
+use crate::trial::thousands;
+
+/// Measures the log: flat out, then at light load, and optionally how selective a read is.
+#[derive(Debug, clap::Args)]
+pub struct BenchLog {
+    /// Records a second in the first part [default: as many as the cluster takes]
+    #[arg(long, value_name = "N")]
+    rate: Option<f64>,
+    /// How long the first part lasts
+    #[arg(long, default_value_t = 5, value_name = "N")]
+    seconds: u64,
+    /// The size of a record
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
+    bytes: u32,
+    /// Also write a log of so many megabytes, and time reading a tag that holds 0.1% of it
+    #[arg(long, value_name = "MB")]
+    selective: Option<u64>,
+    /// How long the nodes get to group that log by tag before it is read a second time
+    #[arg(long, default_value = "60s", value_parser = parse_duration, value_name = "TIME")]
+    settle: Duration,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Measures a marker storm: many writers, many tags in each record, a live reader on every tag.
+#[derive(Debug, clap::Args)]
+pub struct BenchMarkers {
+    /// Writers
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
+    writers: u32,
+    /// The time between two markers of a writer
+    #[arg(long, default_value = "10ms", value_parser = parse_duration, value_name = "TIME")]
+    interval: Duration,
+    /// Tags in each marker
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u32).range(1..), value_name = "N")]
+    tags: u32,
+    /// Tags in all, and so readers
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..=100_000), value_name = "N")]
+    readers: u32,
+    /// The size of a slice
+    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(16..=1 << 16))]
+    bytes: u32,
+    /// Read in position order, instead of each shard's slices as they come
+    #[arg(long)]
+    ordered: bool,
+    /// How long it lasts
+    #[arg(long, default_value_t = 20, value_name = "N")]
+    seconds: u64,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(Debug, clap::Args)]
+struct Common {
+    /// Use this cluster instead of starting one
+    #[arg(long, value_name = "HOST:PORT")]
+    cluster: Option<String>,
+    /// Log nodes to start
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    log_nodes: u16,
+    /// Data shards to start
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    shards: u16,
+    /// Threads for writers, and as many for readers [default: an eighth of the cores]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..), value_name = "N")]
+    threads: Option<u16>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Common {
+    fn target(&self, executable: &Path) -> Result<(Target, Option<LocalCluster>)> {
+        if let Some(address) = &self.cluster {
+            return Ok((Target::connect(address)?, None));
+        }
+        let layout = Layout {
+            log_nodes: self.log_nodes,
+            shards: self.shards,
+            workers: 0,
+            ..Layout::default()
+        };
+        let cluster = LocalCluster::start(executable, &layout)?;
+        Ok((Target::connect(cluster.address())?, Some(cluster)))
+    }
+
+    fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or(cores.div_ceil(8), usize::from)
+    }
+
+    fn say(&self, what: &str, outcome: &Outcome) {
+        if !self.json {
+            let Outcome { per_second, latency, worst_second_p99_ms, wrong } = outcome;
+            println!(
+                "{what:<30}{:>10}/s   p50 {:.2} ms   p99 {:.2} ms   worst second's p99 {worst_second_p99_ms:.2} ms   {wrong} wrong",
+                thousands(*per_second as u64),
+                latency.p50_ms,
+                latency.p99_ms,
+            );
+        }
+    }
+}
+
+impl BenchLog {
+    /// Runs the benchmark. True if every slice was read once, intact and in order.
+    pub fn run(self, executable: &Path) -> Result<bool> {
+        let (target, _cluster) = self.common.target(executable)?;
+        let threads = self.common.threads();
+        let heavy = Traffic {
+            writers: 6 * threads,
+            rate: self.rate,
+            tags: 192,
+            tags_per_record: 1,
+            slice_bytes: self.bytes as usize,
+            shared: None,
+            trim: false,
+            duration: Duration::from_secs(self.seconds),
+            threads,
+        };
+        let duration = heavy.duration.min(Duration::from_secs(3));
+        let light =
+            Traffic { writers: 6, rate: Some(500.0), duration, threads: 1, ..heavy.clone() };
+        let ordered = Traffic { shared: Some(Order::Ordered), ..light.clone() };
+        let measure = |what, traffic| target.run(traffic).inspect(|it| self.common.say(what, it));
+        let light = measure("light, tags on one shard", &light)?;
+        let ordered = measure("light, tags on all shards", &ordered)?;
+        let heavy = measure("heavy", &heavy)?;
+        let selective = self
+            .selective
+            .map(|mb| target.measure_selectivity(mb * 1_000_000, self.settle))
+            .transpose()?;
+
+        let is_right = [&light, &ordered, &heavy].iter().all(|outcome| outcome.wrong == 0);
+        if self.common.json {
+            let report = json!({
+                "per_second": heavy.per_second, "p50_ms": light.latency.p50_ms, "p99_ms": light.latency.p99_ms,
+                "right": is_right, "heavy": heavy, "light": light, "light_ordered": ordered, "selective": selective,
+            });
+            println!("{report}");
+        } else if let Some(it) = selective {
+            println!(
+                "reading {} records: {:.0} ms alone; among {} MB, {:.0} ms at once and {:.0} ms later",
+                thousands(it.records_read.into()),
+                it.alone_ms,
+                it.log_bytes / 1_000_000,
+                it.scattered_ms,
+                it.settled_ms,
+            );
+        }
+        Ok(is_right)
+    }
+}
+
+impl BenchMarkers {
+    /// Runs the benchmark. True if every slice was read once, intact and in order.
+    pub fn run(self, executable: &Path) -> Result<bool> {
+        let (target, cluster) = self.common.target(executable)?;
+        let status = cluster.as_ref().map(|cluster| cluster.cli().status()).transpose()?;
+        let nodes: Vec<_> =
+            status.iter().flat_map(|it| it.nodes_of(Role::Log)).map(|it| it.process()).collect();
+        let traffic = Traffic {
+            writers: self.writers as usize,
+            rate: Some(f64::from(self.writers) / self.interval.as_secs_f64().max(1e-6)),
+            tags: self.readers as usize,
+            tags_per_record: self.tags as usize,
+            slice_bytes: self.bytes as usize,
+            shared: Some(if self.ordered { Order::Ordered } else { Order::Ahead }),
+            trim: true,
+            duration: Duration::from_secs(self.seconds),
+            threads: self.common.threads().min(self.writers as usize),
+        };
+        let (outcome, (cores, resident_mb)) = std::thread::scope(|scope| {
+            let watcher = scope.spawn(|| watch(&nodes, traffic.duration));
+            (target.run(&traffic), watcher.join().expect("the watcher does not panic"))
+        });
+        let outcome = outcome?;
+        self.common.say("markers", &outcome);
+        if self.common.json {
+            let mut report = serde_json::to_value(&outcome)?;
+            (report["log_cores"], report["log_resident_mb"]) = (json!(cores), json!(resident_mb));
+            println!("{report}");
+        } else if !nodes.is_empty() {
+            println!(
+                "the log used {cores:.1} cores; its memory through the run, in MB: {resident_mb:?}"
+            );
+        }
+        Ok(outcome.wrong == 0)
+    }
+}
+
+/// The cores that some processes use over a time, and their memory after each tenth of it.
+fn watch(processes: &[Process], duration: Duration) -> (f64, Vec<u64>) {
+    let usages = || processes.iter().filter_map(|process| process.usage());
+    let cpu = || usages().map(|usage| usage.cpu).sum::<Duration>();
+    let sample = |_| {
+        std::thread::sleep(duration / 10);
+        usages().map(|usage| usage.resident_bytes).sum::<u64>() >> 20
+    };
+    let (before, resident_mb) = (cpu(), (0..10).map(sample).collect());
+    (cpu().saturating_sub(before).div_duration_f64(duration), resident_mb)
+}

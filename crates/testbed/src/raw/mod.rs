@@ -1,0 +1,221 @@
+//! Load on the raw log through its Rust client, with a live reader on every tag.
+//!
+//! Every slice names its writer, its number among that writer's slices of that tag, and when it
+//! was due. So each reader can tell a lost, doubled, reordered or garbled slice by itself.
+
+mod readers;
+mod selective;
+mod writers;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Barrier, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tagline_log::{Client, Order, ShardId, Stamp, Tag, Topology, Transport};
+
+use crate::oracle::{Latencies, Summary};
+
+/// The space of tags that the catalog leaves to benchmarks.
+const SPACE: u32 = 63;
+/// How long the cluster may take to settle what is outstanding when a run ends.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What to write.
+#[derive(Clone, Debug)]
+pub(crate) struct Traffic {
+    pub writers: usize,
+    /// Records a second in all, open loop. With none, as many as the cluster takes.
+    pub rate: Option<f64>,
+    pub tags: usize,
+    pub tags_per_record: usize,
+    pub slice_bytes: usize,
+    /// With an order, every writer writes every tag. Without, each tag stays on one shard.
+    pub shared: Option<Order>,
+    /// Whether readers trim what they have read, as a job's tasks do.
+    pub trim: bool,
+    pub duration: Duration,
+    /// For writers, and as many again for readers.
+    pub threads: usize,
+}
+
+/// How a run went.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Outcome {
+    /// Records saved a second.
+    pub per_second: f64,
+    /// From when a record was due until a reader has its slice.
+    #[serde(flatten)]
+    pub latency: Summary,
+    pub worst_second_p99_ms: f64,
+    /// Slices that were lost, doubled, out of order or garbled.
+    pub wrong: u64,
+}
+
+/// A cluster to put load on.
+pub(crate) struct Target {
+    name: String,
+    topology: Topology,
+    shards: Vec<ShardId>,
+}
+
+/// What the threads of one run share.
+struct Run<'a> {
+    target: &'a Target,
+    traffic: &'a Traffic,
+    tags: Vec<Tag>,
+    /// Passed when all writers and readers are connected.
+    ready: Barrier,
+    started: OnceLock<Instant>,
+    saved_in_time: AtomicU64,
+    /// Slices written and read. Once all writers have finished, they must become equal.
+    written: AtomicU64,
+    read: AtomicU64,
+    is_over: AtomicBool,
+    wrong: AtomicU64,
+    latencies: Mutex<Latencies>,
+}
+
+impl Target {
+    pub fn connect(address: &str) -> Result<Self> {
+        let (name, topology) = block_on(tagline_log::discover(address))?;
+        let shards = topology.shards.keys().copied().filter(|&it| it != ShardId::CONTROL).collect();
+        Ok(Self { name, topology, shards })
+    }
+
+    pub fn run(&self, traffic: &Traffic) -> Result<Outcome> {
+        let reach = if traffic.shared.is_some() { 1 } else { self.shards.len() };
+        ensure!(
+            traffic.tags_per_record * reach <= traffic.tags,
+            "a record needs more tags than there are"
+        );
+        let run = Run {
+            target: self,
+            traffic,
+            tags: self.fresh_tags(traffic.tags, traffic.shared.is_some()),
+            ready: Barrier::new(2 * traffic.threads),
+            started: OnceLock::new(),
+            saved_in_time: AtomicU64::new(0),
+            written: AtomicU64::new(0),
+            read: AtomicU64::new(0),
+            is_over: AtomicBool::new(false),
+            wrong: AtomicU64::new(0),
+            latencies: Mutex::default(),
+        };
+        let outcome = run.play();
+        block_on(self.discard(&run.tags))?;
+        outcome
+    }
+
+    /// Tags that no other run uses, spread over the shards in turn.
+    fn fresh_tags(&self, count: usize, shared: bool) -> Vec<Tag> {
+        let first = rand::random_range(0..Tag::MAX_INDEX - count as u32);
+        let make = if shared { Tag::shared } else { Tag::local };
+        (0..count).map(|nth| make(self.home(nth), SPACE, first + nth as u32)).collect()
+    }
+
+    fn home(&self, nth: usize) -> ShardId {
+        self.shards[nth % self.shards.len()]
+    }
+
+    fn session(&self) -> (Transport, tagline_log::Session) {
+        Transport::new(self.name.clone(), self.topology.clone())
+    }
+
+    fn client(&self) -> Client {
+        let (transport, session) = self.session();
+        Client::spawn(transport, session).with_patience(PATIENCE)
+    }
+
+    async fn discard(&self, tags: &[Tag]) -> Result<()> {
+        let (client, trims) =
+            (self.client(), Vec::from_iter(tags.iter().map(|&tag| (tag, Stamp::MAX))));
+        for &shard in &self.shards {
+            client.call(shard, tagline_log::Command::Trim(trims.clone())).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    fn play(&self) -> Result<Outcome> {
+        thread::scope(|scope| {
+            let threads = 0..self.traffic.threads;
+            for nth in threads.clone() {
+                scope.spawn(move || block_on(readers::run(self, nth)));
+            }
+            let writers: Vec<_> =
+                threads.map(|nth| scope.spawn(move || writers::run(self, nth))).collect();
+            let results: Vec<_> =
+                writers.into_iter().map(|it| it.join().expect("writers do not panic")).collect();
+            let deadline = Instant::now() + PATIENCE;
+            while self.read.load(Relaxed) < self.written.load(Relaxed) && Instant::now() < deadline
+            {
+                thread::sleep(Duration::from_millis(10));
+            }
+            self.is_over.store(true, Relaxed);
+            results.into_iter().collect::<Result<()>>()
+        })?;
+        let (latencies, seconds) = (self.latencies.lock(), self.traffic.duration.as_secs().max(1));
+        let each_p99 = (0..seconds).map(|second| latencies.summary(second..second + 1).p99_ms);
+        Ok(Outcome {
+            per_second: self.saved_in_time.load(Relaxed) as f64
+                / self.traffic.duration.as_secs_f64(),
+            latency: latencies.summary(0..seconds + 1),
+            worst_second_p99_ms: each_p99.fold(0.0, f64::max),
+            wrong: self.wrong.load(Relaxed)
+                + self.read.load(Relaxed).abs_diff(self.written.load(Relaxed)),
+        })
+    }
+
+    /// Waits for the other threads, and starts the clock.
+    fn start(&self) -> Instant {
+        self.ready.wait();
+        *self.started.get_or_init(Instant::now)
+    }
+}
+
+/// The start of every slice. The rest is filler that follows from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Label {
+    writer: u32,
+    number: u32,
+    due: Duration,
+}
+
+impl Label {
+    const BYTES: usize = 16;
+
+    fn write(self, len: usize, out: &mut bytes::BytesMut) {
+        let [writer, number] = [self.writer, self.number].map(u128::from);
+        let mut word = writer | number << 32 | self.due.as_nanos() << 64;
+        for start in (0..len).step_by(Self::BYTES) {
+            out.extend_from_slice(&word.to_le_bytes()[..Self::BYTES.min(len - start)]);
+            word = Self::scramble(word);
+        }
+    }
+
+    /// None unless all of `data` is as [`Label::write`] made it.
+    fn read(data: &[u8]) -> Option<Self> {
+        let first = u128::from_le_bytes(*data.first_chunk()?);
+        let words = std::iter::successors(Some(first), |&word| Some(Self::scramble(word)));
+        let is_intact = data
+            .chunks(Self::BYTES)
+            .zip(words)
+            .all(|(it, word)| word.to_le_bytes().starts_with(it));
+        let due = Duration::from_nanos((first >> 64) as u64);
+        is_intact.then_some(Self { writer: first as u32, number: (first >> 32) as u32, due })
+    }
+
+    fn scramble(word: u128) -> u128 {
+        word.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835).rotate_left(61).wrapping_add(1)
+    }
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.expect("a runtime can be made").block_on(work)
+}

@@ -1,0 +1,163 @@
+//! One thread's share of the writers.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use bytes::BytesMut;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tagline_log::{Event, Record, Session, Tag, Transport, WriterId, WriterKey, WriterSpec};
+use tokio::sync::Notify;
+
+use super::{Label, PATIENCE, Run, block_on};
+
+/// The shortest sleep of an open-loop writer. The wait counts towards latency.
+const PACE: Duration = Duration::from_micros(250);
+/// How much a thread keeps unsaved when it writes as fast as it can.
+const FLAT_OUT_BYTES: usize = 2 << 20;
+
+struct Writer {
+    id: u32,
+    key: WriterKey,
+    /// The tags that it may write, each with how many slices it has written there.
+    tags: Vec<(Tag, u32)>,
+}
+
+struct Crew<'a> {
+    run: &'a Run<'a>,
+    transport: Transport,
+    session: Session,
+    writers: Vec<Writer>,
+    rng: SmallRng,
+    buffer: BytesMut,
+    opened: usize,
+    appended: u64,
+    saved: u64,
+}
+
+pub(super) fn run(run: &Run, nth: usize) -> Result<()> {
+    let (alarm, is_done) = (Notify::new(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let outcome = block_on(async {
+            let mut crew = Crew::new(run, nth);
+            let opened = crew.settle(|crew| crew.opened == crew.writers.len()).await;
+            let started = run.start();
+            opened?;
+            // The threads' records interleave evenly. The runtime's timer is too coarse for that.
+            let gap = run.traffic.rate.map(|rate| Duration::from_secs_f64(1.0 / rate));
+            let schedule = gap.map(|gap| (gap * nth as u32, gap * run.traffic.threads as u32));
+            if let Some((first, gap)) = schedule {
+                let (alarm, is_done) = (&alarm, &is_done);
+                scope.spawn(move || ring(alarm, started + first, gap.max(PACE), is_done));
+            }
+            crew.write(started, schedule, &alarm).await
+        });
+        is_done.store(true, Relaxed);
+        outcome
+    })
+}
+
+fn ring(alarm: &Notify, mut next: Instant, gap: Duration, is_done: &AtomicBool) {
+    while !is_done.load(Relaxed) {
+        thread::sleep(next.saturating_duration_since(Instant::now()));
+        alarm.notify_one();
+        next += gap;
+    }
+}
+
+impl<'a> Crew<'a> {
+    fn new(run: &'a Run<'a>, nth: usize) -> Self {
+        let (transport, mut session) = run.target.session();
+        let open = |id: usize| {
+            let home = run.target.home(id);
+            let tags =
+                run.tags.iter().copied().filter(|tag| tag.is_shared() || tag.anchor() == home);
+            session.join(home, tags.clone());
+            let name = WriterId(rand::random::<u64>() | 1 << 63);
+            let key = session.open_writer(WriterSpec { id: name, home, claim: 0, reserved: false });
+            Writer { id: id as u32, key, tags: tags.map(|tag| (tag, 0)).collect() }
+        };
+        let writers = (nth..run.traffic.writers).step_by(run.traffic.threads).map(open).collect();
+        let (rng, buffer) = (SmallRng::seed_from_u64(rand::random()), BytesMut::new());
+        Self { run, transport, session, writers, rng, buffer, opened: 0, appended: 0, saved: 0 }
+    }
+
+    /// `schedule` has when the first record is due, and the time between two.
+    async fn write(
+        &mut self,
+        started: Instant,
+        schedule: Option<(Duration, Duration)>,
+        alarm: &Notify,
+    ) -> Result<()> {
+        let traffic = self.run.traffic;
+        let flat_out = (FLAT_OUT_BYTES / (traffic.tags_per_record * traffic.slice_bytes)) as u64;
+        let mut now = started.elapsed();
+        while now < traffic.duration && !self.writers.is_empty() {
+            match schedule {
+                Some((first, gap)) => {
+                    while let due = first + gap.mul_f64(self.appended as f64)
+                        && due <= now
+                    {
+                        self.append(due)?;
+                    }
+                }
+                None => {
+                    while self.appended <= self.saved + flat_out {
+                        self.append(now)?;
+                    }
+                }
+            }
+            tokio::select! {
+                biased;
+                () = self.transport.exchange(&mut self.session) => self.handle_events()?,
+                () = alarm.notified() => {}
+            }
+            now = started.elapsed();
+        }
+        self.run.saved_in_time.fetch_add(self.saved, Relaxed);
+        self.run.written.fetch_add(self.appended * traffic.tags_per_record as u64, Relaxed);
+        self.settle(|crew| crew.saved == crew.appended).await
+    }
+
+    fn append(&mut self, due: Duration) -> Result<()> {
+        let (traffic, turn) = (self.run.traffic, self.appended as usize % self.writers.len());
+        let (writer, mut record) = (&mut self.writers[turn], Record::new());
+        self.buffer.reserve(traffic.tags_per_record * traffic.slice_bytes);
+        for picked in 0..traffic.tags_per_record {
+            let at = self.rng.random_range(picked..writer.tags.len());
+            writer.tags.swap(picked, at);
+            let (tag, count) = &mut writer.tags[picked];
+            Label { writer: writer.id, number: *count, due }
+                .write(traffic.slice_bytes, &mut self.buffer);
+            record.push(*tag, 1, self.buffer.split().freeze());
+            *count += 1;
+        }
+        self.session.append(writer.key, record)?;
+        self.appended += 1;
+        Ok(())
+    }
+
+    async fn settle(&mut self, is_settled: impl Fn(&Self) -> bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !is_settled(self) {
+            ensure!(Instant::now() < deadline, "the cluster did not answer within {PATIENCE:?}");
+            self.transport.exchange(&mut self.session).await;
+            self.handle_events()?;
+        }
+        Ok(())
+    }
+
+    fn handle_events(&mut self) -> Result<()> {
+        while let Some(event) = self.session.poll_event() {
+            match event {
+                Event::Opened { .. } => self.opened += 1,
+                Event::Saved { numbers, .. } => self.saved += numbers.end - numbers.start,
+                Event::Ended { refusal, .. } => bail!("an append was refused: {refusal}"),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
