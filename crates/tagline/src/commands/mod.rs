@@ -5,6 +5,7 @@ mod log;
 mod node;
 mod settings;
 mod status;
+mod trial;
 mod up;
 
 use clap::CommandFactory;
@@ -23,6 +24,8 @@ pub enum Command {
     Log(log::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
+    #[command(flatten)]
+    Trial(trial::Trial),
     /// Print a script that completes this program's arguments
     Completions { shell: clap_complete::Shell },
 }
@@ -42,6 +45,7 @@ impl Command {
             Self::Job(args) => job::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Settings(args) => settings::run(args).await,
+            Self::Trial(trial) => trial::run(trial).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Cli::command(), "tagline", &mut script);

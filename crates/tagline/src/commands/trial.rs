@@ -1,0 +1,44 @@
+//! `tagline bench` and the other commands that put a cluster on trial.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use tagline_testbed::commands::{BenchBilling, BenchLog, BenchMarkers, Demo};
+
+#[derive(clap::Subcommand)]
+pub enum Trial {
+    /// Run billing on a cluster of processes, crash parts of it, and check every answer
+    Demo(Demo),
+    /// Measure something, checking every answer
+    #[command(subcommand)]
+    Bench(Bench),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Bench {
+    /// The raw log: throughput, latency, and the cost of a selective read
+    Log(BenchLog),
+    /// A marker storm: many writers, many tags in each record, a reader on every tag
+    Markers(BenchMarkers),
+    /// The billing job from end to end, through the Kafka protocol
+    Billing(BenchBilling),
+}
+
+impl Trial {
+    /// True if every answer was right.
+    fn hold(self, tagline: &Path) -> anyhow::Result<bool> {
+        match self {
+            Self::Demo(demo) => demo.run(tagline),
+            Self::Bench(Bench::Log(bench)) => bench.run(tagline),
+            Self::Bench(Bench::Markers(bench)) => bench.run(tagline),
+            Self::Bench(Bench::Billing(bench)) => bench.run(tagline),
+        }
+    }
+}
+
+pub async fn run(trial: Trial) -> anyhow::Result<()> {
+    let tagline = std::env::current_exe()?;
+    let is_right = tokio::task::spawn_blocking(move || trial.hold(&tagline)).await??;
+    ensure!(is_right, "not every answer was right");
+    Ok(())
+}
