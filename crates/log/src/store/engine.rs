@@ -147,9 +147,17 @@ impl Store {
 
     /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
     pub fn reset(&mut self, shard: ShardId, Checkpoint { end, state }: Checkpoint) {
-        let unfiled =
-            self.shards.present.get_mut(&shard).map(|it| it.unfiled()).unwrap_or_default();
-        self.write(Head::Reset { shard, end, unfiled }, state);
+        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
+        let tags: Vec<Tag> = tails.map(|(&tag, _)| tag).collect();
+        tags.into_iter().for_each(|tag| self.write_indexed(shard, tag));
+        self.write(Head::Reset { shard, end }, state);
+    }
+
+    fn write_indexed(&mut self, shard: ShardId, tag: Tag) {
+        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
+        if let Some((trimmed, packed)) = tail.and_then(|it| Some((it.trimmed, it.unstreamed()?))) {
+            self.write(Head::Indexed { shard, tag, trimmed }, packed.into());
+        }
     }
 
     /// Forgets everything of a shard. It may be created anew later.
@@ -191,6 +199,7 @@ impl Store {
     pub fn import(&mut self, slices: Vec<Slice>) {
         for Slice { tag, shard, mark, data } in slices {
             if self.shards.present.get(&shard).is_none_or(|it| mark.stamp > it.trimmed(tag)) {
+                self.write_indexed(shard, tag);
                 self.write(Head::Import { shard, tag, mark }, data);
             }
         }

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 use super::{Ballot, LogEnd};
-use crate::{Mark, ShardId, Tag};
+use crate::{Mark, ShardId, Stamp, Tag};
 
 const LENGTHS_BYTES: usize = 8;
 
@@ -40,12 +40,18 @@ pub(super) enum Head {
         tag: Tag,
         mark: Mark,
     },
-    /// The data is the checkpoint's state. The entries that it drops will not be applied again, so
-    /// it carries, packed, those of their items that may be in no table yet.
+    /// The data is the checkpoint's state.
     Reset {
         shard: ShardId,
         end: LogEnd,
-        unfiled: Vec<(Tag, Vec<u8>)>,
+    },
+    /// The data is packed items that were indexed and may be in no table yet. Indexing is
+    /// otherwise not in the stream, since applying the entries again repeats it; but an import or
+    /// a reset builds on what was indexed before it, and must not outlive that.
+    Indexed {
+        shard: ShardId,
+        tag: Tag,
+        trimmed: Stamp,
     },
     Remove(ShardId),
     ForgetLoss(ShardId),

@@ -49,7 +49,7 @@ fn predict(previous: Fields) -> Fields {
 }
 
 /// Appends items whose bytes are all in segments, or all in tables.
-pub(super) fn encode(items: &[Item], output: &mut Vec<u8>) {
+pub(super) fn encode<'a>(items: impl IntoIterator<Item = &'a Item>, output: &mut Vec<u8>) {
     let mut expected = Fields::default();
     for item in items {
         let (fields, mask_at) = (item.fields(), output.len());

@@ -163,7 +163,7 @@ impl Manifest {
             let mut shard = Shard { tenancy, log, gaps, ..Shard::default() };
             for &(tag, passed, held) in &saved.tags {
                 let tail = shard.tails.entry(tag).or_default();
-                (tail.passed, tail.held, tail.filed) = (passed, held, held);
+                (tail.passed, tail.streamed, tail.held, tail.filed) = (passed, passed, held, held);
             }
             for (&tag, &through) in self.trims.0.get(&tenancy).into_iter().flatten() {
                 shard.trim(tag, through);

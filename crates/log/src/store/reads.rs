@@ -217,6 +217,7 @@ impl Store {
 
     fn answer(&mut self, query: Query, reply: Reply) {
         let (ticket, shard) = (query.ticket, self.shards.present.get(&query.shard));
+        let shard = shard.filter(|shard| shard.tenancy == query.snapshot.tenancy);
         let event = match (reply, &query.question) {
             (Reply::Page(page), Question::Read { tags, .. }) => {
                 let checked = shard.map_or(Ok(()), |shard| check_trims(shard, tags));

@@ -214,13 +214,16 @@ impl Replay<'_> {
         let mut standings = BTreeMap::from_iter(standings);
         for (head, data) in frames.filter(|_| is_whole) {
             match head {
-                Head::Entry { shard, end, .. } | Head::Reset { shard, end, .. } => {
+                Head::Entry { shard, end, .. } | Head::Reset { shard, end } => {
                     standings.entry(shard).or_default().end = end;
                 }
                 Head::Ballot(shard, ballot) => standings.entry(shard).or_default().ballot = ballot,
                 Head::Remove(shard) => drop(standings.remove(&shard)),
                 Head::Topology => self.shards.topology = Some(batch.payload[data].to_vec().into()),
-                Head::RollCall(_) | Head::Import { .. } | Head::ForgetLoss(_) => {}
+                Head::RollCall(_)
+                | Head::Import { .. }
+                | Head::Indexed { .. }
+                | Head::ForgetLoss(_) => {}
             }
         }
         self.witness = Some((batch.number + u64::from(is_whole), standings));

@@ -140,19 +140,6 @@ impl Shard {
     pub fn trimmed(&self, tag: Tag) -> Stamp {
         self.tails.get(&tag).map_or(Stamp::ZERO, |tail| tail.trimmed)
     }
-
-    /// The items that only a second applying of the log's entries could bring back, packed.
-    pub fn unfiled(&mut self) -> Vec<(Tag, Vec<u8>)> {
-        let mut unfiled = Vec::new();
-        for (&tag, tail) in &mut self.tails {
-            for run in tail.runs().iter().filter(|run| !run.is_imported) {
-                let mut packed = Vec::new();
-                item::encode(&run.items, &mut packed);
-                unfiled.push((tag, packed));
-            }
-        }
-        unfiled
-    }
 }
 
 /// Every tag's trim point at one moment. A tenancy that is absent has no live slices at all.
@@ -231,17 +218,19 @@ impl Shards {
                     .or_default()
                     .import(Item { mark, place }, run_len);
             }
-            Head::Reset { shard, end, unfiled } => {
+            Head::Reset { shard, end } => {
+                let log = &mut self.admit(shard).log;
+                log.entries.clear();
+                log.checkpoint = Some(Checkpoint { end, state: Bytes::copy_from_slice(data) });
+            }
+            Head::Indexed { shard, tag, trimmed } => {
                 let shard = self.admit(shard);
-                shard.log.entries.clear();
-                shard.log.checkpoint =
-                    Some(Checkpoint { end, state: Bytes::copy_from_slice(data) });
-                for (tag, packed) in unfiled {
-                    let tail = shard.tails.entry(tag).or_default();
-                    for item in item::decode(FileName::Segment, &packed).into_iter().flatten() {
-                        tail.index(item, run_len);
-                    }
+                let tail = shard.tails.entry(tag).or_default();
+                for item in item::decode(FileName::Segment, data).into_iter().flatten() {
+                    tail.index(item, run_len);
                 }
+                tail.streamed = tail.passed.max(trimmed);
+                shard.trim(tag, trimmed);
             }
             Head::Remove(shard) => self.remove(shard),
             Head::ForgetLoss(shard) => self.admit(shard).log.lost_through = None,

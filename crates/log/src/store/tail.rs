@@ -17,6 +17,8 @@ pub(super) struct Run {
 pub(super) struct Tail {
     /// Indexing at or below this stamp is a repeat, or is of a trimmed slice.
     pub passed: Stamp,
+    /// A restart is sure to recover `passed` as far as this.
+    pub streamed: Stamp,
     /// The newest slice that was ever stored.
     pub held: Stamp,
     pub trimmed: Stamp,
@@ -72,10 +74,16 @@ impl Tail {
         self.passed = self.passed.max(through);
     }
 
-    /// Everything in memory.
-    pub fn runs(&mut self) -> &[Run] {
-        self.close();
-        &self.runs
+    /// What a restart might not recover, packed; or `None` if it is sure to recover everything.
+    pub fn unstreamed(&self) -> Option<Vec<u8>> {
+        (self.passed > self.streamed).then(|| {
+            let closed = self.runs.iter().filter(|run| !run.is_imported).map(|run| &*run.items);
+            let indexed = closed.chain((!self.open_is_imported).then_some(&self.open));
+            let items = indexed.flat_map(|items| item::between(items, self.streamed, Stamp::MAX));
+            let mut packed = Vec::new();
+            item::encode(items, &mut packed);
+            packed
+        })
     }
 
     /// The first item of each run.
@@ -99,7 +107,8 @@ impl Tail {
 
     /// Sets aside everything in memory for a cut. It stays readable here meanwhile.
     pub fn begin_cut(&mut self) -> &[Run] {
-        self.cut_runs = self.runs().len();
+        self.close();
+        self.cut_runs = self.runs.len();
         &self.runs
     }
 

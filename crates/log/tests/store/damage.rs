@@ -1,0 +1,123 @@
+//! What happens when bytes that were synced change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_log::store::*;
+use tagline_log::{ShardId, Slice};
+
+use crate::rig::{Rig, SHARD, damage, entry, identity, tag};
+
+#[test]
+fn a_damaged_entry_leaves_the_prefix_the_ballot_and_how_far_the_log_reached() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 5, vote: 2 });
+    for (index, text) in (1..).zip(["one", "two", "three"]) {
+        rig.store.append(SHARD, vec![entry(1, index, text)]);
+        if text == "two" {
+            rig.store.set_ballot(SHARD, ballot);
+        }
+        rig.drain();
+    }
+    damage(&disk, "two");
+
+    let (entries, lost_through) = (vec![entry(1, 1, "one")], Some(LogEnd { term: 1, index: 3 }));
+    let expected = RecoveredShard { ballot, checkpoint: None, entries, lost_through };
+    assert_eq!(Rig::on(&disk).recovered.shards[&SHARD], expected);
+    let mut rig = Rig::on(&disk);
+    assert_eq!(rig.recovered.shards[&SHARD], expected);
+    rig.store.forget_loss(SHARD);
+    rig.drain();
+    assert_eq!(Rig::on(&disk).recovered.shards[&SHARD].lost_through, None);
+}
+
+#[test]
+fn damage_to_the_last_write_is_told_from_a_torn_tail_a_moment_later() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    rig.store.append(ShardId(2), vec![entry(1, 1, "unharmed")]);
+    rig.drain();
+    rig.store.append(SHARD, vec![entry(1, 1, "last")]);
+    rig.wait(Duration::from_millis(100));
+    damage(&disk, "last");
+
+    let shards = Rig::on(&disk).recovered.shards;
+    assert_eq!(shards[&SHARD].lost_through, Some(LogEnd { term: 1, index: 1 }));
+    assert_eq!(shards[&ShardId(2)].lost_through, None);
+}
+
+/// Imports what was reported damaged, and says how many slices that was.
+fn mend(rig: &mut Rig, slices: &[Slice]) -> usize {
+    let mut copied = 0;
+    for event in std::mem::take(&mut rig.events) {
+        let Event::Damaged { shard, tag, after, through } = event else { panic!("{event:?}") };
+        let lost = slices.iter().filter(|it| after < it.mark.stamp && it.mark.stamp <= through);
+        copied += lost.clone().count();
+        rig.store.import(lost.cloned().collect());
+        rig.store.mended(shard, tag, after, through);
+    }
+    copied
+}
+
+fn hundred_slices(disk: &MemoryDisk) -> (Rig, Vec<Slice>) {
+    let mut rig = Rig::on(disk);
+    let slices = (0..100).flat_map(|_| rig.write(&[(tag(0), 600)])).collect();
+    rig.settle();
+    (rig, slices)
+}
+
+#[test]
+fn scrubbing_finds_a_damaged_slice_and_it_stays_unreadable_across_restarts_until_mended() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, slices) = hundred_slices(&disk);
+    damage(&disk, "<42>");
+    rig.settle();
+    assert_eq!(rig.events.len(), 1);
+    disk.crash();
+
+    let mut rig = Rig::on(&disk);
+    assert_eq!(rig.read(tag(0), 0), Err(ReadFailure::Damaged));
+    assert_eq!(rig.read(tag(0), 50).unwrap(), slices[50..]);
+    assert!(mend(&mut rig, &slices) <= 2);
+    assert_eq!(rig.read(tag(0), 0).unwrap(), slices);
+    rig.settle();
+    assert_eq!(Rig::on(&disk).events, []);
+}
+
+#[test]
+fn a_read_that_meets_damage_fails_and_has_it_reported() {
+    let disk = MemoryDisk::new(0);
+    let config = StoreConfig { scrub_pause: Duration::from_secs(3600), ..StoreConfig::tiny() };
+    let mut rig = Rig::with(Arc::new(disk.clone()), config);
+    let slices = rig.write(&[(tag(0), 20)]);
+    damage(&disk, "<1>");
+    assert_eq!(rig.read(tag(0), 0), Err(ReadFailure::Damaged));
+    rig.wait(Duration::from_millis(100));
+    assert_eq!(mend(&mut rig, &slices), 1);
+    assert_eq!(rig.read(tag(0), 0).unwrap(), slices);
+}
+
+#[test]
+fn the_slices_of_a_deleted_table_are_reported_as_damaged() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, slices) = hundred_slices(&disk);
+    let table = disk.list().unwrap().into_keys().find(|file| matches!(file, FileName::Table(_)));
+    disk.remove(table.unwrap()).unwrap();
+    rig.settle();
+    assert!(mend(&mut rig, &slices) > 0);
+    assert_eq!(rig.read(tag(0), 0).unwrap(), slices);
+}
+
+#[test]
+fn either_copy_of_the_manifest_is_enough_and_with_neither_the_error_says_what_to_do() {
+    let disk = MemoryDisk::new(0);
+    let (_, slices) = hundred_slices(&disk);
+    for copy in [0, 1] {
+        disk.flip_bit_at(FileName::Manifest(copy), 30);
+        assert_eq!(Rig::on(&disk).read(tag(0), 0).unwrap(), slices);
+    }
+    disk.flip_bit_at(FileName::Manifest(0), 30);
+    disk.flip_bit_at(FileName::Manifest(1), 30);
+    let error = Store::open(Arc::new(disk), &identity(), StoreConfig::tiny()).err().unwrap();
+    assert!(error.to_string().contains("Move the folder away"), "{error}");
+}

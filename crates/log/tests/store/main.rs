@@ -1,0 +1,10 @@
+//! The store, through its public interface, on simulated and real disks.
+
+mod damage;
+mod files;
+mod history;
+mod model;
+mod reading;
+mod rig;
+mod space;
+mod writing;

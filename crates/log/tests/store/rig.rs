@@ -1,0 +1,189 @@
+//! A store with a driver that runs every job at once, and a shard that writes numbered slices.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+use tagline_log::store::*;
+use tagline_log::{Mark, NodeId, Seek, ShardId, Slice, Stamp, TICK, Tag};
+
+pub const SHARD: ShardId = ShardId(1);
+
+pub fn identity() -> Identity {
+    Identity { cluster: "shop".into(), node: NodeId(1) }
+}
+
+pub fn tag(index: u32) -> Tag {
+    Tag::local(SHARD, 70, index)
+}
+
+pub fn entry(term: u64, index: u64, data: &str) -> Entry {
+    Entry { term, index, kind: 0, data: Bytes::copy_from_slice(data.as_bytes()) }
+}
+
+/// The slice of `len` bytes that a [`Rig`] writes at this stamp.
+pub fn slice(tag: Tag, stamp: u64, len: usize) -> Slice {
+    let mark = Mark { stamp: Stamp(stamp), offset: stamp, count: 1, ..Mark::default() };
+    let data: Vec<u8> = format!("<{stamp}>").bytes().cycle().take(len).collect();
+    Slice { tag, shard: SHARD, mark, data: data.into() }
+}
+
+/// A disk that counts the bytes read from it.
+pub struct Metered {
+    disk: Arc<dyn Disk>,
+    read_bytes: AtomicU64,
+}
+
+impl Disk for Metered {
+    fn location(&self) -> String {
+        self.disk.location()
+    }
+    fn list(&self) -> io::Result<BTreeMap<FileName, u64>> {
+        self.disk.list()
+    }
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        self.disk.read(file, offset, buffer)
+    }
+    fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.disk.write(file, offset, data)
+    }
+    fn sync(&self, file: FileName) -> io::Result<()> {
+        self.disk.sync(file)
+    }
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.disk.remove(file)
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_names()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+}
+
+pub struct Rig {
+    pub store: Store,
+    pub recovered: Recovered,
+    /// Events other than requests for checkpoints, which are granted for [`SHARD`].
+    pub events: Vec<Event>,
+    /// The last entry of [`SHARD`] that was applied, which is also its last stamp.
+    pub applied: u64,
+    disk: Arc<Metered>,
+    now: Duration,
+}
+
+impl Rig {
+    pub fn on(disk: &MemoryDisk) -> Self {
+        Self::with(Arc::new(disk.clone()), StoreConfig::tiny())
+    }
+
+    pub fn with(disk: Arc<dyn Disk>, config: StoreConfig) -> Self {
+        let disk = Arc::new(Metered { disk, read_bytes: AtomicU64::new(0) });
+        let (store, recovered) = Store::open(disk.clone(), &identity(), config).unwrap();
+        let checkpoint = recovered.shards.get(&SHARD).and_then(|it| it.checkpoint.as_ref());
+        let applied = checkpoint.map_or(0, |checkpoint| checkpoint.end.index);
+        let mut rig = Self { store, recovered, events: vec![], applied, disk, now: Duration::ZERO };
+        rig.drain();
+        rig
+    }
+
+    /// How many bytes were read from the disk since this was last asked.
+    pub fn take_read_bytes(&self) -> u64 {
+        self.disk.read_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    /// Runs jobs until there are none, while time stands still.
+    pub fn drain(&mut self) {
+        while let Some(job) = self.store.poll_job() {
+            self.store.handle_done(job.run());
+        }
+        while let Some(event) = self.store.poll_event() {
+            match event {
+                Event::WantsCheckpoint(SHARD) if self.applied > 0 => {
+                    let end = LogEnd { term: 1, index: self.applied };
+                    self.store.checkpoint(SHARD, Checkpoint { end, state: "state".into() });
+                }
+                Event::WantsCheckpoint(_) => {}
+                event => self.events.push(event),
+            }
+        }
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += TICK;
+            self.store.handle_tick(self.now);
+            self.drain();
+        }
+    }
+
+    /// Lets enough time pass for all background work, scrubbing included.
+    pub fn settle(&mut self) {
+        self.wait(Duration::from_secs(30));
+    }
+
+    /// Appends, syncs and applies a record with a slice of each length, and lets a tick pass.
+    pub fn write(&mut self, lengths: &[(Tag, usize)]) -> Vec<Slice> {
+        let index = self.applied + 1;
+        let slices: Vec<_> = lengths.iter().map(|&(tag, len)| slice(tag, index, len)).collect();
+        let data: Vec<u8> = slices.iter().flat_map(|slice| slice.data.to_vec()).collect();
+        self.store.append(SHARD, vec![Entry { term: 1, index, kind: 0, data: data.into() }]);
+        self.drain();
+        let mut start = 0;
+        for Slice { tag, mark, data, .. } in &slices {
+            self.store.index(SHARD, index, start..start + data.len(), *tag, *mark);
+            start += data.len();
+        }
+        self.applied = index;
+        self.wait(TICK);
+        slices
+    }
+
+    fn answer(&mut self, ticket: Ticket) -> Event {
+        self.drain();
+        let is_it = |event: &Event| match event {
+            Event::Read { ticket: it, .. } | Event::Found { ticket: it, .. } => *it == ticket,
+            _ => false,
+        };
+        self.events.remove(self.events.iter().position(is_it).expect("it is answered"))
+    }
+
+    pub fn page_of(&mut self, ticket: Ticket) -> Result<Page, ReadFailure> {
+        let Event::Read { result, .. } = self.answer(ticket) else { panic!("not a read") };
+        result
+    }
+
+    /// All of a tag above a stamp, in one page.
+    pub fn read(&mut self, tag: Tag, after: u64) -> Result<Vec<Slice>, ReadFailure> {
+        let ticket = self.store.read(SHARD, vec![(tag, Stamp(after))], Stamp::MAX, usize::MAX);
+        let page = self.page_of(ticket)?;
+        if page.through == Stamp::MAX { Ok(page.slices) } else { self.read(tag, page.through.0) }
+    }
+
+    pub fn seek(&mut self, tag: Tag, seek: Seek) -> Result<Option<Mark>, ReadFailure> {
+        let ticket = self.store.seek(SHARD, tag, seek);
+        let Event::Found { result, .. } = self.answer(ticket) else { panic!("not a seek") };
+        result
+    }
+}
+
+/// Flips a bit wherever `text` is on the disk.
+pub fn damage(disk: &MemoryDisk, text: &str) {
+    let mut found = false;
+    for (file, len) in disk.list().unwrap() {
+        let mut bytes = vec![0; len as usize];
+        disk.read(file, 0, &mut bytes).unwrap();
+        if let Some(offset) = bytes.windows(text.len()).position(|it| it == text.as_bytes()) {
+            disk.flip_bit_at(file, offset as u64);
+            found = true;
+        }
+    }
+    assert!(found, "{text} is not on the disk in one piece");
+}

@@ -1,0 +1,104 @@
+//! Giving the disk back, and running out of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_log::Stamp;
+use tagline_log::store::*;
+
+use crate::rig::{Rig, SHARD, entry, tag};
+
+#[test]
+fn a_long_lived_tag_does_not_pin_the_segments_of_short_lived_ones() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    let mut kept = Vec::new();
+    for _ in 0..1000 {
+        kept.push(rig.write(&[(tag(0), 1000), (tag(1), 60)]).remove(1));
+        rig.store.trim(SHARD, tag(0), Stamp(rig.applied.saturating_sub(10)));
+    }
+    rig.settle();
+    assert_eq!(rig.read(tag(1), 0).unwrap(), kept);
+    assert!(disk.used_bytes() < 200_000, "{:?}", rig.store.usage());
+    assert_eq!(rig.store.usage().disk_bytes, disk.used_bytes());
+}
+
+#[test]
+fn large_slices_that_stay_live_are_written_only_once() {
+    let config = StoreConfig {
+        cut_bytes: 4 << 20,
+        segment_bytes: 1 << 20,
+        table_bytes: 4 << 20,
+        ..StoreConfig::default()
+    };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    (0..500).for_each(|_| drop(rig.write(&[(tag(0), 16_000), (tag(1), 16_000)])));
+    rig.wait(Duration::from_secs(120));
+    let usage = rig.store.usage();
+    assert!(usage.rewritten_bytes < usage.written_bytes / 50, "{usage:?}");
+}
+
+#[test]
+fn a_trickle_of_writes_does_not_leave_a_file_for_every_cut() {
+    let mut rig = Rig::on(&MemoryDisk::new(0));
+    for _ in 0..200 {
+        rig.write(&[(tag(0), 4)]);
+        rig.wait(Duration::from_secs(1));
+    }
+    assert!(rig.store.usage().tables < 20, "{:?}", rig.store.usage());
+}
+
+#[test]
+fn an_idle_node_takes_under_a_megabyte() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::with(Arc::new(disk.clone()), StoreConfig::default());
+    rig.write(&[(tag(0), 100)]);
+    rig.wait(Duration::from_secs(600));
+    assert!(disk.used_bytes() < 1 << 20);
+}
+
+#[test]
+fn space_goes_low_then_critical_within_an_allowance_and_a_trim_restores_it() {
+    let disk = MemoryDisk::new(0);
+    let config = StoreConfig { max_disk_bytes: Some(400_000), ..StoreConfig::tiny() };
+    let mut rig = Rig::with(Arc::new(disk.clone()), config);
+    let mut seen = Vec::new();
+    while rig.store.space() < Space::Critical {
+        seen.push(rig.store.space());
+        rig.write(&[(tag(0), 1000)]);
+    }
+    assert!(seen.contains(&Space::Low) && disk.used_bytes() < 400_000);
+    rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
+    rig.wait(Duration::from_secs(3));
+    assert_eq!(rig.store.space(), Space::Plenty);
+}
+
+#[test]
+fn a_write_to_a_full_disk_is_not_acknowledged_until_there_is_room() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    disk.set_capacity(disk.used_bytes() + 100);
+    rig.store.append(SHARD, vec![entry(1, 1, &"x".repeat(1000))]);
+    rig.settle();
+    assert!(rig.store.synced() < rig.store.written() && rig.events.is_empty());
+    assert_eq!(rig.store.space(), Space::Critical);
+
+    disk.set_capacity(1 << 30);
+    rig.settle();
+    assert_eq!((rig.store.synced(), rig.store.space()), (rig.store.written(), Space::Plenty));
+}
+
+#[test]
+fn a_trim_makes_room_even_when_nothing_can_be_written() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    (0..100).for_each(|_| drop(rig.write(&[(tag(0), 1000)])));
+    disk.set_capacity(disk.used_bytes());
+    rig.store.append(SHARD, vec![entry(1, 101, &"x".repeat(20_000))]);
+    rig.settle();
+    assert!(rig.store.synced() < rig.store.written());
+
+    rig.store.trim(SHARD, tag(0), Stamp(100));
+    rig.settle();
+    assert_eq!(rig.store.synced(), rig.store.written());
+}
