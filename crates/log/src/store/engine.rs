@@ -40,10 +40,10 @@ use crate::{Mark, ShardId, Slice, Stamp, Tag};
 ///
 /// let (mut store, _) = open()?;
 /// store.append(shard, vec![Entry { term: 1, index: 1, kind: 0, data: "apples".into() }]);
-/// while store.synced() < store.written() {
-///     let job = store.poll_job().expect("there is work until all is synced");
+/// while let Some(job) = store.poll_job() {
 ///     store.handle_done(job.run());
 /// }
+/// assert_eq!(store.synced(), store.written());
 ///
 /// disk.crash();
 /// assert_eq!(open()?.1.shards[&shard].entries[0].data, "apples");
@@ -96,7 +96,9 @@ impl Store {
             shards,
         };
         store.shelf.replace(Duration::ZERO, &[], manifest.tables);
-        store.begin_cut();
+        store
+            .cut_at_once()
+            .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;
         Ok((store, recovered))
     }
 

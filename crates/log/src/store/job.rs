@@ -136,7 +136,7 @@ impl Job {
 }
 
 impl Chore {
-    fn run(&mut self, pages: &Pages) -> Result<(), Setback> {
+    pub fn run(&mut self, pages: &Pages) -> Result<(), Setback> {
         match self {
             Self::File(rewrite) | Self::Rewrite(rewrite) => rewrite.step(pages)?,
             Self::Save { manifest, weaker_copy, len } => {

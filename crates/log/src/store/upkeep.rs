@@ -4,6 +4,7 @@
 //! the tables in it are still exactly those in use.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -176,7 +177,23 @@ impl Store {
         }
     }
 
-    pub(super) fn begin_cut(&mut self) {
+    /// Makes a cut on this thread, so that what was recovered no longer depends on a replay. If
+    /// the disk is full, the cut is left to be finished in the background.
+    pub(super) fn cut_at_once(&mut self) -> io::Result<()> {
+        self.begin_cut();
+        while self.upkeep.cutting.is_some()
+            && !self.upkeep.is_resting
+            && let Some(mut chore) = self.poll_chore()
+        {
+            match chore.run(&self.pages) {
+                Err(Setback::Fatal(error)) => return Err(error),
+                result => self.handle_chore(chore, result),
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_cut(&mut self) {
         let cut = Arc::new(Cut::of(&self.shards, self.upkeep.next_cut(), self.stream.close()));
         let mut runs = Vec::new();
         for shard in self.shards.present.values_mut() {
