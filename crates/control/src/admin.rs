@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tagline_log::{Client, NodeId, ShardId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
 use crate::{Catalog, Edit, Rejection, Reply, Request};
@@ -29,6 +29,18 @@ pub enum AdminError {
     /// It may have happened, or may yet.
     #[error("the controller does not answer; `tagline status` shows whether shard 0 has a leader")]
     Unavailable,
+}
+
+/// A job whose tasks were not all running in time. It stays started.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("job {job} is started, but only {running} of its tasks run so far: {reason}")]
+pub struct NotRunning {
+    /// The job.
+    pub job: String,
+    /// How many of its tasks run.
+    pub running: usize,
+    /// The likeliest cause.
+    pub reason: String,
 }
 
 impl Admin {
@@ -77,6 +89,28 @@ impl Admin {
             catalog.filter(|it| it.version >= version)
         })
         .await
+    }
+
+    /// Waits until every task of a job that has been started is processing input.
+    pub async fn await_job(&self, name: &str, patience: Duration) -> Result<(), NotRunning> {
+        let started = Instant::now();
+        loop {
+            let status = self.status().await;
+            let job = status.jobs.iter().find(|job| job.name == name);
+            if job.is_some_and(|job| job.tasks_running == job.tasks) {
+                return Ok(());
+            }
+            if started.elapsed() >= patience {
+                let tasks = status.tasks.into_iter().filter(|task| task.job == name);
+                let mut reasons = tasks.filter_map(|task| task.report.error).chain(status.warnings);
+                return Err(NotRunning {
+                    job: name.into(),
+                    running: job.map_or(0, |job| job.tasks_running),
+                    reason: reasons.next().unwrap_or_else(|| "the rest are restoring".into()),
+                });
+            }
+            sleep(2 * RETRY_PAUSE).await;
+        }
     }
 
     pub(crate) async fn newest_catalog(&self, nodes: Vec<NodeId>) -> Option<Catalog> {

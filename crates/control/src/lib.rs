@@ -16,7 +16,7 @@ pub mod protocol;
 mod report;
 pub mod status;
 
-pub use admin::{Admin, AdminError};
+pub use admin::{Admin, AdminError, NotRunning};
 pub use agent::Agent;
 pub use attendant::Attendant;
 pub use catalog::*;

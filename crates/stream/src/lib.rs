@@ -7,10 +7,12 @@
 //!
 //! - To write a job, start at [`Job`] and [`Stream`].
 //! - To test it without a cluster, use a [`Rehearsal`].
+//! - To run it, call [`main`] from a program's own.
 
 mod encoding;
 mod flow;
 mod plan;
+pub mod program;
 mod rehearsal;
 mod state;
 mod task;
@@ -23,6 +25,7 @@ pub use flow::{
     Sink, Source, State, Stream, Timers, Window, Windowed,
 };
 pub use plan::{JobSpec, PlanError};
+pub use program::main;
 pub use rehearsal::{Rehearsal, Written};
 pub use state::{Expiring, Table};
 pub use time::{Time, millis};

@@ -1,7 +1,8 @@
 //! A worker's thread: many tasks taking turns on one log session. No I/O, and no clock.
 //!
 //! A task gets a turn only when the session has news for it or an alarm of its own rings, so idle
-//! tasks cost nothing. [`serve`] runs a few of these on real sockets; a simulator can run the same.
+//! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
+//! runs the same.
 
 mod janitor;
 mod link;
@@ -141,6 +142,11 @@ impl Worker {
             self.review(task);
         }
         !self.ready.is_empty()
+    }
+
+    /// Whether [`Worker::poll_report`] has something.
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
     }
 
     /// The next task whose report has changed.

@@ -4,7 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tagline_control::status::JobStatus;
 use tagline_control::{Admin, Edit, Rejection};
+use tagline_stream::program::StartArgs;
 
+use super::worker::JOBS;
 use crate::ClusterArg;
 use crate::output::{self, line, list, table};
 
@@ -18,6 +20,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Start a job, or resume a stopped one, and wait until its tasks run
+    Start(StartArgs),
     /// List the jobs
     List {
         /// Print a JSON array
@@ -40,6 +44,7 @@ enum Action {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     match args.action {
+        Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
         Action::List { json: true } => output::json(&admin.status().await.jobs)?,
         Action::List { json: false } => print_jobs(&admin.status().await.jobs)?,
         Action::Show { name, json } => show(&admin, &name, json).await?,

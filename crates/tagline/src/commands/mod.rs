@@ -7,6 +7,7 @@ mod settings;
 mod status;
 mod trial;
 mod up;
+mod worker;
 
 use clap::CommandFactory;
 
@@ -16,6 +17,8 @@ pub enum Command {
     Up(up::Args),
     /// Run one log node
     Node(node::Args),
+    /// Run one worker
+    Worker(worker::Args),
     /// Show nodes, shards and tasks
     Status(status::Args),
     /// Start, watch and stop jobs
@@ -41,6 +44,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(args).await,
             Self::Node(args) => node::run(args).await,
+            Self::Worker(args) => worker::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,
             Self::Log(args) => log::run(args).await,

@@ -1,0 +1,143 @@
+//! The worker process: one thread that attends to the controller, and a few that run tasks.
+//!
+//! Each task thread has its own session and connections, and shares nothing with the others. The
+//! attendant runs no job code, so a busy worker is never taken for a dead one.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
+use tagline_log::Transport;
+use tokio::sync::{mpsc, watch};
+
+use crate::{Definition, Worker};
+
+/// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
+const REPORTS: usize = 1024;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+type Reports = mpsc::Sender<(TaskId, TaskReport)>;
+
+/// The arguments of `tagline worker`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkerArgs {
+    /// Unique in the cluster, and best kept across restarts [default: HOST-PID]
+    #[arg(long)]
+    name: Option<String>,
+    /// Processes that are expected to fail together [default: the host's name]
+    #[arg(long)]
+    rack: Option<String>,
+    /// A folder that `status` shows as the worker's. All state is in the log, so it stays empty
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Threads that run tasks [default: one for each core, up to 4]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl WorkerArgs {
+    /// Runs whatever tasks of these kinds of job the cluster assigns. Returns only on failure.
+    /// Call it on a runtime that nothing else blocks.
+    pub async fn serve(self, cluster: &str, definitions: &[Definition]) -> anyhow::Result<()> {
+        self.dir.iter().try_for_each(std::fs::create_dir_all)?;
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let worker = tagline_control::Worker {
+            name: self.name.unwrap_or_else(|| format!("{host}-{}", std::process::id())),
+            incarnation: rand::random(),
+            rack: self.rack.unwrap_or_else(|| host.clone()),
+            address: host,
+            pid: std::process::id(),
+            dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
+            kinds: definitions.iter().map(|it| it.kind().into()).collect(),
+        };
+        let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
+        let (reports, all_reports) = mpsc::channel(REPORTS);
+        let threads = (0..self.threads.map_or_else(cores, usize::from))
+            .map(|number| spawn(number, cluster.into(), definitions.into(), reports.clone()))
+            .collect::<std::io::Result<Vec<_>>>()?;
+        tracing::info!(name = worker.name, threads = threads.len(), "worker started");
+
+        let (duties, mut news) = watch::channel(Duties::default());
+        let share_out = async {
+            let mut seats = BTreeMap::new();
+            while news.changed().await.is_ok() {
+                let shares = share(&news.borrow_and_update(), &mut seats, threads.len());
+                threads.iter().zip(shares).for_each(|(it, share)| drop(it.send_replace(share)));
+            }
+        };
+        tokio::select! {
+            () = Attendant::attend(cluster, worker, duties, all_reports) => {}
+            () = share_out => {}
+            _ = futures::future::select_all(threads.iter().map(|it| Box::pin(it.closed()))) => {}
+        }
+        bail!("a thread of the worker has crashed")
+    }
+}
+
+/// Each thread's part of `duties`. A task keeps its seat, so that a standby keeps its state.
+fn share(duties: &Duties, seats: &mut BTreeMap<TaskId, usize>, threads: usize) -> Vec<Duties> {
+    seats.retain(|task, _| duties.tasks.contains_key(task));
+    let mut shares = vec![Duties { jobs: duties.jobs.clone(), ..Duties::default() }; threads];
+    // Tasks that run and tasks that follow are each spread evenly.
+    let mut loads = vec![[0_usize; 2]; threads];
+    let (seated, new): (Vec<_>, Vec<_>) =
+        duties.tasks.iter().partition(|it| seats.contains_key(it.0));
+    for (&task, &duty) in seated.into_iter().chain(new) {
+        let kind = usize::from(duty == Duty::Standby);
+        let emptiest = || (0..threads).min_by_key(|&it| loads[it][kind]).unwrap_or(0);
+        let seat = *seats.entry(task).or_insert_with(emptiest);
+        loads[seat][kind] += 1;
+        shares[seat].tasks.insert(task, duty);
+    }
+    shares
+}
+
+fn spawn(
+    number: usize,
+    cluster: String,
+    definitions: Vec<Definition>,
+    reports: Reports,
+) -> std::io::Result<watch::Sender<Duties>> {
+    let (runtime, (duties, news)) = (super::runtime()?, watch::channel(Duties::default()));
+    let run = move || runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports));
+    std::thread::Builder::new().name(format!("tasks-{number}")).spawn(run)?;
+    Ok(duties)
+}
+
+async fn drive(
+    cluster: &str,
+    mut worker: Worker,
+    mut duties: watch::Receiver<Duties>,
+    reports: Reports,
+) {
+    let (mut transport, mut session) = loop {
+        match Transport::connect(cluster).await {
+            Ok(connected) => break connected,
+            Err(_) => tokio::time::sleep(RECONNECT_PAUSE).await,
+        }
+    };
+    let start = Instant::now();
+    while let Ok(has_changed) = duties.has_changed() {
+        if has_changed {
+            let duties = duties.borrow_and_update().clone();
+            worker.assign(&mut session, &duties);
+        }
+        let now = start.elapsed();
+        while let Some(event) = session.poll_event() {
+            worker.handle_event(now, &mut session, &event);
+        }
+        let is_busy = worker.work(now, &mut session);
+        while worker.has_reports()
+            && let Ok(permit) = reports.try_reserve()
+        {
+            permit.send(worker.poll_report().expect("it has one"));
+        }
+        match is_busy {
+            true => transport.exchange_now(&mut session).await,
+            false => transport.exchange(&mut session).await,
+        }
+    }
+}

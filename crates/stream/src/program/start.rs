@@ -1,0 +1,63 @@
+//! Starting a job: plan it, hand the plan to the controller, and wait until its tasks run.
+
+use anyhow::Context;
+use tagline_control::{Admin, Edit, Retention};
+
+use crate::{Definition, JobSpec};
+
+/// The arguments of `tagline job start`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct StartArgs {
+    /// The kind of job
+    kind: String,
+    /// Its name [default: its kind]
+    #[arg(long)]
+    name: Option<String>,
+    /// Partitions for each of its streams [default: as they exist, or as suits the tasks]
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
+    /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
+    #[arg(long, value_name = "N")]
+    tasks: Option<u32>,
+    /// Workers that follow each task's state, ready to take over [default: as it had, or 0]
+    #[arg(long, value_name = "N")]
+    standbys: Option<u32>,
+    /// A parameter of the job, such as lateness=5s. May be repeated
+    #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parameter)]
+    params: Vec<(String, String)>,
+    /// How long to keep input that the job has read, such as 10s [default: 7 days, up to 1 GiB]
+    #[arg(long, value_name = "TIME")]
+    input_retention: Option<humantime::Duration>,
+    /// How long to wait for its tasks to run
+    #[arg(long, value_name = "TIME", default_value = "2m")]
+    wait: humantime::Duration,
+}
+
+fn parameter(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("a parameter is written NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}
+
+impl StartArgs {
+    /// Starts the job, which must be one of `definitions`, and gives a line that says so.
+    pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
+        let Self { kind, name, partitions, tasks, standbys, params, input_retention, wait } = self;
+        let definition = definitions.iter().find(|it| it.kind() == kind).with_context(|| {
+            let kinds: Vec<_> = definitions.iter().map(Definition::kind).collect();
+            format!("this program has no job of the kind {kind}; it has {}", kinds.join(", "))
+        })?;
+        let (catalog, name) = (admin.catalog().await?, name.unwrap_or(kind));
+        let earlier = catalog.job(&name).map(|job| job.plan.clone()).unwrap_or_default();
+        let standbys = standbys.unwrap_or(earlier.standbys);
+        let params = earlier.params.into_iter().chain(params).collect();
+        let spec = JobSpec { name: Some(name.clone()), partitions, tasks, standbys, params };
+        let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
+        let tasks = plan.tasks.len();
+        let partitions = plan.streams.iter().map(|it| it.homes.len()).max().unwrap_or(0);
+        let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
+        let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
+        admin.edit(Edit::StartJob { plan, input_retention }).await?;
+        admin.await_job(&name, *wait).await?;
+        Ok(format!("started {name}: {tasks} tasks are running, on {partitions} partitions"))
+    }
+}

@@ -1,0 +1,21 @@
+//! `tagline worker`: a process that runs tasks of the jobs that are built into this program.
+
+use tagline_stream::Definition;
+use tagline_stream::program::WorkerArgs;
+
+use crate::ClusterArg;
+
+/// The kinds of job that this program can start and run.
+pub const JOBS: &[Definition] = &[tagline_billing::BILLING];
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[command(flatten)]
+    worker: WorkerArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    args.worker.serve(&args.cluster.cluster, JOBS).await
+}
