@@ -1,0 +1,48 @@
+"""confluent-kafka, wrapped as README.md describes."""
+
+import signal
+import sys
+import threading
+
+from confluent_kafka import Consumer, Producer
+
+
+def show(record):
+    print(record.partition(), record.offset(), record.value().decode(), flush=True)
+
+
+def produce(bootstrap, topic, codec, idempotent=None):
+    settings = {"bootstrap.servers": bootstrap}
+    if codec != "default":
+        settings["compression.type"] = codec
+    if idempotent:
+        settings["enable.idempotence"] = True
+    producer, failures = Producer(settings), []
+
+    def delivered(error, record):
+        failures.append(error) if error else show(record)
+
+    for line in sys.stdin:
+        value = line.strip()
+        producer.produce(topic, key=value, value=value, on_delivery=delivered)
+        producer.poll(0)
+    producer.flush()
+    sys.exit(str(failures[0]) if failures else 0)
+
+
+def consume(bootstrap, topic, group):
+    stop = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group, "auto.offset.reset": "earliest"})
+    consumer.subscribe([topic])
+    while not stop.is_set():
+        record = consumer.poll(0.1)
+        if record is None:
+            continue
+        if record.error():
+            sys.exit(str(record.error()))
+        show(record)
+    consumer.close()
+
+
+{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])

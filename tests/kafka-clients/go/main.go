@@ -1,0 +1,68 @@
+// franz-go, wrapped as README.md describes.
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+var codecs = map[string]kgo.CompressionCodec{
+	"none":   kgo.NoCompression(),
+	"gzip":   kgo.GzipCompression(),
+	"snappy": kgo.SnappyCompression(),
+	"lz4":    kgo.Lz4Compression(),
+	"zstd":   kgo.ZstdCompression(),
+}
+
+func main() {
+	commands := map[string]func(kgo.Opt, string, string){"produce": produce, "consume": consume}
+	commands[os.Args[1]](kgo.SeedBrokers(os.Args[2]), os.Args[3], os.Args[4])
+}
+
+func produce(seeds kgo.Opt, topic, codec string) {
+	options := []kgo.Opt{seeds}
+	if chosen, ok := codecs[codec]; ok {
+		options = append(options, kgo.ProducerBatchCompression(chosen))
+	}
+	client, err := kgo.NewClient(options...)
+	check(err)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		value := []byte(lines.Text())
+		record := &kgo.Record{Topic: topic, Key: value, Value: value}
+		client.Produce(context.Background(), record, func(record *kgo.Record, err error) {
+			check(err)
+			show(record)
+		})
+	}
+	check(client.Flush(context.Background()))
+}
+
+func consume(seeds kgo.Opt, topic, group string) {
+	running, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	client, err := kgo.NewClient(seeds, kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic))
+	check(err)
+	defer client.Close()
+	for running.Err() == nil {
+		fetches := client.PollFetches(running)
+		fetches.EachError(func(_ string, _ int32, err error) { log.Print(err) })
+		fetches.EachRecord(show)
+	}
+	check(client.CommitUncommittedOffsets(context.Background()))
+}
+
+func show(record *kgo.Record) {
+	fmt.Println(record.Partition, record.Offset, string(record.Value))
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}

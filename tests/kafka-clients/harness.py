@@ -1,0 +1,162 @@
+"""A cluster, and the clients as child processes."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+BUILD = Path(os.environ["CLIENTS_BUILD"])
+PATIENCE_S = 120
+
+
+def wait_until(what, is_so):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := is_so()):
+        assert time.monotonic() < deadline, f"waited in vain until {what}"
+        time.sleep(0.05)
+    return result
+
+
+def free_ports(count):
+    """The first of some free ports, below the range that outgoing connections use."""
+    while True:
+        first = random.randrange(10_000, 32_000)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+
+
+class Tagline:
+    """`tagline up`, which restarts the nodes that die."""
+
+    def __init__(self, executable):
+        self.executable, self.home, port = executable, tempfile.TemporaryDirectory(), free_ports(8)
+        self.addresses = [f"127.0.0.1:{port + node}" for node in range(3)]
+        self.log = Path(self.home.name, "output.log")
+        command = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 --workers 0"
+        with self.log.open("w") as log:
+            self.up = subprocess.Popen([executable, *command.split()], stdout=log, stderr=log, start_new_session=True)
+
+    def wait_until_ready(self):
+        wait_until("the cluster is ready", lambda: "\nready" in "\n" + self.log.read_text())
+
+    def settled_leader(self, shard):
+        """The process that leads a shard, once every node is up and every replica is in sync."""
+
+        def find():
+            command = [self.executable, "status", "--json", "--cluster", ",".join(self.addresses)]
+            printed = subprocess.run(command, capture_output=True).stdout
+            status = json.loads(printed) if printed else {"shards": []}
+            if status["shards"] and all(it["leader"] and len(it["in_sync"]) == 3 for it in status["shards"]):
+                leader = status["shards"][shard]["leader"]
+                pid = next(node["pid"] for node in status["nodes"] if node["id"] == leader)
+                return Path(f"/proc/{pid}").exists() and pid
+
+        return wait_until("the cluster has healed", find)
+
+    def stop(self):
+        os.killpg(self.up.pid, signal.SIGKILL)
+        self.up.wait()
+        printed = self.log.read_text()
+        self.home.cleanup()
+        assert "panicked" not in printed, printed
+
+
+class Child:
+    """A running client. `rows` collects what it prints, as (partition, offset, value)."""
+
+    running = []
+
+    def __init__(self, command):
+        self.command, self.rows, self.errors = command, [], tempfile.TemporaryFile("w+")
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=self.errors, text=True)
+        self.reader = threading.Thread(target=self.collect, daemon=True)
+        self.reader.start()
+        Child.running.append(self)
+
+    def collect(self):
+        for partition, offset, value in map(str.split, self.process.stdout):
+            self.rows.append((int(partition), int(offset), value))
+
+    def values(self):
+        if self.process.poll():
+            self.finish()
+        return [value for _, _, value in self.rows[:]]
+
+    def send(self, values):
+        self.process.stdin.write("".join(f"{value}\n" for value in values))
+        self.process.stdin.flush()
+        return self
+
+    def finish(self):
+        """Ends its input, and waits for it to succeed."""
+        self.process.stdin.close()
+        code = self.process.wait(PATIENCE_S)
+        self.reader.join()
+        self.errors.seek(0)
+        assert code == 0, f"{self.command} ended with {code}:\n{self.errors.read()[-3000:]}"
+        return self.rows
+
+    def leave(self):
+        self.process.terminate()
+        return self.finish()
+
+    @staticmethod
+    def kill_all():
+        while Child.running:
+            child = Child.running.pop()
+            child.process.kill()
+            child.process.wait()
+
+
+class Wrapped:
+    """A client behind the commands that README.md describes."""
+
+    reports_acknowledgements = True
+
+    def __init__(self, name, program, idempotence=()):
+        self.name, self.program, self.idempotence = name, program, idempotence
+
+    def produce(self, bootstrap, topic, codec="default", idempotent=False):
+        return Child([*self.program, "produce", bootstrap, topic, codec, *(self.idempotence if idempotent else ())])
+
+    def consume(self, bootstrap, topic, group):
+        return Child([*self.program, "consume", bootstrap, topic, group])
+
+    def run(self, *arguments):
+        """What any other of its commands prints."""
+        done = subprocess.run([*self.program, *arguments], capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 0, done.stderr[-3000:]
+        return done.stdout.strip()
+
+
+class Kcat:
+    """kcat sends no keys, and says only by its exit code that everything was acknowledged."""
+
+    name, reports_acknowledgements = "kcat", False
+
+    def produce(self, bootstrap, topic, codec="default", idempotent=False):
+        options = [] if codec == "default" else ["-X", f"compression.codec={codec}"]
+        options += ["-X", "enable.idempotence=true"] if idempotent else []
+        return Child(["kcat", "-P", "-b", bootstrap, "-t", topic, *options])
+
+    def consume(self, bootstrap, topic, group):
+        options = ["-u", "-f", "%p %o %s\n", "-X", "auto.offset.reset=earliest"]
+        return Child(["kcat", "-b", bootstrap, *options, "-G", group, topic])
+
+
+PYTHON = Wrapped("python", [sys.executable, Path(__file__).with_name("client.py")], ["idempotent"])
+JAVA = Wrapped("java", ["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", f"{BUILD}/java/*:{BUILD}/java", "Client"])
+GO = Wrapped("go", [BUILD / "franz-go"])
+CLIENTS = [Kcat(), PYTHON, JAVA, GO]

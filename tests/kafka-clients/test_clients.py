@@ -1,0 +1,224 @@
+"""What every client must be able to do. See README.md."""
+
+import itertools
+import os
+import signal
+import threading
+import time
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions, NewTopic
+
+from harness import CLIENTS, GO, JAVA, PATIENCE_S, PYTHON, Child, Tagline, wait_until
+
+KAFKA = os.environ.get("KAFKA")
+PARTITIONS = 6
+only_on_tagline = unittest.skipIf(KAFKA, "needs a Tagline cluster")
+
+
+def setUpModule():
+    global cluster, bootstrap, admin
+    if not KAFKA:
+        cluster = Tagline(os.environ["TAGLINE"])
+        unittest.addModuleCleanup(cluster.stop)
+        cluster.wait_until_ready()
+    bootstrap = KAFKA or cluster.addresses[0]
+    admin = AdminClient({"bootstrap.servers": bootstrap, "log_level": 0})
+
+
+def new_topic(partitions=PARTITIONS, **options):
+    name = f"topic-{uuid.uuid4().hex[:8]}"
+    admin.create_topics([NewTopic(name, partitions, **options)])[name].result()
+    wait_until("the topic is known", lambda: name in admin.list_topics().topics)
+    return name
+
+
+def for_each_client(test):
+    with ThreadPoolExecutor(len(CLIENTS)) as pool:
+        return list(pool.map(test, CLIENTS))
+
+
+def read_all(client, topic, count):
+    """What a new group of one member reads."""
+    consumer = client.consume(bootstrap, topic, f"{topic}-{client.name}-reader")
+    wait_until(f"{client.name} has read {count} records", lambda: len(consumer.values()) >= count)
+    return consumer.leave()
+
+
+def by_partition(rows):
+    return {partition: [row for row in rows if row[0] == partition] for partition in range(PARTITIONS)}
+
+
+class Trickle(threading.Thread):
+    """Feeds a producer numbered values, about `per_second` of them, until it is finished."""
+
+    def __init__(self, producer, name, per_second):
+        super().__init__(name=name, daemon=True)
+        self.producer, self.per_second, self.sent, self.done = producer, per_second, [], threading.Event()
+        self.start()
+
+    def run(self):
+        while not self.done.wait(0.02):
+            values = [f"{self.name}-{len(self.sent) + step:08}" for step in range(self.per_second // 50)]
+            self.producer.send(values)
+            self.sent += values
+
+    def finish(self):
+        self.done.set()
+        self.join()
+        return self.producer.finish()
+
+
+class Clients(unittest.TestCase):
+    def tearDown(self):
+        Child.kill_all()
+
+    def assert_dense(self, rows):
+        for rows in by_partition(rows).values():
+            self.assertEqual([offset for _, offset, _ in rows], list(range(len(rows))))
+
+    def assert_refused(self, code, attempt):
+        with self.assertRaises(KafkaException) as caught:
+            attempt()
+        self.assertEqual(caught.exception.args[0].code(), code)
+
+    def test_each_client_reads_what_all_wrote_with_every_codec(self):
+        topic, sent, acknowledged = new_topic(), [], []
+
+        def write(client):
+            for codec in ["default", "none", "gzip", "snappy", "lz4", "zstd"]:
+                values = [f"{client.name}-{codec}-{number:0200}" for number in range(2000)]
+                acknowledged.extend(client.produce(bootstrap, topic, codec).send(values).finish())
+                sent.extend(values)
+
+        for_each_client(write)
+        for rows in for_each_client(lambda client: read_all(client, topic, len(sent))):
+            self.assert_dense(rows)
+            self.assertTrue(sorted(value for _, _, value in rows) == sorted(sent))
+            self.assertTrue(set(acknowledged) <= set(rows))
+
+    def test_each_client_shares_a_group_through_rebalances_and_resumes_from_its_commits(self):
+        def share(client):
+            topic = new_topic()
+            group = f"{topic}-group"
+            trickle = Trickle(GO.produce(bootstrap, topic), "value", 500)
+
+            def lately(member):
+                return {partition for partition, _, _ in member.rows[-150:]}
+
+            first = client.consume(bootstrap, topic, group)
+            wait_until(f"{client.name} reads alone", lambda: first.values() and len(lately(first)) == PARTITIONS)
+            second = client.consume(bootstrap, topic, group)
+            wait_until(
+                f"two of {client.name} have half of the partitions each",
+                lambda: second.values() and len(lately(first)) == 3 == len(lately(second) - lately(first)),
+            )
+            first.leave()
+            wait_until(f"the second {client.name} has them all", lambda: len(lately(second)) == PARTITIONS)
+            trickle.finish()
+            wait_until("nothing is missed", lambda: {*first.values(), *second.values()} == set(trickle.sent))
+            second.leave()
+
+            news = [f"news-{number}" for number in range(100)]
+            GO.produce(bootstrap, topic).send(news).finish()
+            third = client.consume(bootstrap, topic, group)
+            wait_until(f"a third {client.name} reads the news", lambda: set(news) <= set(third.values()))
+            self.assertEqual(sorted(value for _, _, value in third.leave()), sorted(news), client.name)
+
+        for_each_client(share)
+
+    @only_on_tagline
+    def test_idempotent_producers_lose_and_repeat_nothing_while_leaders_are_killed_and_paused(self):
+        topic = new_topic()
+        producers = [client.produce(bootstrap, topic, idempotent=True) for client in CLIENTS]
+        trickles = [Trickle(it, client.name, 500) for it, client in zip(producers, CLIENTS)]
+        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in CLIENTS]
+
+        def wait_for_progress():
+            marks = [wait_until("values are sent", lambda: trickle.sent[-1:])[0] for trickle in trickles]
+            for client, consumer in zip(CLIENTS, consumers):
+                wait_until(f"{client.name} reads {marks}", lambda: set(marks) <= set(consumer.values()))
+
+        for shard, fault in zip([1, 2, 3, 1, 0, 3], itertools.cycle(["kill", "pause"])):
+            wait_for_progress()
+            leader = cluster.settled_leader(shard)
+            os.kill(leader, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+            time.sleep(3)
+            if fault == "pause":
+                os.kill(leader, signal.SIGCONT)
+        wait_for_progress()
+
+        acknowledged = [trickle.finish() for trickle in trickles]
+        sent = sorted(value for trickle in trickles for value in trickle.sent)
+        log = read_all(PYTHON, topic, len(sent))
+        self.assert_dense(log)
+        self.assertTrue(sorted(value for _, _, value in log) == sent, "each value is stored exactly once")
+        for client, trickle, rows in zip(CLIENTS, trickles, acknowledged):
+            own = [row for row in log if row[2].startswith(client.name)]
+            if client.reports_acknowledgements:
+                self.assertEqual(set(rows) ^ set(own), set(), f"{client.name} was told the right offsets")
+            for in_partition in by_partition(own).values():
+                values = [value for _, _, value in in_partition]
+                self.assertTrue(values == sorted(values), f"{client.name}'s values are in order")
+        for client, consumer in zip(CLIENTS, consumers):
+            wait_until(f"{client.name} has read everything", lambda: len(set(consumer.values())) == len(sent))
+            self.assertTrue(set(consumer.leave()) == set(log), f"{client.name} read the same log")
+
+    def test_keys_headers_timestamps_and_nulls_come_back_and_are_found_by_time(self):
+        topic, start = new_topic(1), int(time.time() * 1000)
+        records = [
+            (b"key", b"value", [("trace", b"7"), ("empty", None), ("trace", b"8")], start),
+            (None, b"", None, start + 20),
+            (b"gone", None, None, start + 10),
+        ]
+        for acks in [1, -1, 0]:
+            producer = Producer({"bootstrap.servers": bootstrap, "acks": acks})
+            for key, value, headers, timestamp in records:
+                producer.produce(topic, key=key, value=value, headers=headers, timestamp=timestamp)
+            self.assertEqual(producer.flush(PATIENCE_S), 0)
+        consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": topic})
+        consumer.assign([TopicPartition(topic, 0, 0)])
+        read = [(it.key(), it.value(), it.headers(), it.timestamp()[1]) for it in consumer.consume(9, PATIENCE_S)]
+        self.assertEqual(read, records * 3)
+        self.assertEqual(consumer.get_watermark_offsets(TopicPartition(topic, 0)), (0, 9))
+        found = [consumer.offsets_for_times([TopicPartition(topic, 0, start + after)])[0] for after in [0, 5, 21]]
+        self.assertEqual([it.offset for it in found], [0, 1, -1])
+        consumer.close()
+
+    def test_topics_are_created_changed_and_deleted(self):
+        topic = new_topic(2, config={"retention.ms": "60000", "min.insync.replicas": "2"})
+        self.assert_refused(KafkaError.TOPIC_ALREADY_EXISTS, admin.create_topics([NewTopic(topic, 1)])[topic].result)
+        self.assert_refused(KafkaError.TOPIC_EXCEPTION, admin.create_topics([NewTopic("a b", 1)])["a b"].result)
+        admin.create_partitions([NewPartitions(topic, 5)])[topic].result()
+        wait_until("it has grown", lambda: len(admin.list_topics(topic).topics[topic].partitions) == 5)
+
+        change = ConfigEntry("retention.bytes", "4096", incremental_operation=AlterConfigOpType.SET)
+        resource = ConfigResource("topic", topic, incremental_configs=[change])
+        admin.incremental_alter_configs([resource])[resource].result()
+
+        def retention():
+            configs = admin.describe_configs([resource])[resource].result()
+            return [configs[name].value for name in ["retention.ms", "retention.bytes"]]
+
+        wait_until("both limits show", lambda: retention() == ["60000", "4096"])
+        admin.delete_topics([topic])[topic].result()
+        wait_until("it is gone", lambda: topic not in admin.list_topics().topics)
+
+    def test_the_java_admin_client_sees_topics_groups_and_lag(self):
+        topic = new_topic()
+        GO.produce(bootstrap, topic).send(range(100)).finish()
+        read_all(GO, topic, 100)
+        self.assertEqual(
+            JAVA.run("inspect", bootstrap, topic, f"{topic}-go-reader"),
+            "brokers=3 topic_listed=true partitions=6 policy=delete group_listed=true state=Empty committed=100 end=100",
+        )
+
+    @only_on_tagline
+    def test_a_transactional_producer_is_refused_for_good(self):
+        producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": "ledger", "log_level": 0})
+        refusal = KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
+        self.assert_refused(refusal, lambda: producer.init_transactions(PATIENCE_S))
+        self.assertEqual(JAVA.run("transact", bootstrap), "TransactionalIdAuthorizationException")
