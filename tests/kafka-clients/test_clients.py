@@ -116,10 +116,14 @@ class Clients(unittest.TestCase):
                 f"two of {client.name} have half of the partitions each",
                 lambda: second.values() and len(lately(first)) == 3 == len(lately(second) - lately(first)),
             )
-            first.leave()
-            wait_until(f"the second {client.name} has them all", lambda: len(lately(second)) == PARTITIONS)
+            # kcat commits, but does not print, a record that reaches it while it is leaving.
             trickle.finish()
             wait_until("nothing is missed", lambda: {*first.values(), *second.values()} == set(trickle.sent))
+            first.leave()
+            trickle = Trickle(GO.produce(bootstrap, topic), "later", 500)
+            wait_until(f"the second {client.name} has them all", lambda: len(lately(second)) == PARTITIONS)
+            trickle.finish()
+            wait_until("nothing more is missed", lambda: set(trickle.sent) <= set(second.values()))
             second.leave()
 
             news = [f"news-{number}" for number in range(100)]

@@ -5,6 +5,7 @@ mod log;
 mod node;
 mod settings;
 mod status;
+mod stream;
 mod trial;
 mod up;
 mod worker;
@@ -23,6 +24,8 @@ pub enum Command {
     Status(status::Args),
     /// Start, watch and stop jobs
     Job(job::Args),
+    /// Create, write and read streams, which Kafka clients see as topics
+    Stream(stream::Args),
     /// Append to and read the raw tagged log
     Log(log::Args),
     /// Show or change the cluster's settings
@@ -47,6 +50,7 @@ impl Command {
             Self::Worker(args) => worker::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,
+            Self::Stream(args) => stream::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Settings(args) => settings::run(args).await,
             Self::Trial(trial) => trial::run(trial).await,

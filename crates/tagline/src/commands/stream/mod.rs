@@ -1,0 +1,237 @@
+//! `tagline stream`: streams for people with no Kafka tool at hand.
+
+mod read;
+mod write;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use serde::Serialize;
+use tagline_control::{Admin, Catalog, Edit, Retention, Stream};
+use tagline_log::{Client, Seek, ShardId, Tag, TagInfo};
+
+use crate::ClusterArg;
+use crate::output::{self, line};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the streams
+    List,
+    /// Create a stream
+    Create {
+        name: String,
+        /// How many partitions [default: the cluster's setting]
+        #[arg(long, value_name = "N")]
+        partitions: Option<u32>,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Add partitions to a stream, or change its retention
+    Alter {
+        name: String,
+        /// How many partitions it should have in all
+        #[arg(long, value_name = "N")]
+        partitions: Option<u32>,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Show a stream's retention, and each partition's offsets and size
+    Describe { name: String },
+    /// Delete a stream and its records
+    Delete { name: String },
+    /// Write records, exactly once each
+    Write(write::Args),
+    /// Print records
+    Read(read::Args),
+}
+
+/// When old records may go. Records that a job still needs stay regardless.
+#[derive(clap::Args)]
+struct Limits {
+    /// How long records are kept, such as 12h, or "unlimited" [at first: 7days]
+    #[arg(long, value_parser = parse_time, value_name = "TIME")]
+    retention: Option<Limit>,
+    /// How much of each partition is kept, such as 500MiB [at first: unlimited]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    partition_bytes: Option<Limit>,
+    /// How much of the whole stream is kept [at first: unlimited]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    stream_bytes: Option<Limit>,
+}
+
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+const UNLIMITED: &str = "unlimited";
+
+fn parse_time(text: &str) -> Result<Limit, humantime::DurationError> {
+    let time = (text != UNLIMITED).then(|| humantime::parse_duration(text)).transpose()?;
+    Ok(Limit(time.map(|time| time.as_millis().min(i64::MAX as u128) as u64)))
+}
+
+fn parse_size(text: &str) -> Result<Limit, String> {
+    let size = (text != UNLIMITED).then(|| text.parse::<ByteSize>()).transpose()?;
+    Ok(Limit(size.map(|size| size.0)))
+}
+
+impl Limits {
+    fn over(&self, old: Retention) -> Retention {
+        Retention {
+            ms: self.retention.map_or(old.ms, |it| it.0),
+            partition_bytes: self.partition_bytes.map_or(old.partition_bytes, |it| it.0),
+            stream_bytes: self.stream_bytes.map_or(old.stream_bytes, |it| it.0),
+        }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let admin = args.cluster.connect().await?;
+    let (catalog, client) = (admin.catalog().await?, admin.client());
+    match args.action {
+        Action::List => list(&catalog, args.json),
+        Action::Create { name, partitions, limits } => {
+            let retention = limits.over(Retention::DEFAULT);
+            edit(&admin, Edit::CreateStream { name, partitions, retention }).await
+        }
+        Action::Alter { name, partitions, limits } => {
+            let stream = known(&catalog, &name)?;
+            if let Some(partitions) = partitions.filter(|&it| it != stream.partitions()) {
+                edit(&admin, Edit::GrowStream { name: name.clone(), partitions }).await?;
+            }
+            edit(&admin, Edit::SetRetention(name, limits.over(stream.retention))).await
+        }
+        Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
+        Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
+        Action::Write(it) => write::run(client, known(&catalog, &it.name)?, it).await,
+        Action::Read(it) => read::run(client, known(&catalog, &it.name)?, it, args.json).await,
+    }
+}
+
+async fn edit(admin: &Admin, edit: Edit) -> anyhow::Result<()> {
+    Ok(admin.edit(edit).await.map(drop)?)
+}
+
+fn known<'a>(catalog: &'a Catalog, name: &str) -> anyhow::Result<&'a Stream> {
+    let missing = || format!("there is no stream named {name}; `tagline stream create` makes one");
+    Ok(catalog.stream(name).with_context(missing)?)
+}
+
+fn partition_tag(stream: &Stream, partition: u32) -> anyhow::Result<Tag> {
+    let last = stream.partitions() - 1;
+    stream.tag(partition).with_context(|| format!("{} has partitions 0 to {last}", stream.name))
+}
+
+/// The state of some of a stream's partitions, in order.
+async fn survey(client: &Client, tags: impl Iterator<Item = Tag>) -> anyhow::Result<Vec<TagInfo>> {
+    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
+    tags.for_each(|tag| shards.entry(tag.anchor()).or_default().push(tag));
+    let answers = shards.into_iter().map(|(shard, tags)| client.describe(shard, tags));
+    let mut infos = try_join_all(answers).await?.concat();
+    infos.sort_by_key(|info| info.tag.index());
+    Ok(infos)
+}
+
+#[derive(Serialize)]
+struct Summary<'a> {
+    name: &'a str,
+    partitions: u32,
+    retention: Retention,
+    /// The job whose output it is.
+    written_by: Option<&'a str>,
+}
+
+impl<'a> Summary<'a> {
+    const HEADER: [&'static str; 4] = ["STREAM", "PARTITIONS", "RETENTION", "WRITTEN BY"];
+
+    fn of(catalog: &'a Catalog, stream: &'a Stream) -> Self {
+        let owner = stream.owner.and_then(|id| catalog.jobs.get(&id));
+        Self {
+            name: &stream.name,
+            partitions: stream.partitions(),
+            retention: stream.retention,
+            written_by: owner.map(|job| job.plan.name.as_str()),
+        }
+    }
+
+    fn row(&self) -> [String; 4] {
+        let Retention { ms, partition_bytes, stream_bytes } = self.retention;
+        let limits = [
+            ms.map(|ms| humantime::format_duration(Duration::from_millis(ms)).to_string()),
+            partition_bytes.map(|bytes| format!("{} a partition", ByteSize(bytes))),
+            stream_bytes.map(|bytes| format!("{} in all", ByteSize(bytes))),
+        ];
+        let limits: Vec<_> = limits.into_iter().flatten().collect();
+        let retention = if limits.is_empty() { UNLIMITED.into() } else { limits.join(", ") };
+        let writer = self.written_by.map_or("clients".into(), |job| format!("job {job}"));
+        [self.name.into(), self.partitions.to_string(), retention, writer]
+    }
+}
+
+fn list(catalog: &Catalog, json: bool) -> anyhow::Result<()> {
+    let streams: Vec<_> = catalog.streams.values().map(|it| Summary::of(catalog, it)).collect();
+    match json {
+        true => Ok(output::json(&streams)?),
+        false => Ok(output::table(Summary::HEADER, streams.iter().map(Summary::row))?),
+    }
+}
+
+#[derive(Serialize)]
+struct Extent {
+    partition: u32,
+    shard: ShardId,
+    start: u64,
+    end: u64,
+    bytes: u64,
+}
+
+async fn extent(client: &Client, info: TagInfo) -> anyhow::Result<Extent> {
+    let (shard, end) = (info.tag.anchor(), info.end_offset());
+    let first = client.seek(shard, info.tag, Seek::Offset(0)).await?;
+    Ok(Extent {
+        partition: info.tag.index(),
+        shard,
+        start: first.map_or(end, |mark| mark.offset.min(end)),
+        end,
+        bytes: first.map_or(0, |mark| info.total_bytes.saturating_sub(mark.bytes_before)),
+    })
+}
+
+async fn describe(
+    client: &Client,
+    catalog: &Catalog,
+    name: &str,
+    json: bool,
+) -> anyhow::Result<()> {
+    let stream = known(catalog, name)?;
+    let (summary, infos) = (Summary::of(catalog, stream), survey(client, stream.tags()).await?);
+    let mut extents = Vec::new();
+    for some in infos.chunks(256) {
+        extents.extend(try_join_all(some.iter().map(|it| extent(client, it.clone()))).await?);
+    }
+    if json {
+        let mut described = serde_json::to_value(summary)?;
+        described["offsets"] = serde_json::to_value(extents)?;
+        return Ok(output::json(&described)?);
+    }
+    output::table(Summary::HEADER, [summary.row()])?;
+    line("")?;
+    let row = |Extent { partition, shard, start, end, bytes }| {
+        [&partition as &dyn ToString, &shard, &start, &end, &ByteSize(bytes)]
+            .map(|it| it.to_string())
+    };
+    Ok(output::table(["PARTITION", "SHARD", "START", "END", "SIZE"], extents.into_iter().map(row))?)
+}

@@ -1,0 +1,114 @@
+//! `tagline stream write`: an idempotent producer, in a page.
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
+use tagline_batch::BatchBuilder;
+use tagline_control::Stream;
+use tagline_kafka::MAX_BATCH_BYTES;
+use tagline_log::{Answer, Client, Command, Item, Serial, Tag};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+/// How much is gathered before it is sent, unless the input pauses first.
+const ROUND_BYTES: usize = 256 << 10;
+const MAX_LINE_BYTES: usize = MAX_BATCH_BYTES - 2 * ROUND_BYTES;
+
+#[derive(clap::Args)]
+pub struct Args {
+    pub name: String,
+    /// The records [default: the lines of standard input]
+    records: Vec<String>,
+    /// Every record's key
+    #[arg(long, short)]
+    key: Option<String>,
+    /// Take each record's key from what comes before this character
+    #[arg(long, short = 'K', conflicts_with = "key", value_name = "CHAR")]
+    key_separator: Option<char>,
+    /// Where the records go [default: by key, as the Java client chooses; else any one]
+    #[arg(long, short, value_name = "N")]
+    partition: Option<u32>,
+}
+
+pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result<()> {
+    ensure!(
+        stream.owner.is_none(),
+        "{} is the output of a job, and only that writes it",
+        args.name
+    );
+    ensure!(args.key_separator.is_none_or(|it| it.is_ascii()), "the separator must be ASCII");
+    let mut producer = Producer {
+        // With the top bit set, it cannot be a Kafka producer's id.
+        source: rand::random::<u64>() | 1 << 63,
+        keyless_partition: rand::random_range(0..stream.partitions()),
+        partitions: BTreeMap::new(),
+        gathered_bytes: 0,
+    };
+    if args.records.is_empty() {
+        let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
+        let mut line = Vec::new();
+        while input.read_until(b'\n', &mut line).await? > 0 {
+            producer.gather(stream, &args, line.strip_suffix(b"\n").unwrap_or(&line))?;
+            line.clear();
+            if producer.gathered_bytes >= ROUND_BYTES || !input.buffer().contains(&b'\n') {
+                producer.send(client).await?;
+            }
+        }
+    }
+    for record in &args.records {
+        producer.gather(stream, &args, record.as_bytes())?;
+    }
+    producer.send(client).await
+}
+
+struct Producer {
+    source: u64,
+    keyless_partition: u32,
+    /// The records that wait for each partition, and the number of the first of them.
+    partitions: BTreeMap<Tag, (BatchBuilder, u32)>,
+    gathered_bytes: usize,
+}
+
+impl Producer {
+    fn gather(&mut self, stream: &Stream, args: &Args, line: &[u8]) -> anyhow::Result<()> {
+        ensure!(line.len() <= MAX_LINE_BYTES, "a record may take at most {MAX_LINE_BYTES} bytes");
+        let split = args.key_separator.and_then(|it| line.iter().position(|&b| b == it as u8));
+        let (key, value) = match split {
+            Some(at) => (Some(&line[..at]), &line[at + 1..]),
+            None => (args.key.as_deref().map(str::as_bytes), line),
+        };
+        let hash = |key| murmur2::murmur2(key, murmur2::KAFKA_SEED) & i32::MAX as u32;
+        let partition = args.partition.or(key.map(|key| hash(key) % stream.partitions()));
+        let tag = super::partition_tag(stream, partition.unwrap_or(self.keyless_partition))?;
+        let (builder, _) = self.partitions.entry(tag).or_default();
+        let before = builder.size();
+        builder.push(now_ms() as i64, key, Some(value));
+        self.gathered_bytes += builder.size() - before;
+        Ok(())
+    }
+
+    /// Saves what was gathered. The client retries across leader changes, which serials make safe.
+    async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
+        let mut calls = Vec::new();
+        for (&tag, (builder, first)) in self.partitions.iter_mut().filter(|it| !it.1.0.is_empty()) {
+            let (count, mut data) = (builder.count(), Vec::new());
+            builder.finish(None, &mut data);
+            let serial = Some(Serial { source: self.source, epoch: 0, first: *first });
+            *first = (*first + count) & i32::MAX as u32;
+            let item = Item { tag, count, time_ms: now_ms(), serial, data: data.into() };
+            calls.push(client.call(tag.anchor(), Command::Publish(vec![item])));
+        }
+        self.gathered_bytes = 0;
+        let stopped = "the records from here on may not have been written";
+        for answer in try_join_all(calls).await.context(stopped)? {
+            let Answer::Published(fates) = answer else { bail!(stopped) };
+            fates.into_iter().try_for_each(|fate| fate.map(drop)).context(stopped)?;
+        }
+        Ok(())
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,64 @@
+//! `tagline stream`, beside Kafka's protocol.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::harness::Cluster;
+use crate::wire::*;
+
+fn stream(cluster: &Cluster, arguments: &str) -> anyhow::Result<String> {
+    cluster.cli().run(&["stream"].into_iter().chain(arguments.split(' ')).collect::<Vec<_>>())
+}
+
+#[test]
+fn the_command_line_and_kafka_clients_read_each_other() {
+    let cluster = Cluster::start(&[]);
+    let run = |arguments| stream(&cluster, arguments).unwrap();
+    assert_eq!(run("read clicks"), "");
+    run("write clicks -K : k:one two");
+    cluster.leader().produce(batch(&["three"], None)).unwrap();
+
+    assert_eq!(cluster.read_all(), rows(0, &["one", "two", "three"]));
+    assert_eq!(run("read clicks -K ="), "k=one\n=two\n=three\n");
+    assert_eq!(run("read clicks --partition 0 --offset 1 --limit 1"), "two\n");
+    let last: Value = serde_json::from_str(&run("read clicks -p 0 -o 2 --json")).unwrap();
+    assert_eq!(
+        [&last["offset"], &last["key"], &last["value"]],
+        [&json!(2), &json!(null), &json!("three")]
+    );
+    assert!(stream(&cluster, "read clicks -p 0 -o 4").is_err());
+}
+
+#[test]
+fn lines_of_input_are_spread_by_key_as_the_java_client_would() {
+    let cluster = Cluster::start(&["--partitions", "6"]);
+    let mut write = cluster.cli().command();
+    write.args(["stream", "write", TOPIC, "-K", ":"]).stdin(Stdio::piped());
+    let mut write = write.spawn().unwrap();
+    let lines: String = (0..50_000).map(|number| format!("foobar:{number}\n")).collect();
+    write.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
+    assert!(write.wait().unwrap().success());
+    // Java's murmur2 of "foobar" is -790332482.
+    let partition = (-790_332_482 & i32::MAX) % 6;
+    assert!(stream(&cluster, &format!("read clicks -K : -p {partition}")).unwrap() == lines);
+}
+
+#[test]
+fn streams_are_created_altered_described_and_deleted() {
+    let cluster = Cluster::start(&["--retention", "1h"]);
+    let run = |arguments| stream(&cluster, arguments).unwrap();
+    let complaint = |arguments| stream(&cluster, arguments).unwrap_err().to_string();
+    assert!(complaint("create clicks").contains("already exists"));
+    run("alter clicks --partitions 2 --stream-bytes 1GiB");
+    run("write clicks -p 1 a b c");
+
+    let described: Value = serde_json::from_str(&run("describe clicks --json")).unwrap();
+    let retention = json!({"ms": 3_600_000, "partition_bytes": null, "stream_bytes": 1 << 30});
+    assert_eq!([&described["retention"], &described["offsets"][1]["end"]], [&retention, &json!(3)]);
+    assert!(run("list").contains("1h, 1.0 GiB in all"));
+    run("delete clicks");
+    assert_eq!(run("list --json"), "[]\n");
+    assert!(complaint("read clicks").contains("no stream named clicks"));
+}

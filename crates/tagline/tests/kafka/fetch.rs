@@ -1,0 +1,102 @@
+//! Reading.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::FetchRequest;
+
+use crate::harness::{Cluster, PATIENCE, until};
+use crate::wire::*;
+
+#[test]
+fn a_read_from_the_middle_of_a_batch_gets_that_batch_from_history_or_from_the_tail() {
+    let cluster = Cluster::start(&["--partitions", "2"]);
+    let mut wire = cluster.leader();
+    // Only partition 0 has been fetched before, so only it has a tail.
+    for values in [["a", "b"], ["c", "d"], ["e", "f"]] {
+        wire.call(&produce([0, 1].map(|partition| (partition, batch(&values, None))))).unwrap();
+    }
+    let all = Ok((rows(2, &["c", "d", "e", "f"]), 6));
+    let mut request = fetch([(0, 3), (1, 3)], PATIENCE);
+    until(|| Ok(fetched(wire.call(&request).unwrap()) == [all.clone(), all.clone()]));
+
+    request.topics[0].partitions.iter_mut().for_each(|it| it.partition_max_bytes = 1);
+    let one = Ok((rows(2, &["c", "d"]), 6));
+    assert_eq!(fetched(wire.call(&request).unwrap()), [one.clone(), one.clone()]);
+    let answers = fetched(wire.call(&request.with_max_bytes(1)).unwrap());
+    assert!(answers.contains(&one) && answers.contains(&Ok((vec![], 6))), "{answers:?}");
+}
+
+#[test]
+fn a_long_poll_of_thousands_of_partitions_is_woken_by_a_commit_to_one() {
+    let cluster = Cluster::start(&["--partitions", "3000"]);
+    let (mut consumer, mut producer) = (cluster.leader(), cluster.leader());
+    let request = fetch((0..3000).map(|partition| (partition, 0)), PATIENCE);
+    let nothing = fetched(consumer.call(&request.clone().with_max_wait_ms(50)).unwrap());
+    assert_eq!(nothing, vec![Ok((vec![], 0)); 3000]);
+
+    consumer.send(&request).unwrap();
+    producer.call(&produce([(2345, batch(&["news"], None))])).unwrap();
+    // Had the poll not been woken, it would go on for 30 s.
+    consumer.0.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let mut answers = fetched(consumer.receive::<FetchRequest>().unwrap());
+    assert_eq!(answers.remove(2345), Ok((rows(0, &["news"]), 1)));
+    assert_eq!(answers, nothing[1..]);
+}
+
+#[test]
+fn a_poll_holds_out_for_its_minimum_until_time_is_up() {
+    let cluster = Cluster::start(&[]);
+    let (mut consumer, mut producer) = (cluster.leader(), cluster.leader());
+    let (large, request) = ("x".repeat(1000), fetch([(0, 0)], PATIENCE).with_min_bytes(1000));
+    producer.produce(batch(&["small"], None)).unwrap();
+    let impatient = request.clone().with_max_wait_ms(20);
+    until(|| Ok(fetched(consumer.call(&impatient).unwrap()) == [Ok((rows(0, &["small"]), 1))]));
+
+    consumer.send(&fetch([(0, 1)], PATIENCE).with_min_bytes(1000)).unwrap();
+    producer.produce(batch(&[&large], None)).unwrap();
+    assert_eq!(fetched(consumer.receive::<FetchRequest>().unwrap()), [Ok((rows(1, &[&large]), 2))]);
+}
+
+#[test]
+fn offsets_are_found_by_time_and_refused_beyond_the_end() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    assert_eq!([EARLIEST, LATEST, 0].map(|it| wire.list_offset(it)), [Ok(0), Ok(0), Ok(-1)]);
+    for times in [["100", "300"], ["200", "250"], ["150", "400"]] {
+        wire.produce(batch(&times, None)).unwrap();
+    }
+    let found = [EARLIEST, LATEST, 0, 101, 301, 401].map(|it| wire.list_offset(it).unwrap());
+    assert_eq!(found, [0, 6, 0, 1, 5, -1]);
+    assert_eq!(wire.fetch(6), Ok((vec![], 6)));
+    assert_eq!([wire.fetch(7), wire.fetch(-1)], [Err(OffsetOutOfRange), Err(OffsetOutOfRange)]);
+}
+
+#[test]
+fn retention_by_size_and_then_by_time_moves_the_earliest_offset() {
+    let cluster = Cluster::start(&["--partition-bytes", "10KiB"]);
+    let mut wire = cluster.leader();
+    for _ in 0..50 {
+        wire.produce(batch(&[&"x".repeat(1000)], None)).unwrap();
+    }
+    until(|| Ok((39..=41).contains(&wire.list_offset(EARLIEST)?)));
+    until(|| Ok(wire.fetch(0) == Err(OffsetOutOfRange)));
+    assert_eq!(wire.fetch(45).unwrap().0.len(), 5);
+
+    cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "1ms"]).unwrap();
+    until(|| Ok(wire.list_offset(EARLIEST)? == 50));
+    assert_eq!(wire.fetch(50), Ok((vec![], 50)));
+}
+
+#[test]
+fn a_topic_that_is_created_again_has_neither_old_records_nor_old_commits() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    wire.produce(batch(&["old"], None)).unwrap();
+    wire.commit(&offset_commit(1, String::new())).unwrap();
+    for action in ["delete", "create"] {
+        cluster.cli().run(&["stream", action, TOPIC]).unwrap();
+    }
+    until(|| Ok(wire.fetch(0)? == (vec![], 0)));
+    assert_eq!(wire.committed(), Ok(None));
+}

@@ -1,0 +1,109 @@
+//! Three log nodes with one data shard, whose leader has every partition and every group.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use kafka_protocol::ResponseError::{self, LeaderNotAvailable};
+use kafka_protocol::messages::MetadataRequest;
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process, Role};
+
+use crate::wire::{Outcome, Rows, TOPIC, Wire, lost};
+
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Tries again after every error that a client would retry.
+pub fn persist<T>(mut attempt: impl FnMut() -> Outcome<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(error) => assert!(error.is_retriable() && Instant::now() < deadline, "{error:?}"),
+        }
+        sleep(Duration::from_millis(20));
+    }
+}
+
+/// Waits for a condition.
+pub fn until(mut is_so: impl FnMut() -> Outcome<bool>) {
+    persist(|| is_so()?.then_some(()).ok_or(ResponseError::RequestTimedOut))
+}
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    addresses: Vec<String>,
+}
+
+impl Cluster {
+    /// A cluster with the usual topic, created with these options.
+    pub fn start(options: &[&str]) -> Self {
+        let layout = Layout { shards: 1, workers: 0, ..Layout::default() };
+        let local = LocalCluster::start(env!("CARGO_BIN_EXE_tagline"), &layout).unwrap();
+        local.cli().run(&[&["stream", "create", TOPIC], options].concat()).unwrap();
+        let status = local.cli().status().unwrap();
+        let addresses = status.nodes.into_iter().filter_map(|node| node.address).collect();
+        let cluster = Self { local, addresses };
+        cluster.with_leader(|wire| wire.fetch(0).and(wire.committed()));
+        cluster
+    }
+
+    pub fn cli(&self) -> &Cli {
+        self.local.cli()
+    }
+
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    /// The processes of the nodes, in the order of their addresses.
+    pub fn processes(&self) -> Vec<Process> {
+        let all_up = |it: &tagline_testbed::cluster::Status| {
+            it.nodes.iter().all(|node| node.up && !node.process().has_ended())
+        };
+        let status = self.cli().wait_until("all nodes are up", PATIENCE, all_up).unwrap();
+        status.nodes_of(Role::Log).map(|node| node.process()).collect()
+    }
+
+    /// The leader's index among the addresses, as the node with index `asked` tells it.
+    pub fn leader_according_to(&self, asked: usize) -> Outcome<usize> {
+        let mut wire = Wire::connect(&self.addresses[asked]).map_err(lost)?;
+        let metadata = wire.call(&MetadataRequest::default().with_topics(None)).map_err(lost)?;
+        let leader = metadata.topics.first().ok_or(LeaderNotAvailable)?.partitions[0].leader_id;
+        let leader = metadata.brokers.iter().find(|it| it.node_id == leader);
+        let address = leader.map(|it| format!("{}:{}", it.host, it.port));
+        self.addresses.iter().position(|it| Some(it) == address.as_ref()).ok_or(LeaderNotAvailable)
+    }
+
+    pub fn leader_index(&self) -> usize {
+        let mut nodes = (0..self.addresses.len()).cycle();
+        persist(|| self.leader_according_to(nodes.next().unwrap()))
+    }
+
+    pub fn connect(&self, index: usize) -> Wire {
+        persist(|| Wire::connect(&self.addresses[index]).map_err(lost))
+    }
+
+    pub fn leader(&self) -> Wire {
+        self.connect(self.leader_index())
+    }
+
+    pub fn with_leader<T>(&self, mut attempt: impl FnMut(&mut Wire) -> Outcome<T>) -> T {
+        persist(|| attempt(&mut self.leader()))
+    }
+
+    /// Everything in partition 0.
+    pub fn read_all(&self) -> Rows {
+        let end = self.with_leader(|wire| wire.list_offset(crate::wire::LATEST));
+        let mut rows = Rows::new();
+        while (rows.len() as i64) < end {
+            rows.extend(self.with_leader(|wire| wire.fetch(rows.len() as i64)).0);
+        }
+        assert!(rows.iter().map(|row| row.0).eq(0..end), "offsets are dense");
+        rows
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        assert!(std::thread::panicking() || !self.local.output().contains("panicked"));
+    }
+}

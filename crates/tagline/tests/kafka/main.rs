@@ -1,0 +1,10 @@
+//! The Kafka front door of a cluster of real processes, spoken to request by request.
+//! Real client libraries are tested by `.ci/suites/kafka-clients`.
+
+mod commands;
+mod failover;
+mod fetch;
+mod fuzz;
+mod harness;
+mod produce;
+mod wire;

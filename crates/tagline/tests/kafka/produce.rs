@@ -1,0 +1,105 @@
+//! Writing.
+
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::{MetadataRequest, ProduceRequest, TopicName};
+use tagline_batch::{BatchBuilder, Compression, MAX_UNPACKED_BYTES, Producer};
+use tagline_kafka::MAX_BATCH_BYTES;
+
+use crate::harness::{Cluster, persist, until};
+use crate::wire::*;
+
+#[test]
+fn pipelined_requests_are_stored_and_answered_in_order_whatever_their_acks() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    let acks = |number: i64| (number % 3 - 1) as i16;
+    for number in 0..600 {
+        let request = produce([(0, batch(&[&number.to_string()], None))]);
+        wire.send(&request.with_acks(acks(number))).unwrap();
+    }
+    for number in (0..600).filter(|&number| acks(number) != 0) {
+        assert_eq!(offsets(wire.receive::<ProduceRequest>().unwrap()), [Ok(number)]);
+    }
+    assert!(cluster.read_all().into_iter().eq((0..600).map(|it| (it, it.to_string()))));
+}
+
+#[test]
+fn a_bad_batch_gets_its_error_and_harms_no_other() {
+    let cluster = Cluster::start(&[]);
+    let good = || batch(&["good", "too"], None);
+    let changed = |at: usize, byte| {
+        let mut bytes = good();
+        bytes[at] = byte;
+        bytes
+    };
+    let (mut builder, mut bomb) = (BatchBuilder::new(Compression::Zstd), Vec::new());
+    builder.push(0, None, Some(&vec![0; MAX_UNPACKED_BYTES]));
+    builder.finish(None, &mut bomb);
+    let cases = [
+        (0, good(), Ok(0)),
+        (0, changed(70, b'!'), Err(CorruptMessage)),
+        (0, Vec::new(), Err(CorruptMessage)),
+        (0, reseal(changed(60, 3)), Err(InvalidRecord)),
+        (0, reseal(changed(22, Compression::Gzip as u8)), Err(InvalidRecord)),
+        (0, reseal(changed(22, 7)), Err(UnsupportedCompressionType)),
+        (0, reseal(changed(22, 1 << 4)), Err(TransactionalIdAuthorizationFailed)),
+        (0, reseal(changed(22, 1 << 5)), Err(InvalidRecord)),
+        (0, changed(16, 1), Err(UnsupportedForMessageFormat)),
+        (0, bomb, Err(MessageTooLarge)),
+        (0, batch(&[&"x".repeat(MAX_BATCH_BYTES)], None), Err(MessageTooLarge)),
+        (1, good(), Err(UnknownTopicOrPartition)),
+        (0, good(), Ok(2)),
+    ];
+    let expected: Vec<_> = cases.iter().map(|case| case.2).collect();
+    let request = produce(cases.map(|(partition, batch, _)| (partition, batch)));
+    assert_eq!(offsets(cluster.leader().call(&request).unwrap()), expected);
+    assert_eq!(cluster.read_all(), rows(0, &["good", "too", "good", "too"]));
+}
+
+#[test]
+fn a_request_larger_than_a_record_of_the_log_is_stored_whole() {
+    let cluster = Cluster::start(&["--partitions", "4"]);
+    let value = "x".repeat(MAX_BATCH_BYTES - 100);
+    let request = produce((0..4).map(|partition| (partition, batch(&[&value], None))));
+    assert_eq!(offsets(cluster.leader().call(&request).unwrap()), [Ok(0); 4]);
+    assert!(cluster.read_all() == rows(0, &[&value]));
+}
+
+#[test]
+fn an_idempotent_producer_is_held_to_its_numbering() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    let producer = persist(|| wire.new_producer());
+    let mut send = |epoch, sequence| {
+        wire.produce(batch(&["a", "b"], Some(Producer { epoch, sequence, ..producer })))
+    };
+    assert_eq!(send(0, 2), Err(OutOfOrderSequenceNumber), "its first batch is missing");
+    assert_eq!([send(0, 0), send(0, 2), send(0, 0), send(0, 2)], [Ok(0), Ok(2), Ok(0), Ok(2)]);
+    assert_eq!(send(0, 6), Err(OutOfOrderSequenceNumber));
+    assert_eq!([send(1, 0), send(0, 4)], [Ok(4), Err(InvalidProducerEpoch)]);
+}
+
+#[test]
+fn a_node_that_does_not_lead_sends_producers_away() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.connect((cluster.leader_index() + 1) % 3);
+    until(|| Ok(wire.produce(batch(&["a"], None)) == Err(NotLeaderOrFollower)));
+    assert_eq!(wire.fetch(0), Err(NotLeaderOrFollower));
+    assert_eq!(wire.committed(), Err(NotCoordinator));
+    let hung_up = wire.call(&produce([(0, batch(&["a"], None))]).with_acks(0)).unwrap_err();
+    assert_eq!(hung_up.kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
+#[test]
+fn a_typo_creates_a_topic_only_if_the_cluster_is_set_to() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    let typo = MetadataRequestTopic::default().with_name(Some(TopicName("clikcs".into())));
+    let request = MetadataRequest::default().with_topics(Some(vec![typo]));
+    let mut ask = || outcome(wire.call(&request).unwrap().topics[0].error_code, ());
+    until(|| Ok(ask() == Err(UnknownTopicOrPartition)));
+    assert!(!cluster.cli().run(&["stream", "list"]).unwrap().contains("clikcs"));
+    cluster.cli().run(&["settings", "--auto-create"]).unwrap();
+    persist(ask);
+}
