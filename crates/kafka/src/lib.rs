@@ -17,3 +17,4 @@ mod scout;
 
 pub use api::MAX_BATCH_BYTES;
 pub use door::{Door, Host};
+pub use producer_ids::FIRST_SOURCE;

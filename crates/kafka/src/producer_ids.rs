@@ -10,6 +10,10 @@ use tokio::sync::Mutex;
 
 use crate::Door;
 
+/// Kafka's producers are the log's sources from here up, and others must stay below. The log is
+/// strict only with sources above all that it has forgotten, and new producers have higher ids.
+pub const FIRST_SOURCE: u64 = 1 << 63;
+
 /// The writer that is fenced. It never appends.
 const WRITER: WriterId = WriterId(102);
 

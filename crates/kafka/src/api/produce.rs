@@ -17,6 +17,7 @@ use tagline_control::Stream;
 use tagline_log::{Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
 
 use super::{Complaint, millis};
+use crate::FIRST_SOURCE;
 use crate::connection::Hangup;
 use crate::door::{Door, tag_of};
 
@@ -159,7 +160,7 @@ fn item(tag: Tag, records: Option<Bytes>, work_bytes: &mut usize) -> Result<Item
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let time_ms = validated.map_err(invalid)?.max_timestamp_ms.max(0) as u64;
     let serial = batch.producer().map(|producer| Serial {
-        source: producer.id as u64,
+        source: FIRST_SOURCE + producer.id as u64,
         epoch: producer.epoch as u16,
         first: producer.sequence as u32,
     });

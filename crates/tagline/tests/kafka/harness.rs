@@ -50,10 +50,6 @@ impl Cluster {
         self.local.cli()
     }
 
-    pub fn addresses(&self) -> &[String] {
-        &self.addresses
-    }
-
     /// The processes of the nodes, in the order of their addresses.
     pub fn processes(&self) -> Vec<Process> {
         let all_up = |it: &tagline_testbed::cluster::Status| {

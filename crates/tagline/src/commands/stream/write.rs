@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use tagline_batch::BatchBuilder;
 use tagline_control::Stream;
-use tagline_kafka::MAX_BATCH_BYTES;
+use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
 use tagline_log::{Answer, Client, Command, Item, Serial, Tag};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -39,8 +39,7 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
     );
     ensure!(args.key_separator.is_none_or(|it| it.is_ascii()), "the separator must be ASCII");
     let mut producer = Producer {
-        // With the top bit set, it cannot be a Kafka producer's id.
-        source: rand::random::<u64>() | 1 << 63,
+        source: rand::random_range(..FIRST_SOURCE),
         keyless_partition: rand::random_range(0..stream.partitions()),
         partitions: BTreeMap::new(),
         gathered_bytes: 0,
