@@ -1,7 +1,7 @@
 //! Kafka's APIs, a file each, and the one place through which every request passes.
 //!
-//! Most are served up to their last version without topic ids or leader epochs, which we do not
-//! have. Old versions are kept because librdkafka looks for them to decide what a broker can do.
+//! The versions served need neither topic ids nor leader epochs, which we do not have. Old ones
+//! are kept because librdkafka looks for them to decide what a broker can do.
 
 mod alter_configs;
 mod api_versions;
@@ -93,7 +93,7 @@ macro_rules! plain_apis {
 }
 
 plain_apis! {
-    fetch: FetchRequest, 4..=11;
+    fetch: FetchRequest, 4..=12;
     list_offsets: ListOffsetsRequest, 1..=6;
     offset_commit: OffsetCommitRequest, 2..=8;
     offset_fetch: OffsetFetchRequest, 1..=7;
