@@ -21,7 +21,7 @@ pub enum Bench {
     /// A marker storm: many writers, many tags in each record, a reader on every tag
     Markers(BenchMarkers),
     /// The billing job from end to end, through the Kafka protocol
-    Billing(BenchBilling),
+    Billing(Box<BenchBilling>),
 }
 
 impl Trial {
