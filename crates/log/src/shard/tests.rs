@@ -1,1 +1,187 @@
 //! The rules of a shard, one by one.
+
+use super::*;
+use crate::{Fence, HolderId, Record, Serial, WriterId};
+
+const HERE: ShardId = ShardId(1);
+const LOCAL: Tag = Tag::local(HERE, 100, 0);
+const FOREIGN: Tag = Tag::shared(ShardId(2), 100, 0);
+const WRITER: WriterId = WriterId(7);
+
+struct Shard {
+    state: ShardState,
+    stored: Vec<(Tag, Mark)>,
+}
+
+impl Shard {
+    fn new() -> Self {
+        Self { state: ShardState::new(HERE, &[NodeId(1)]), stored: Vec::new() }
+    }
+
+    fn propose(&mut self, proposal: Proposal<&[u8]>) -> Vec<Result<Answer, Refusal>> {
+        self.state.apply(proposal, &mut |effect| {
+            if let Effect::Stored(tag, mark, _) = effect {
+                self.stored.push((tag, mark));
+            }
+        })
+    }
+
+    fn run(&mut self, command: Command<&[u8]>) -> Result<Answer, Refusal> {
+        self.propose(Proposal { commands: vec![command], ..empty() }).remove(0)
+    }
+
+    fn fence(&mut self, claim: u64, token: u64) -> Result<Fence, Refusal> {
+        match self.run(Command::Fence { writer: WRITER, claim, token })? {
+            Answer::Fenced(fence) => Ok(fence),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn append(&mut self, instance: u64, first: u64, tags: &[Tag]) -> Result<Stamp, Refusal> {
+        let mut record = tags.iter().fold(Record::new(), |record, &tag| record.with(tag, "x"));
+        let mut run = Vec::new();
+        record.prepare().unwrap();
+        record.pack_into(&mut run);
+        let (writer, after) = (WRITER, Stamp::ZERO);
+        match self.run(Command::Append(Append {
+            writer,
+            instance,
+            first,
+            after,
+            reserved: false,
+            run: &run,
+        }))? {
+            Answer::Saved(stamp) => Ok(stamp),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn publish(&mut self, epoch: u16, first: u32, count: u32) -> Result<u64, Refusal> {
+        let serial = Some(Serial { source: 1, epoch, first });
+        match self.run(Command::Publish(vec![Item {
+            tag: LOCAL,
+            count,
+            time_ms: 0,
+            serial,
+            data: b"x",
+        }]))? {
+            Answer::Published(fates) => fates[0].map(|at| at.offset),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn empty<'a>() -> Proposal<&'a [u8]> {
+    Proposal { floor: Stamp::ZERO, ceiling: Stamp::ZERO, time_ms: 0, commands: Vec::new() }
+}
+
+#[test]
+fn a_retry_gets_its_first_stamp_and_a_gap_is_refused() {
+    let mut shard = Shard::new();
+    shard.fence(0, 1).unwrap();
+    let first = shard.append(1, 1, &[LOCAL]);
+    assert_eq!(shard.append(1, 3, &[LOCAL]), Err(Refusal::OutOfOrder));
+    shard.append(1, 2, &[LOCAL]).unwrap();
+    assert_eq!(shard.append(1, 1, &[LOCAL]), first);
+    assert_eq!(shard.stored.len(), 2);
+}
+
+#[test]
+fn a_repeated_fence_changes_nothing_and_a_lower_claim_is_refused() {
+    let mut shard = Shard::new();
+    let fence = shard.fence(5, 1);
+    shard.append(1, 1, &[LOCAL]).unwrap();
+    assert_eq!(shard.fence(5, 1), fence);
+    assert_eq!(shard.fence(4, 2), Err(Refusal::Replaced));
+    shard.append(1, 2, &[LOCAL]).unwrap();
+}
+
+#[test]
+fn a_fence_names_the_last_record_even_past_an_instance_that_wrote_none_and_a_trim() {
+    let mut shard = Shard::new();
+    shard.fence(1, 1).unwrap();
+    let stamp = shard.append(1, 1, &[LOCAL]).unwrap();
+    shard.run(Command::Trim(vec![(LOCAL, Stamp::MAX)])).unwrap();
+    shard.fence(2, 2).unwrap();
+    assert_eq!(shard.fence(3, 3).unwrap().last, Some(Position { stamp, shard: HERE }));
+    assert_eq!(shard.append(1, 2, &[LOCAL]), Err(Refusal::Replaced));
+    assert_eq!(shard.state.counters.zombies_refused, 1);
+}
+
+#[test]
+fn a_record_with_one_foreign_tag_is_stored_in_none_until_the_shard_has_joined() {
+    let mut shard = Shard::new();
+    shard.fence(0, 1).unwrap();
+    assert_eq!(shard.append(1, 1, &[LOCAL, FOREIGN]), Err(Refusal::ForeignTag(FOREIGN)));
+    assert!(shard.stored.is_empty());
+    shard.run(Command::Join { tags: vec![FOREIGN], above: Stamp(1000) }).unwrap();
+    assert!(shard.append(1, 1, &[LOCAL, FOREIGN]).unwrap() > Stamp(1000));
+}
+
+#[test]
+fn another_shards_local_tag_can_never_be_joined() {
+    let tag = Tag::local(ShardId(2), 100, 0);
+    let join = Command::Join { tags: vec![tag], above: Stamp::ZERO };
+    assert_eq!(Shard::new().run(join), Err(Refusal::ForeignTag(tag)));
+}
+
+#[test]
+fn a_new_term_stamps_above_the_ceiling_and_logged_time_never_goes_back() {
+    let mut shard = Shard::new();
+    shard.fence(0, 1).unwrap();
+    shard.propose(Proposal { ceiling: Stamp(1000), time_ms: 50, ..empty() });
+    assert!(shard.append(1, 1, &[LOCAL]).unwrap() < Stamp(1000));
+    shard.state.begin_term();
+    assert!(shard.append(1, 2, &[LOCAL]).unwrap() > Stamp(1000));
+    assert!(shard.stored.iter().all(|(_, mark)| mark.logged_ms == 50));
+}
+
+#[test]
+fn serials_start_at_zero_repeat_harmlessly_and_end_with_their_epoch() {
+    let mut shard = Shard::new();
+    assert_eq!(shard.publish(0, 3, 1), Err(Refusal::OutOfOrder));
+    assert_eq!(
+        [shard.publish(0, 0, 3), shard.publish(0, 3, 1), shard.publish(0, 0, 3)],
+        [Ok(0), Ok(3), Ok(0)]
+    );
+    assert_eq!(shard.publish(1, 4, 1), Err(Refusal::OutOfOrder));
+    assert_eq!(shard.publish(1, 0, 1), Ok(4));
+    assert_eq!(shard.publish(0, 4, 1), Err(Refusal::Replaced));
+}
+
+#[test]
+fn serials_wrap_after_the_highest_signed_number() {
+    let mut shard = Shard::new();
+    shard.publish(0, 0, i32::MAX as u32).unwrap();
+    shard.publish(0, i32::MAX as u32, 3).unwrap();
+    shard.publish(0, 2, 1).unwrap();
+}
+
+#[test]
+fn a_trim_stops_at_the_lowest_hold_and_holds_only_rise() {
+    let mut shard = Shard::new();
+    shard.fence(0, 1).unwrap();
+    let [one, two, three] = [1, 2, 3].map(|number| shard.append(1, number, &[LOCAL]).unwrap());
+    let (slow, fast) = (HolderId(1), HolderId(2));
+    shard
+        .run(Command::Hold(vec![(slow, LOCAL, two), (slow, LOCAL, one), (fast, LOCAL, Stamp::MAX)]))
+        .unwrap();
+    shard.run(Command::Trim(vec![(LOCAL, Stamp::MAX)])).unwrap();
+    assert_eq!(shard.state.tags.trimmed(LOCAL), two);
+    shard.run(Command::Release(vec![(slow, LOCAL)])).unwrap();
+    shard.run(Command::Trim(vec![(LOCAL, Stamp::MAX)])).unwrap();
+    assert_eq!(shard.state.tags.trimmed(LOCAL), three);
+}
+
+#[test]
+fn a_dead_voter_is_removed_only_after_its_replacement_has_caught_up_and_votes() {
+    let [a, b, dead, spare] = [1, 2, 3, 4].map(NodeId);
+    let (mut members, wanted) = (Members::new(&[a, b, dead]), [a, b, spare]);
+    members.apply(members.next_step(&wanted, |_| false).unwrap(), 2);
+    assert_eq!(members.next_step(&wanted, |_| false), None);
+    for step in [Change::Promote(spare), Change::Remove(dead)] {
+        assert_eq!(members.next_step(&wanted, |_| true), Some(step));
+        members.apply(step, 2);
+    }
+    assert_eq!((members.next_step(&wanted, |_| true), members.voters), (None, wanted.to_vec()));
+}
