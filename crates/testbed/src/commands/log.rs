@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use humantime::parse_duration;
 use serde_json::json;
 use tagline_log::Order;
@@ -11,6 +11,9 @@ use tagline_log::Order;
 use crate::cluster::{Layout, LocalCluster, Process, Role};
 use crate::raw::{Outcome, Target, Traffic};
 use crate::trial::thousands;
+
+/// Long enough for a killed node to be back, and to have caught up, by the next kill.
+const FAILOVER_TIME: Duration = Duration::from_secs(6);
 
 /// Measures the log: flat out, then at light load, and optionally how selective a read is.
 #[derive(Debug, clap::Args)]
@@ -24,6 +27,9 @@ pub struct BenchLog {
     /// The size of a record
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     bytes: u32,
+    /// Also kill a leader so many times, under 200,000 records a second, and time the longest wait
+    #[arg(long, default_value_t = 0, conflicts_with = "cluster", value_name = "N")]
+    failovers: u64,
     /// Also write a log of so many megabytes, and time reading a tag that holds 0.1% of it
     #[arg(long, value_name = "MB")]
     selective: Option<u64>,
@@ -105,10 +111,12 @@ impl Common {
         if !self.json {
             let Outcome { per_second, latency, worst_second_p99_ms, wrong } = outcome;
             println!(
-                "{what:<30}{:>10}/s   p50 {:.2} ms   p99 {:.2} ms   worst second's p99 {worst_second_p99_ms:.2} ms   {wrong} wrong",
+                "{what:<30}{:>10}/s   p50 {:.2} ms   p99 {:.2} ms   \
+                 worst second's p99 {worst_second_p99_ms:.2} ms   max {:.0} ms   {wrong} wrong",
                 thousands(*per_second as u64),
                 latency.p50_ms,
                 latency.p99_ms,
+                latency.max_ms,
             );
         }
     }
@@ -117,7 +125,7 @@ impl Common {
 impl BenchLog {
     /// Runs the benchmark. True if every slice was read once, intact and in order.
     pub fn run(self, executable: &Path) -> Result<bool> {
-        let (target, _cluster) = self.common.target(executable)?;
+        let (target, cluster) = self.common.target(executable)?;
         let threads = self.common.threads();
         let heavy = Traffic {
             writers: 6 * threads,
@@ -137,17 +145,25 @@ impl BenchLog {
         let measure = |what, traffic| target.run(traffic).inspect(|it| self.common.say(what, it));
         let light = measure("light, tags on one shard", &light)?;
         let ordered = measure("light, tags on all shards", &ordered)?;
+        let duration = FAILOVER_TIME;
+        let steady = Traffic { rate: Some(200_000.0), duration, trim: true, ..heavy.clone() };
+        let mut failovers = Vec::new();
+        for cluster in cluster.iter().flat_map(|it| (0..self.failovers).map(move |_| it)) {
+            failovers.push(with_a_leader_killed(cluster, || measure("a leader killed", &steady))?);
+        }
         let heavy = measure("heavy", &heavy)?;
         let selective = self
             .selective
             .map(|mb| target.measure_selectivity(mb * 1_000_000, self.settle))
             .transpose()?;
 
-        let is_right = [&light, &ordered, &heavy].iter().all(|outcome| outcome.wrong == 0);
+        let is_right =
+            [&light, &ordered, &heavy].into_iter().chain(&failovers).all(|it| it.wrong == 0);
         if self.common.json {
             let report = json!({
                 "per_second": heavy.per_second, "p50_ms": light.latency.p50_ms, "p99_ms": light.latency.p99_ms,
                 "right": is_right, "heavy": heavy, "light": light, "light_ordered": ordered, "selective": selective,
+                "failovers": failovers,
             });
             println!("{report}");
         } else if let Some(it) = selective {
@@ -199,6 +215,21 @@ impl BenchMarkers {
         }
         Ok(outcome.wrong == 0)
     }
+}
+
+/// Kills the leader of the first data shard in the middle of `run`.
+fn with_a_leader_killed(
+    cluster: &LocalCluster,
+    run: impl FnOnce() -> Result<Outcome>,
+) -> Result<Outcome> {
+    std::thread::scope(|scope| {
+        let killer = scope.spawn(|| {
+            std::thread::sleep(FAILOVER_TIME / 2);
+            cluster.cli().status()?.leader_of(1).context("shard 1 has no leader")?.process().kill()
+        });
+        let outcome = run();
+        killer.join().expect("the killer does not panic").and(outcome)
+    })
 }
 
 /// The cores that some processes use over a time, and their memory after each tenth of it.
