@@ -1,0 +1,36 @@
+# Replicas that come back
+
+## The problem
+
+Raft assumes that a disk remembers. A and B acknowledge a record; B is restored from last night's backup; A is cut off; B and C
+elect C, and the record is gone. B cannot tell that its disk is old. The `raft` crate adds a symptom of its own: the leader's next
+heartbeat tells B to commit an index that it does not have, and B panics. Worse, B may have *other* entries at those indexes.
+
+## The options
+
+1. **A disk identity, and a wiped node rejoins as a new learner.** The usual answer. It does nothing for an old disk, which has the
+   right identity. It also needs the controller for a membership change, which is circular when the wiped replica is of the control shard.
+2. **Every start is treated as a return with a bad disk.** The replica polls its peers, and stays out of Raft until the answers cover
+   every majority that it may have been in. Then it sits out their highest term and backs no log behind their best one.
+
+The design asked for both. Only the second is built, because an empty disk is just a very old one: one rule, one code path, and
+that path runs at every start, so it cannot rot. It also makes `--create` harmless on a wiped founder.
+
+The price is availability. In a group of three a restarted replica needs *both* peers. If one is gone for good, an operator has to
+vouch for the disk. `status` says so.
+
+## Details that turned out to matter
+
+- **Lives.** A leader's message rests on what the follower acknowledged earlier, and may be in flight across the follower's restart.
+  So each start draws a random *life*, messages name the life they are for, and a leader that sees a new one forgets its progress.
+  A counter would not do: it goes back with the disk.
+- **The best log can vanish.** It may include an end that its owner had not synced, and then lost in a crash. Nobody would ever
+  reach it. A replica that is still behind therefore polls again twice a second.
+- **Five replicas need more than "three of four".** If the silent peer is the leader, it may still count the earlier life's
+  acknowledgement towards an entry that none of the three had when they answered. So a poll without the leader's answer has a
+  second round, which moves the peers to a new term first. Likewise the silent peer may be a candidate holding the earlier life's
+  vote, so the replica sits out one term more.
+- **The founders may all be gone.** An empty disk knows only the first membership, so the poll must also cover the replicas that the
+  topology names now, and the newest membership that any peer reports.
+- **Damage in the middle of the tail** is the same problem, known to be there. The store reports the newest entry seen beyond the
+  damage, and the replica backs no log behind that. If a majority is damaged, the shard stops rather than forgets.
