@@ -103,7 +103,7 @@ impl Store {
     }
 
     fn write(&mut self, head: Head, data: Bytes) {
-        let place = self.stream.push(&head, data.clone(), || self.shards.roll_call());
+        let place = self.stream.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
         self.upkeep.note_change();
     }
@@ -254,7 +254,7 @@ impl Store {
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
-        self.stream.witness_if_quiet(self.now, || self.shards.roll_call());
+        self.stream.witness_if_quiet(self.now, || self.shards.standings());
         self.reads.wake(self.stream.synced);
         self.tick_upkeep(elapsed);
     }

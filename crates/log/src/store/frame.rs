@@ -10,6 +10,7 @@
 //! labelled with its number. So any one valid page proves that all earlier batches were synced,
 //! which is how damage is told from a torn tail.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
@@ -24,7 +25,7 @@ const LENGTHS_BYTES: usize = 8;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Head {
     /// Where every shard stood before this batch, so that the extent of a loss can be known.
-    RollCall(Vec<(ShardId, Standing)>),
+    RollCall(Standings),
     /// Replaces the log from this entry on. The data is the entry's.
     Entry {
         shard: ShardId,
@@ -57,11 +58,20 @@ pub(super) enum Head {
     ForgetLoss(ShardId),
 }
 
+pub(super) type Standings = BTreeMap<ShardId, Standing>;
+
 /// What a replica must know about itself even if its entries are damaged.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Standing {
     pub ballot: Ballot,
     pub end: LogEnd,
+}
+
+/// Proof that all batches below a number were synced, and where every shard stood after them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Witness {
+    pub next_batch: u64,
+    pub standings: Standings,
 }
 
 /// What a segment's page says about its batch.

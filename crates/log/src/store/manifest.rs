@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use super::frame::Witness;
 use super::job::{Setback, synced};
 use super::page::checksum;
 use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
@@ -83,6 +84,8 @@ pub(super) struct Manifest {
     pub tables: Vec<Arc<Table>>,
     pub trims: Trims,
     pub gaps: Vec<(Tenancy, Gap)>,
+    /// How far the stream went beyond the cut, if an opening had no room to make a new one.
+    pub witness: Witness,
 }
 
 /// What one copy turned out to be.
@@ -97,8 +100,8 @@ impl Manifest {
     pub fn first(identity: Identity, page_bytes: u32) -> Self {
         let at = Boundary { batch: 1, segment: 1, page: 0 };
         let cut = Arc::new(Cut::of(&Shards::default(), 0, at));
-        let (extents, tables, trims, gaps) = Default::default();
-        Self { generation: 0, identity, page_bytes, cut, extents, tables, trims, gaps }
+        let (extents, tables, trims, gaps, witness) = Default::default();
+        Self { generation: 0, identity, page_bytes, cut, extents, tables, trims, gaps, witness }
     }
 
     pub fn load(disk: &dyn Disk, copy: u32, len: u64) -> io::Result<Copy> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::frame::{self, Head, Label, Standing};
+use super::frame::{self, Head, Label, Witness};
 use super::job::Setback;
 use super::manifest::{Copy, Manifest};
 use super::page::{Pages, Place};
@@ -22,7 +22,7 @@ const SCAN_PAGES: u32 = 256;
 /// What a folder holds. It has all been synced.
 pub(super) struct Opened {
     pub pages: Pages,
-    /// Its `extents` include the batches that were replayed.
+    /// Its `extents` and `witness` include the batches that were replayed.
     pub manifest: Manifest,
     pub weaker_copy: u32,
     pub shards: Shards,
@@ -74,8 +74,8 @@ fn recover(
         shards: manifest.restore(config.block_slices),
         extents: &mut manifest.extents,
         next_batch: from.batch,
-        newest_batch: 0,
-        witness: None,
+        newest_batch: manifest.witness.next_batch,
+        witness: &mut manifest.witness,
     };
     let mut last_segment = from.segment;
     for (&file, &len) in files.range(FileName::Segment(from.segment)..=FileName::Segment(u32::MAX))
@@ -161,8 +161,8 @@ struct Replay<'a> {
     next_batch: u64,
     /// The highest batch of which any page is valid. All before it were synced.
     newest_batch: u64,
-    /// From beyond the damage: where every shard stood before the batch of this number.
-    witness: Option<(u64, BTreeMap<ShardId, Standing>)>,
+    /// The latest one so far from beyond the batches that were applied.
+    witness: &'a mut Witness,
 }
 
 impl Replay<'_> {
@@ -210,8 +210,7 @@ impl Replay<'_> {
     /// Learns what it can from a batch that cannot be applied.
     fn hear(&mut self, batch: &Found, is_whole: bool) {
         let mut frames = frame::frames(&batch.payload);
-        let Some((Head::RollCall(standings), _)) = frames.next() else { return };
-        let mut standings = BTreeMap::from_iter(standings);
+        let Some((Head::RollCall(mut standings), _)) = frames.next() else { return };
         for (head, data) in frames.filter(|_| is_whole) {
             match head {
                 Head::Entry { shard, end, .. } | Head::Reset { shard, end } => {
@@ -226,17 +225,22 @@ impl Replay<'_> {
                 | Head::ForgetLoss(_) => {}
             }
         }
-        self.witness = Some((batch.number + u64::from(is_whole), standings));
+        let next_batch = batch.number + u64::from(is_whole);
+        if next_batch > self.witness.next_batch {
+            *self.witness = Witness { next_batch, standings };
+        }
     }
 
     fn finish(mut self) -> Result<Shards, Refusal> {
         if self.newest_batch <= self.next_batch {
+            *self.witness =
+                Witness { next_batch: self.next_batch, standings: self.shards.standings() };
             return Ok(self.shards);
         }
-        let Some((_, standings)) = self.witness.filter(|(before, _)| *before >= self.newest_batch)
-        else {
+        if self.witness.next_batch < self.newest_batch {
             return Err(Refusal::Damaged("synced writes are lost, along with the record of them"));
-        };
+        }
+        let standings = &self.witness.standings;
         tracing::warn!(
             batch = self.next_batch,
             "synced writes are damaged; peers must resend them"
@@ -245,7 +249,7 @@ impl Replay<'_> {
         for id in present.into_iter().filter(|id| !standings.contains_key(id)) {
             self.shards.remove(id);
         }
-        for (id, standing) in standings {
+        for (&id, standing) in standings {
             let log = &mut self.shards.admit(id).log;
             log.ballot = standing.ballot;
             log.note_loss(standing.end);

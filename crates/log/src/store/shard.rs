@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{Head, Standing};
+use super::frame::{Head, Standing, Standings};
 use super::item::{self, Item};
 use super::page::Place;
 use super::tail::Tail;
@@ -189,9 +189,9 @@ impl Shards {
         self.present.values_mut().chain(&mut self.leaving)
     }
 
-    pub fn roll_call(&self) -> Head {
+    pub fn standings(&self) -> Standings {
         let standing = |log: &RaftLog| Standing { ballot: log.ballot, end: log.end() };
-        Head::RollCall(self.present.iter().map(|(&id, it)| (id, standing(&it.log))).collect())
+        self.present.iter().map(|(&id, shard)| (id, standing(&shard.log))).collect()
     }
 
     pub fn trims(&self) -> Trims {

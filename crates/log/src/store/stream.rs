@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::folder::Folder;
-use super::frame::{Head, Label};
+use super::frame::{Head, Label, Standings};
 use super::job::{Setback, synced};
 use super::page::{Pages, Place};
 use super::{FileName, WriteMark};
@@ -95,12 +95,17 @@ impl Stream {
     }
 
     /// Queues a frame, and says where its data will be.
-    pub fn push(&mut self, head: &Head, data: Bytes, roll_call: impl FnOnce() -> Head) -> Place {
+    pub fn push(
+        &mut self,
+        head: &Head,
+        data: Bytes,
+        roll_call: impl FnOnce() -> Standings,
+    ) -> Place {
         let queued = self.open.as_ref().map_or(0, |batch| batch.payload_bytes);
         if self.next.page + self.pages.count_for(queued + data.len()) > self.segment_pages {
             self.end_segment();
         }
-        let mut batch = self.open.take().unwrap_or_else(|| Batch::new(self.next, &roll_call()));
+        let mut batch = self.open.take().unwrap_or_else(|| Batch::new(self.next, roll_call()));
         let (len, before) = (data.len() as u32, batch.payload_bytes);
         batch.push(head, data);
         self.queued_bytes += (batch.payload_bytes - before) as u64;
@@ -150,11 +155,11 @@ impl Stream {
         self.is_resting = false;
     }
 
-    pub fn witness_if_quiet(&mut self, now: Duration, roll_call: impl FnOnce() -> Head) {
+    pub fn witness_if_quiet(&mut self, now: Duration, roll_call: impl FnOnce() -> Standings) {
         let is_due =
             self.unwitnessed_since.take_if(|since| now >= *since + WITNESS_DELAY).is_some();
         if is_due && self.written == self.synced {
-            let witness = Batch::new(self.next, &roll_call());
+            let witness = Batch::new(self.next, roll_call());
             self.written = witness.end_mark(&self.pages);
             self.open = Some(witness);
         }
@@ -202,11 +207,11 @@ impl Stream {
 }
 
 impl Batch {
-    fn new(start: Boundary, roll_call: &Head) -> Self {
+    fn new(start: Boundary, standings: Standings) -> Self {
         let (heads, frames, buffer) = Default::default();
         let mut batch =
             Self { start, heads, frames, payload_bytes: 0, spare: None, zero_pages: 0, buffer };
-        batch.push(roll_call, Bytes::new());
+        batch.push(&Head::RollCall(standings), Bytes::new());
         batch
     }
 

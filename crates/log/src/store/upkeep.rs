@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::frame::Witness;
 use super::job::{Chore, Setback, Survey};
 use super::manifest::{Cut, Manifest};
 use super::rewrite::{Input, Loss, Rewrite};
@@ -60,12 +61,14 @@ pub(super) struct Upkeep {
     /// Unset until a cut of this opening is saved. Nothing is written before that, so a replay
     /// never meets a torn batch that has successors.
     saved_progress: Option<Progress>,
+    /// What the opening found beyond `saved_cut`, until there is a newer cut.
+    witness: Witness,
     cutting: Option<Cutting>,
     cut_need: CutNeed,
     last_cut_at: Duration,
     last_cut_progress: Progress,
-    /// Whether the shelf differs from the saved manifest.
-    has_unsaved_tables: bool,
+    /// Whether a manifest with the same cut would differ from the saved one in a way that matters.
+    has_unsaved_changes: bool,
 
     next_round_at: Duration,
     is_survey_due: bool,
@@ -93,11 +96,12 @@ impl Upkeep {
             is_resting: false,
             saved_cut: manifest.cut.clone(),
             saved_progress: None,
+            witness: manifest.witness.clone(),
             cutting: None,
             cut_need: CutNeed::None,
             last_cut_at: Duration::ZERO,
             last_cut_progress: Progress::default(),
-            has_unsaved_tables: false,
+            has_unsaved_changes: false,
             next_round_at: Duration::ZERO,
             is_survey_due: false,
             is_save_due: false,
@@ -178,11 +182,12 @@ impl Store {
     }
 
     /// Makes a cut on this thread, so that what was recovered no longer depends on a replay. If
-    /// the disk is full, the cut is left to be finished in the background.
+    /// the disk is full, only the witness is saved, and the cut is finished in the background.
     pub(super) fn cut_at_once(&mut self) -> io::Result<()> {
         self.begin_cut();
+        (self.upkeep.is_save_due, self.upkeep.has_unsaved_changes) = (true, true);
         while self.upkeep.cutting.is_some()
-            && !self.upkeep.is_resting
+            && (!self.upkeep.is_resting || self.upkeep.is_save_due)
             && let Some(mut chore) = self.poll_chore()
         {
             match chore.run(&self.pages) {
@@ -252,7 +257,7 @@ impl Store {
             return Some(cutting.filing.take().map_or_else(|| self.save(cut, table), Chore::File));
         }
         // A full disk can hold up a cut, but not this, which is what makes room.
-        if std::mem::take(&mut self.upkeep.is_save_due) && self.upkeep.has_unsaved_tables {
+        if std::mem::take(&mut self.upkeep.is_save_due) && self.upkeep.has_unsaved_changes {
             return Some(self.save(self.upkeep.saved_cut.clone(), None));
         }
         if let Some(file) = self.folder.next_doomed() {
@@ -319,12 +324,14 @@ impl Store {
             let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
             gaps.extend(shard.gaps.iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)));
         }
+        let is_new_cut = cut.number > self.upkeep.saved_cut.number;
         self.upkeep.generation += 1;
         let manifest = Box::new(Manifest {
             generation: self.upkeep.generation,
             identity: self.upkeep.identity.clone(),
             page_bytes: self.pages.page_bytes,
             extents: self.stream.extents_before(cut.at),
+            witness: if is_new_cut { Witness::default() } else { self.upkeep.witness.clone() },
             cut,
             tables: self.shelf.tables().iter().cloned().chain(new_table).collect(),
             trims: self.shards.trims(),
@@ -402,7 +409,7 @@ impl Store {
         let replaced: Vec<u32> = rewrite.inputs.iter().map(|input| input.table.number).collect();
         let table = self.finish_table(rewrite);
         self.shelf.replace(self.now, &replaced, table);
-        (self.upkeep.has_unsaved_tables, self.upkeep.is_choice_due) = (true, true);
+        (self.upkeep.has_unsaved_changes, self.upkeep.is_choice_due) = (true, true);
     }
 
     fn note_loss(&mut self, loss: &Loss) {
@@ -444,7 +451,7 @@ impl Store {
         }
         if !dead.is_empty() {
             self.shelf.replace(self.now, &dead, None);
-            self.upkeep.has_unsaved_tables = true;
+            self.upkeep.has_unsaved_changes = true;
         }
         (self.upkeep.is_save_due, self.upkeep.is_choice_due) = (true, true);
     }
@@ -455,6 +462,7 @@ impl Store {
         if cutting.is_some() {
             (upkeep.saved_cut, upkeep.saved_progress) =
                 (cut.clone(), Some(upkeep.last_cut_progress));
+            upkeep.witness = Witness::default();
             let leaving = self.shards.leaving.len();
             self.shards.leaving.retain(|shard| cut.includes(shard.tenancy));
             self.shards.trims_version += u64::from(self.shards.leaving.len() < leaving);
@@ -464,7 +472,7 @@ impl Store {
             }
         }
         self.shelf.replace(self.now, &[], cutting.and_then(|cutting| cutting.table));
-        upkeep.has_unsaved_tables = false;
+        upkeep.has_unsaved_changes = false;
 
         let mut needed = manifest.files();
         let filing = upkeep.cutting.iter().flat_map(|cutting| &cutting.filing);

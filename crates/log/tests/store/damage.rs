@@ -6,7 +6,7 @@ use std::time::Duration;
 use tagline_log::store::*;
 use tagline_log::{ShardId, Slice};
 
-use crate::rig::{Rig, SHARD, damage, entry, identity, tag};
+use crate::rig::{Rig, SHARD, damage, entry, identity, slice, tag};
 
 #[test]
 fn a_damaged_entry_leaves_the_prefix_the_ballot_and_how_far_the_log_reached() {
@@ -44,6 +44,20 @@ fn damage_to_the_last_write_is_told_from_a_torn_tail_a_moment_later() {
     let shards = Rig::on(&disk).recovered.shards;
     assert_eq!(shards[&SHARD].lost_through, Some(LogEnd { term: 1, index: 1 }));
     assert_eq!(shards[&ShardId(2)].lost_through, None);
+}
+
+#[test]
+fn damage_to_what_an_opening_recovered_is_a_loss_even_if_the_disk_was_full() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    rig.store.import(vec![slice(tag(0), 1, 10)]);
+    rig.store.append(SHARD, vec![entry(1, 1, "last")]);
+    rig.drain();
+    disk.set_capacity(disk.used_bytes());
+    assert_eq!(Rig::on(&disk).recovered.shards[&SHARD].entries.len(), 1);
+    damage(&disk, "last");
+    let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
+    assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }));
 }
 
 /// Imports what was reported damaged, and says how many slices that was.
