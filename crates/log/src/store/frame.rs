@@ -7,7 +7,7 @@
 //!
 //! A batch is one group commit. It starts on a fresh page, so no write ever touches a page that
 //! was synced, and it is written only after the batch before it was synced. Each of its pages is
-//! labelled with its number. So any one valid page proves that all earlier batches were synced,
+//! labelled with its number. So any one valid label proves that all earlier batches were synced,
 //! which is how damage is told from a torn tail.
 
 use std::collections::BTreeMap;

@@ -1,10 +1,10 @@
 //! Segments and tables as rows of checksummed pages. Nothing is read from them any other way.
 //!
 //! ```text
-//! page = payload, label: u64, checksum: u32
+//! page = payload, label: u64, checksum of the label: u32, checksum of the page: u32
 //! ```
 //!
-//! The checksum depends on the file's name and the page's number, so a page left from a file's
+//! The checksums depend on the file's name and the page's number, so a page left from a file's
 //! earlier use, or written to the wrong place, is never valid. Labels and checksums lie at fixed
 //! offsets that payload never reaches, so no payload can forge them.
 
@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use super::{Disk, FileName};
 
 const CHECKSUM_BYTES: usize = 4;
-const TRAILER_BYTES: usize = 8 + CHECKSUM_BYTES;
+const TRAILER_BYTES: usize = 8 + 2 * CHECKSUM_BYTES;
 /// Neighbouring places are fetched by one read of up to this many pages.
 const WINDOW_PAGES: u32 = 64;
 
@@ -46,8 +46,12 @@ impl Place {
     }
 }
 
-/// A page's label and payload, or `None` if it is not valid.
-pub(super) type Content<'a> = Option<(u64, &'a [u8])>;
+/// The parts of a page that are valid. A label can outlive its payload, but not the reverse.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Content<'a> {
+    pub label: Option<u64>,
+    pub payload: Option<&'a [u8]>,
+}
 
 /// A disk, seen as pages.
 #[derive(Clone)]
@@ -64,6 +68,16 @@ pub(super) fn checksum(bytes: &[u8]) -> u32 {
 fn key(file: FileName, page: u32) -> u32 {
     let kind = if matches!(file, FileName::Table(_)) { u32::MAX } else { 0 };
     kind ^ file.number() ^ page.wrapping_mul(0x9E37_79B1)
+}
+
+impl<'a> Content<'a> {
+    fn of(page: &'a [u8], key: u32) -> Self {
+        let (payload, mut trailer) = page.split_at(page.len() - TRAILER_BYTES);
+        let (label, label_sum) = (trailer.get_u64_le(), trailer.get_u32_le());
+        let is_whole = trailer.get_u32_le() == checksum(&page[..page.len() - CHECKSUM_BYTES]) ^ key;
+        let has_label = is_whole || label_sum == checksum(&label.to_le_bytes()) ^ key;
+        Self { label: has_label.then_some(label), payload: is_whole.then_some(payload) }
+    }
 }
 
 impl Pages {
@@ -95,6 +109,7 @@ impl Pages {
             let (start, page) = (index * page_bytes, first + index as u32);
             buffer.resize(start + payload_bytes, 0);
             buffer.put_u64_le(label_of(page));
+            buffer.put_u32_le(checksum(&buffer[start + payload_bytes..]) ^ key(file, page));
             buffer.put_u32_le(checksum(&buffer[start..]) ^ key(file, page));
         };
         buffer.clear();
@@ -138,13 +153,8 @@ impl Pages {
             Err(error) => return Err(error),
         };
         let mut pages = buffer[..filled].chunks_exact(page_bytes);
-        let verify = |page| {
-            let (covered, mut sum) = pages.next()?.split_at(page_bytes - CHECKSUM_BYTES);
-            let (payload, mut label) = covered.split_at(page_bytes - TRAILER_BYTES);
-            let valid = sum.get_u32_le() == checksum(covered) ^ key(file, page);
-            valid.then(|| (label.get_u64_le(), payload))
-        };
-        Ok(range.map(verify).collect())
+        let verify = |page| pages.next().map(|bytes| Content::of(bytes, key(file, page)));
+        Ok(range.map(verify).map(Option::unwrap_or_default).collect())
     }
 
     /// The bytes at each place, or `None` where they are damaged. Neighbours share a read.
@@ -207,7 +217,7 @@ impl Pages {
         let mut pages = pages[(offset / self.payload_bytes()) as usize..].iter();
         let mut skip = (offset % self.payload_bytes()) as usize;
         while !output.is_empty() {
-            let payload = &(*pages.next()?)?.1[std::mem::take(&mut skip)..];
+            let payload = &pages.next()?.payload?[std::mem::take(&mut skip)..];
             output.put_slice(&payload[..payload.len().min(output.len())]);
         }
         Some(())

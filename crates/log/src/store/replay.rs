@@ -159,7 +159,7 @@ struct Replay<'a> {
     extents: &'a mut BTreeMap<u32, u32>,
     /// The first batch that has not been applied.
     next_batch: u64,
-    /// The highest batch of which any page is valid. All before it were synced.
+    /// The highest batch of which any label is valid. All before it were synced.
     newest_batch: u64,
     /// The latest one so far from beyond the batches that were applied.
     witness: &'a mut Witness,
@@ -172,12 +172,12 @@ impl Replay<'_> {
         for start in (first..end).step_by(SCAN_PAGES as usize) {
             let range = start..end.min(start + SCAN_PAGES);
             for (page, content) in range.clone().zip(pages.read(file, range, &mut buffer)?) {
-                let Some((label, payload)) = content else {
+                let label = content.label.map(Label::from_bits);
+                self.newest_batch = self.newest_batch.max(label.map_or(0, |label| label.batch));
+                let Some((label, payload)) = label.zip(content.payload) else {
                     current.take().inspect(|found| self.hear(found, false));
                     continue;
                 };
-                let label = Label::from_bits(label);
-                self.newest_batch = self.newest_batch.max(label.batch);
                 if label.is_first {
                     current =
                         Some(Found { number: label.batch, first_page: page, payload: vec![] });

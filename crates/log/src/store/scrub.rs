@@ -16,7 +16,10 @@ pub(super) struct Stretch {
 impl Stretch {
     pub fn is_intact(&self, pages: &Pages) -> io::Result<bool> {
         let mut buffer = Vec::new();
-        Ok(pages.read(self.file, self.pages.clone(), &mut buffer)?.iter().all(Option::is_some))
+        Ok(pages
+            .read(self.file, self.pages.clone(), &mut buffer)?
+            .iter()
+            .all(|page| page.payload.is_some()))
     }
 }
 
