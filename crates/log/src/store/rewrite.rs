@@ -54,7 +54,7 @@ enum Source {
 
 pub(super) struct Rewrite {
     pub inputs: Vec<Input>,
-    /// Kept to the end, so that the memory is freed by this thread rather than the caller's.
+    /// Each tag's runs are together.
     runs: Vec<(Tenancy, Tag, Arc<Vec<Item>>)>,
     trims: Trims,
     step_bytes: u64,

@@ -20,6 +20,8 @@ use super::{Event, FileName, Identity, Space, Store, WriteMark};
 
 /// The stream waits for a cut once it is this many cuts' worth ahead of the last one saved.
 const MAX_CUTS_BEHIND: u64 = 8;
+/// While there is room, changes to the shelf wait this many rounds for a cut to save them.
+const SAVE_ROUNDS: u32 = 4;
 
 /// How much had been queued and indexed at some moment.
 #[derive(Clone, Copy, Default)]
@@ -69,6 +71,7 @@ pub(super) struct Upkeep {
     last_cut_progress: Progress,
     /// Whether a manifest with the same cut would differ from the saved one in a way that matters.
     has_unsaved_changes: bool,
+    saved_at: Duration,
 
     next_round_at: Duration,
     is_survey_due: bool,
@@ -102,6 +105,7 @@ impl Upkeep {
             last_cut_at: Duration::ZERO,
             last_cut_progress: Progress::default(),
             has_unsaved_changes: false,
+            saved_at: Duration::ZERO,
             next_round_at: Duration::ZERO,
             is_survey_due: false,
             is_save_due: false,
@@ -453,7 +457,11 @@ impl Store {
             self.shelf.replace(self.now, &dead, None);
             self.upkeep.has_unsaved_changes = true;
         }
-        (self.upkeep.is_save_due, self.upkeep.is_choice_due) = (true, true);
+        // A manifest can be megabytes, and a busy node saves one with each cut anyway.
+        let has_waited =
+            self.now >= self.upkeep.saved_at + SAVE_ROUNDS * self.config.round_interval;
+        self.upkeep.is_save_due = has_waited || self.space() > Space::Plenty;
+        self.upkeep.is_choice_due = true;
     }
 
     fn handle_saved(&mut self, manifest: &Manifest, len: u64) {
@@ -472,7 +480,7 @@ impl Store {
             }
         }
         self.shelf.replace(self.now, &[], cutting.and_then(|cutting| cutting.table));
-        upkeep.has_unsaved_changes = false;
+        (upkeep.has_unsaved_changes, upkeep.saved_at) = (false, self.now);
 
         let mut needed = manifest.files();
         let filing = upkeep.cutting.iter().flat_map(|cutting| &cutting.filing);
