@@ -21,7 +21,7 @@ impl Call for ProduceRequest {
     const VERSION: i16 = 8;
 }
 impl Call for FetchRequest {
-    const VERSION: i16 = 12;
+    const VERSION: i16 = 11;
 }
 impl Call for ListOffsetsRequest {
     const VERSION: i16 = 5;
