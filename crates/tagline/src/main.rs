@@ -3,6 +3,7 @@
 mod commands;
 mod output;
 mod parent;
+mod tally;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

@@ -6,7 +6,7 @@ use tagline_stream::program::WorkerArgs;
 use crate::ClusterArg;
 
 /// The kinds of job that this program can start and run.
-pub const JOBS: &[Definition] = &[tagline_billing::BILLING];
+pub const JOBS: &[Definition] = &[tagline_billing::BILLING, crate::tally::TALLY];
 
 #[derive(clap::Args)]
 pub struct Args {
