@@ -11,6 +11,7 @@
 //!
 //! A `trial` is one such run. The [`commands`] are trials with a [`cluster`] around them.
 
+mod chaos;
 pub mod cluster;
 pub mod commands;
 mod kafka;

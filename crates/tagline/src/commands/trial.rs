@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use tagline_testbed::commands::{BenchBilling, BenchLog, BenchMarkers, Demo};
+use tagline_testbed::commands::{BenchBilling, BenchLog, BenchMarkers, BenchRecovery, Chaos, Demo};
 
 #[derive(clap::Subcommand)]
 pub enum Trial {
     /// Run billing on a cluster of processes, crash parts of it, and check every answer
     Demo(Demo),
+    /// Run billing while processes, network and disks fail, and check every promise
+    Chaos(Chaos),
     /// Measure something, checking every answer
     #[command(subcommand)]
     Bench(Bench),
@@ -22,6 +24,8 @@ pub enum Bench {
     Markers(BenchMarkers),
     /// The billing job from end to end, through the Kafka protocol
     Billing(Box<BenchBilling>),
+    /// How long billing takes to get over the loss of a rack or of a log node
+    Recovery(Box<BenchRecovery>),
 }
 
 impl Trial {
@@ -29,6 +33,8 @@ impl Trial {
     fn hold(self, tagline: &Path) -> anyhow::Result<bool> {
         match self {
             Self::Demo(demo) => demo.run(tagline),
+            Self::Chaos(chaos) => chaos.run(tagline),
+            Self::Bench(Bench::Recovery(bench)) => bench.run(tagline),
             Self::Bench(Bench::Log(bench)) => bench.run(tagline),
             Self::Bench(Bench::Markers(bench)) => bench.run(tagline),
             Self::Bench(Bench::Billing(bench)) => bench.run(tagline),

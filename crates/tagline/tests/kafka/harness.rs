@@ -40,7 +40,7 @@ impl Cluster {
         let local = LocalCluster::start(env!("CARGO_BIN_EXE_tagline"), &layout).unwrap();
         local.cli().run(&[&["stream", "create", TOPIC], options].concat()).unwrap();
         let status = local.cli().status().unwrap();
-        let addresses = status.nodes.into_iter().filter_map(|node| node.address).collect();
+        let addresses = status.nodes.into_iter().map(|node| node.address).collect();
         let cluster = Self { local, addresses };
         cluster.with_leader(|wire| wire.fetch(0).and(wire.committed()));
         cluster

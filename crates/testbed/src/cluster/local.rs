@@ -133,9 +133,14 @@ impl LocalCluster {
     /// Starts a process that ends with the cluster. To restart a node by hand, save its
     /// [`Process::command_line`], kill it, and pass the line here.
     pub fn spawn(&mut self, command_line: &[String]) -> Result<Process> {
+        self.spawn_into(command_line, &self.home.join(OUTPUT))
+    }
+
+    /// The same, with what it prints added to the file `log`.
+    pub fn spawn_into(&mut self, command_line: &[String], log: &Path) -> Result<Process> {
         self.spawned.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         let (program, arguments) = command_line.split_first().context("no program to run")?;
-        let output = File::options().append(true).open(self.home.join(OUTPUT))?;
+        let output = File::options().create(true).append(true).open(log)?;
         let child = Command::new(program)
             .args(arguments)
             .process_group(self.up.id().try_into()?)

@@ -35,16 +35,18 @@ pub struct Node {
     pub id: u64,
     /// What it is for.
     pub role: Role,
-    /// Its process id on its own machine, if it is known.
-    pub pid: Option<u32>,
+    /// Its process id on its own machine, or 0 if it is not known.
+    pub pid: u32,
     /// Where others reach it.
-    pub address: Option<String>,
+    pub address: String,
     /// Its failure domain.
     pub rack: String,
     /// Its data folder.
-    pub dir: Option<PathBuf>,
+    pub dir: PathBuf,
     /// Whether it is known to be alive.
     pub up: bool,
+    /// What a log node's files take.
+    pub disk_bytes: u64,
 }
 
 /// One replicated shard of the log.
@@ -56,6 +58,12 @@ pub struct Shard {
     pub leader: Option<u64>,
     /// The log nodes that hold it.
     pub replicas: Vec<u64>,
+    /// Those of them that have all that they may ever have acknowledged.
+    pub in_sync: Vec<u64>,
+    /// The log nodes that it should be on.
+    pub wanted: Vec<u64>,
+    /// How many appends and fences it has refused because their sender had been replaced.
+    pub fenced_appends: u64,
 }
 
 /// One task of a job.
@@ -67,8 +75,16 @@ pub struct Task {
     pub name: String,
     /// The worker it is assigned to.
     pub worker: Option<u64>,
-    /// Grows with each takeover.
-    pub instance: Option<u64>,
+    /// Its home.
+    pub shard: u64,
+    /// Grows with each takeover. It is 0 while that worker has not said.
+    pub instance: u64,
+    /// How many markers that instance has saved.
+    pub markers: u64,
+    /// `waiting`, `restoring`, `running` or `failed`.
+    pub phase: String,
+    /// The workers that could take it over at once.
+    pub standbys_ready: Vec<u64>,
 }
 
 impl Status {
@@ -84,13 +100,53 @@ impl Status {
 
     /// The log node that leads `shard`.
     pub fn leader_of(&self, shard: u64) -> Option<&Node> {
-        self.node(Role::Log, self.shards.iter().find(|it| it.id == shard)?.leader?)
+        self.node(Role::Log, self.shard(shard)?.leader?)
+    }
+
+    /// The shard with this id.
+    pub fn shard(&self, id: u64) -> Option<&Shard> {
+        self.shards.iter().find(|shard| shard.id == id)
+    }
+
+    /// Whether every log node is up, and every shard has a leader and all its replicas.
+    pub fn is_log_whole(&self) -> bool {
+        self.nodes_of(Role::Log).all(|node| node.up) && self.shards.iter().all(Shard::is_whole)
+    }
+
+    /// How many appends and fences of replaced instances the log has refused.
+    pub fn fenced_appends(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.fenced_appends).sum()
+    }
+
+    /// The instance that now runs in place of `task`, which is from an earlier status.
+    pub fn successor(&self, task: &Task) -> Option<&Task> {
+        let same = self.tasks.iter().find(|it| it.name == task.name && it.job == task.job);
+        same.filter(|it| it.instance > task.instance && it.is_running())
+    }
+}
+
+impl Shard {
+    fn is_whole(&self) -> bool {
+        let mut members = self.replicas.iter().chain(&self.wanted);
+        self.leader.is_some() && members.all(|node| self.in_sync.contains(node))
+    }
+}
+
+impl Task {
+    /// Whether it is processing input.
+    pub fn is_running(&self) -> bool {
+        self.phase == "running"
     }
 }
 
 impl Node {
+    /// The name of its folder, such as `node-1` or `worker-2` in a local cluster.
+    pub fn name(&self) -> String {
+        self.dir.file_name().unwrap_or_default().display().to_string()
+    }
+
     /// Its process, if the cluster is on this machine. Signals fail if its pid is not known.
     pub fn process(&self) -> Process {
-        Process::new(self.pid.unwrap_or(0))
+        Process::new(self.pid)
     }
 }

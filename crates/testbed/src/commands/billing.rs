@@ -8,7 +8,7 @@ use anyhow::Result;
 use humantime::parse_duration;
 
 use super::setup::{Setup, follow, fresh_seed, watch};
-use crate::cluster::{Cli, LocalCluster, Process};
+use crate::cluster::Process;
 use crate::kafka::Directory;
 use crate::load::{Load, Mess};
 use crate::stream::Stream;
@@ -70,13 +70,7 @@ pub struct BenchBilling {
 impl BenchBilling {
     /// Runs the benchmark and prints its report.
     pub fn run(self, tagline: &Path) -> Result<bool> {
-        let (cli, _own) = match &self.cluster {
-            Some(address) => (Cli::new(tagline, address), None),
-            None => {
-                let cluster = LocalCluster::start(tagline, &self.setup.layout())?;
-                (cluster.cli().clone(), Some(cluster))
-            }
-        };
+        let (cli, _own) = self.setup.cluster(tagline, self.cluster.as_deref())?;
         let bids = Stream::Bids.name();
         let has_job = self.share.is_some()
             || Directory::open(cli.address(), [bids].into_iter())?.partitions(bids).is_some();
@@ -108,7 +102,7 @@ impl BenchBilling {
         let trial = Trial::start(cli.address(), plan)?;
         status.iter().for_each(|status| watch(&trial, status));
         self.watch.iter().for_each(|(name, process)| trial.watch(name, *process));
-        follow(&trial, &load);
+        follow(&trial, load.duration);
         let report = trial.finish();
 
         if self.share.is_some_and(|share| !share.judges()) {

@@ -4,10 +4,14 @@
 //! was right. An error means that the trial could not be held.
 
 mod billing;
+mod chaos;
 mod demo;
 mod log;
+mod recovery;
 mod setup;
 
 pub use billing::BenchBilling;
+pub use chaos::Chaos;
 pub use demo::Demo;
 pub use log::{BenchLog, BenchMarkers};
+pub use recovery::BenchRecovery;

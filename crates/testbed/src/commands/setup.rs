@@ -1,12 +1,13 @@
 //! What the commands have in common: the cluster and job they start, and their progress bar.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use humantime::{format_duration, parse_duration};
+use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::cluster::{Cli, Layout, Role, Status};
+use crate::cluster::{Cli, Layout, LocalCluster, Role, Status};
 use crate::load::Load;
 use crate::trial::{Trial, thousands};
 
@@ -41,6 +42,20 @@ pub(super) struct Setup {
 }
 
 impl Setup {
+    /// The cluster at `address`, or else a new one that lasts as long as the second value.
+    pub fn cluster(
+        &self,
+        tagline: &Path,
+        address: Option<&str>,
+    ) -> Result<(Cli, Option<LocalCluster>)> {
+        if let Some(address) = address {
+            return Ok((Cli::new(tagline, address), None));
+        }
+        // A process that dies in a benchmark should show, and not be replaced.
+        let cluster = LocalCluster::start(tagline, &Layout { restart: false, ..self.layout() })?;
+        Ok((cluster.cli().clone(), Some(cluster)))
+    }
+
     /// One that two cores can carry.
     pub fn small() -> Self {
         Self {
@@ -79,19 +94,23 @@ impl Setup {
 /// Has the trial measure the cluster's processes, which must be on this machine.
 pub(super) fn watch(trial: &Trial, status: &Status) {
     for node in &status.nodes {
-        trial.watch(if node.role == Role::Log { "log" } else { "workers" }, node.process());
+        trial.watch(group(node.role), node.process());
     }
 }
 
-/// Shows the trial's progress on a terminal, until its last event is due.
-pub(super) fn follow(trial: &Trial, load: &Load) {
-    let template = format!("{{bar:24}} {{pos}}s of {}  {{msg}}", format_duration(load.duration));
-    let style = ProgressStyle::with_template(&template).expect("the template is valid");
-    let bar = ProgressBar::new(load.duration.as_secs()).with_style(style);
-    while trial.is_sending() {
+/// The name under which processes of a role are measured.
+pub(super) fn group(role: Role) -> &'static str {
+    if role == Role::Log { "log" } else { "workers" }
+}
+
+/// Shows the trial's progress on a terminal, until `end`.
+pub(super) fn follow(trial: &Trial, end: Duration) {
+    let style = ProgressStyle::with_template("{bar:24} {pos}/{len} s  {msg}");
+    let bar = ProgressBar::new(end.as_secs()).with_style(style.expect("the template is valid"));
+    while trial.is_sending() && trial.now() < end {
         bar.set_position(trial.now().as_secs());
         bar.set_message(progress(trial));
-        std::thread::sleep(Duration::from_millis(250));
+        trial.sleep_until(end.min(trial.now() + Duration::from_millis(250)));
     }
     bar.finish_and_clear();
 }

@@ -53,6 +53,10 @@ pub(crate) enum Rule {
     Durability,
     /// An output that has been read never changes.
     Permanence,
+    /// A zombie is refused, and nobody waits for it.
+    Fencing,
+    /// No process ends by itself, and the cluster heals once faults stop.
+    Recovery,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -126,6 +130,7 @@ pub(crate) struct Oracle {
     /// The stream, partition and offset of each bad record that has no `rejects` row yet.
     garbage: BTreeSet<(Stream, u32, u64)>,
     has_all_input: bool,
+    is_closed: bool,
     pub rows: Rows,
     pub timings: Timings,
     pub findings: Findings,
@@ -143,6 +148,7 @@ impl Oracle {
             windows: Windows::default(),
             garbage: BTreeSet::new(),
             has_all_input: false,
+            is_closed: false,
             rows: Rows::default(),
             timings: Timings::default(),
             findings: Findings::default(),
@@ -227,7 +233,11 @@ impl Oracle {
         {
             findings.add(rule, what);
         }
-        self.findings = findings;
+        (self.findings, self.is_closed) = (findings, true);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
     }
 
     /// The advertisers that have spent most: their names, totals and numbers of cutoffs.

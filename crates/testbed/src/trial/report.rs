@@ -19,6 +19,8 @@ const MAX_WINDOW_LAG_MS: f64 = 5_000.0;
 pub(crate) struct Report {
     /// Whether every output was right, and none was missing.
     pub correct: bool,
+    /// Whether all of the input was taken. If not, nobody can say what output is missing.
+    pub complete: bool,
     /// Events a second, up to the time when all were acknowledged and all charges read.
     pub per_second: u64,
     /// Of charges.
@@ -103,6 +105,7 @@ impl Report {
         let took = sent_at.max(timings.charges.last_read_at());
         Self {
             correct,
+            complete: oracle.is_closed(),
             per_second: (load.rate as f64 * load.duration.div_duration_f64(took)).round() as u64,
             p50_ms: charges.p50_ms,
             p99_ms: charges.p99_ms,

@@ -1,0 +1,15 @@
+//! Faults for real processes: crashes, pauses, partitions and harm to disks.
+//!
+//! Any number of processes may be down or cut off at once. Disks are harmed within the fault
+//! model: one node's at a time, and no other's until that one is known to be whole again.
+
+mod caller;
+mod disk;
+mod faults;
+mod network;
+mod schedule;
+mod stage;
+mod zombies;
+
+pub(crate) use schedule::{Schedule, Step};
+pub(crate) use stage::Stage;

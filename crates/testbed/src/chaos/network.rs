@@ -1,0 +1,185 @@
+//! A network that can be partitioned, one way too, without root.
+//!
+//! Every connection to a log node passes through a proxy here. Across a cut, bytes are held and
+//! not dropped, as TCP would keep retrying them: when it heals, old messages arrive after all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+
+use super::caller::FarEnd;
+use crate::cluster::Process;
+
+/// Each connection has two threads. Beyond this many, callers are turned away.
+const MAX_LINKS: usize = 1_000;
+
+/// A process of the cluster, across its restarts. Log nodes come first, in the order of their ports.
+pub(super) type Member = usize;
+
+/// The directions that one partition blocks, each as from and to.
+type Blocked = BTreeSet<(Member, Member)>;
+
+pub(super) struct Network {
+    state: Arc<State>,
+    ports: Vec<u16>,
+}
+
+#[derive(Default)]
+struct State {
+    members: RwLock<BTreeMap<Member, Process>>,
+    cuts: RwLock<Vec<Weak<Blocked>>>,
+    is_closed: AtomicBool,
+}
+
+/// A partition, which heals when this is dropped.
+#[must_use]
+pub(super) struct Cut {
+    _blocked: Arc<Blocked>,
+}
+
+impl Network {
+    /// Passes `count` ports from `front` up on to as many from `back` up.
+    pub fn start(front: u16, back: u16, count: u16) -> Result<Self> {
+        // Partitions must not quietly do nothing.
+        let probe = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let _caller = TcpStream::connect(probe.local_addr()?)?;
+        FarEnd::of(&probe.accept()?.0).context("the network cannot be partitioned here")?;
+
+        let network = Self { state: Arc::default(), ports: (front..front + count).collect() };
+        for index in 0..count {
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, front + index))?;
+            let state = network.state.clone();
+            thread::spawn(move || {
+                let calls = listener.incoming().flatten();
+                for caller in calls.take_while(|_| !state.is_closed.load(Ordering::Relaxed)) {
+                    if Arc::strong_count(&state) < MAX_LINKS {
+                        // If the node is down, the caller finds its connection closed.
+                        drop(Link::open(&state, caller, index.into(), back + index));
+                    }
+                }
+            });
+        }
+        Ok(network)
+    }
+
+    /// Says whose calls `process` makes. Those of strangers, such as clients, always get through.
+    pub fn introduce(&self, process: Process, member: Member) {
+        self.state.members.write().insert(member, process);
+    }
+
+    /// Holds back what is sent in these directions.
+    pub fn cut(&self, directions: impl IntoIterator<Item = (Member, Member)>) -> Cut {
+        let blocked = Arc::new(directions.into_iter().collect());
+        let mut cuts = self.state.cuts.write();
+        cuts.retain(|cut| cut.strong_count() > 0);
+        cuts.push(Arc::downgrade(&blocked));
+        Cut { _blocked: blocked }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.state.is_closed.store(true, Ordering::Relaxed);
+        // A last call wakes each listener.
+        for &port in &self.ports {
+            drop(TcpStream::connect((Ipv4Addr::LOCALHOST, port)));
+        }
+    }
+}
+
+/// One connection through a proxy.
+struct Link {
+    state: Arc<State>,
+    caller: TcpStream,
+    node: TcpStream,
+    callee: Member,
+    far_end: FarEnd,
+    /// The member that called, if any did. It is looked for when a cut first makes it matter.
+    member: OnceLock<Option<Member>>,
+}
+
+impl Link {
+    fn open(state: &Arc<State>, caller: TcpStream, callee: Member, port: u16) -> Result<()> {
+        let node = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+        caller.set_nodelay(true)?;
+        node.set_nodelay(true)?;
+        let (state, far_end) = (state.clone(), FarEnd::of(&caller)?);
+        let link = Arc::new(Self { state, caller, node, callee, far_end, member: OnceLock::new() });
+        for to_node in [true, false] {
+            let link = link.clone();
+            thread::Builder::new().name("proxy".into()).spawn(move || link.carry(to_node))?;
+        }
+        Ok(())
+    }
+
+    fn carry(&self, to_node: bool) {
+        let (mut from, mut to) =
+            if to_node { (&self.caller, &self.node) } else { (&self.node, &self.caller) };
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            let count = from.read(&mut buffer).unwrap_or(0);
+            while self.is_blocked(to_node) {
+                thread::sleep(Duration::from_millis(5));
+            }
+            if count == 0 {
+                return drop(to.shutdown(Shutdown::Write));
+            }
+            if to.write_all(&buffer[..count]).is_err() {
+                return drop(from.shutdown(Shutdown::Read));
+            }
+        }
+    }
+
+    fn is_blocked(&self, to_node: bool) -> bool {
+        let cuts: Vec<_> = self.state.cuts.read().iter().filter_map(Weak::upgrade).collect();
+        let direction =
+            |caller| if to_node { (caller, self.callee) } else { (self.callee, caller) };
+        cuts.iter().any(|cut| self.member().is_some_and(|caller| cut.contains(&direction(caller))))
+    }
+
+    fn member(&self) -> Option<Member> {
+        *self.member.get_or_init(|| {
+            let members = self.state.members.read().clone();
+            members
+                .into_iter()
+                .find(|&(_, it)| self.far_end.is_held_by(it))
+                .map(|(member, _)| member)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::free_ports;
+
+    #[test]
+    fn a_one_way_cut_holds_one_direction_until_it_heals() {
+        let port = free_ports(2).unwrap();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
+        let network = Network::start(port, port + 1, 1).unwrap();
+        network.introduce(Process::this(), 7);
+        let mut caller = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        let (mut node, _) = listener.accept().unwrap();
+        let mut byte = [0];
+
+        let cut = network.cut([(7, 0)]);
+        caller.write_all(b"a").unwrap();
+        node.write_all(b"b").unwrap();
+        caller.read_exact(&mut byte).unwrap();
+        node.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        assert!(node.read(&mut byte).is_err());
+
+        drop(cut);
+        node.set_read_timeout(None).unwrap();
+        node.read_exact(&mut byte).unwrap();
+        assert_eq!(&byte, b"a");
+    }
+}

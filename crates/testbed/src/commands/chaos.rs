@@ -1,0 +1,201 @@
+//! `tagline chaos`: billing under load and faults, with what clients saw judged against P1-P6.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, available_parallelism};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::setup::{Setup, fresh_seed, group};
+use crate::chaos::{Schedule, Stage, Step};
+use crate::cluster::Status;
+use crate::load::{Load, Mess};
+use crate::oracle::Rule;
+use crate::trial::{Plan, Report, Trial};
+
+/// Runs billing while processes, network and disks fail, and checks every promise.
+#[derive(Debug, clap::Args)]
+pub struct Chaos {
+    /// How long load and faults go on. Every kind of fault comes within about 90 s
+    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u64).range(5..))]
+    seconds: u64,
+    /// Decides the load and the faults [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Events a second [default: 2,500 for each core, up to 20,000]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..))]
+    rate: Option<u64>,
+    /// Standbys of each task [default: 1 if the seed is odd, and otherwise 0]
+    #[arg(long, value_name = "N")]
+    standbys: Option<u32>,
+    /// In place of random faults, make each kind of zombie in turn. The log must refuse each, and
+    /// no charge may wait for one
+    #[arg(long, conflicts_with = "seconds")]
+    zombies: bool,
+    /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<std::path::PathBuf>,
+}
+
+/// Each promise, and the rules that would show it broken.
+const PROMISES: [(&str, &[Rule]); 6] = [
+    (
+        "P1 each event counts exactly once",
+        &[Rule::Outcome, Rule::Ledger, Rule::Cutoff, Rule::Window, Rule::Reject, Rule::Format],
+    ),
+    ("P2 what is acknowledged is kept", &[Rule::Durability]),
+    ("P3 readers see only what is committed, in order", &[Rule::Order, Rule::Permanence]),
+    ("P4 a replaced instance is never heard", &[Rule::Fencing, Rule::Outcome, Rule::Order]),
+    ("P5 faults delay results, and nothing worse", &[Rule::Recovery, Rule::Outcome, Rule::Window]),
+    ("P6 an old or empty disk misleads nobody", &[Rule::Durability, Rule::Permanence]),
+];
+
+impl Chaos {
+    /// Prints the schedule, carries it out, and prints the verdict.
+    pub fn run(self, tagline: &Path) -> Result<bool> {
+        let seed = self.seed.unwrap_or_else(fresh_seed);
+        let standbys = self.standbys.unwrap_or((seed % 2) as u32);
+        let setup =
+            Setup { log_nodes: 4, shards: 3, workers: 5, tasks: 24, standbys, ..Setup::small() };
+        let mut layout = setup.layout();
+        // Soon enough that the longest faults get a node's replicas moved to the spare.
+        layout.arguments.extend(["--heal-after", "4s"].map(String::from));
+        let mut duration = Duration::from_secs(self.seconds);
+        let mut schedule = Schedule::random(seed, duration, &layout);
+        if self.zombies {
+            (schedule, duration) = Schedule::zombies(seed);
+        }
+        let cores = available_parallelism().map_or(2, |cores| cores.get() as u64);
+        let load = Load {
+            rate: self.rate.unwrap_or((2_500 * cores).min(20_000)),
+            duration,
+            seed,
+            attribution: Duration::from_secs(15),
+            lateness: Duration::from_secs(2),
+            mess: Mess::SOME,
+        };
+        println!(
+            "Seed {seed}, {} events/s, {standbys} standbys. The schedule:\n{schedule}",
+            load.rate
+        );
+
+        let stage = Stage::start(tagline, layout)?;
+        setup.start_job(stage.cli(), &load)?;
+        let trial = Trial::start(stage.cli().address(), Plan { audits: true, ..Plan::new(load) })?;
+        let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
+        let healed = run.play(&schedule);
+        let faults = run.faults.into_inner();
+        let report = trial.finish();
+
+        println!("\n{report}\n");
+        let refused = healed.map_or(0, |status| status.fenced_appends());
+        println!(
+            "{faults} faults; the log refused {refused} appends and fences of replaced instances"
+        );
+        print_promises(&report);
+        if let Some(path) = &self.report {
+            std::fs::write(path, serde_json::to_vec(&report)?)?;
+        }
+        if !report.correct {
+            println!(
+                "The seed was {seed}. The processes' logs are in {}",
+                stage.save_logs()?.display()
+            );
+        }
+        Ok(report.correct)
+    }
+}
+
+struct Run<'a> {
+    stage: &'a Stage,
+    trial: &'a Trial,
+    /// Whether faults come one at a time, so that what each must cause can be demanded.
+    strict: bool,
+    faults: AtomicU64,
+}
+
+impl Run<'_> {
+    /// Returns the cluster's status once it has healed, if it does.
+    fn play(&self, schedule: &Schedule) -> Option<Status> {
+        thread::scope(|scope| {
+            let follow = |track| scope.spawn(move || self.or_object(self.follow(track)));
+            let tracks: Vec<_> = schedule.tracks.iter().map(|track| follow(track)).collect();
+            while self.trial.is_sending() || !tracks.iter().all(|track| track.is_finished()) {
+                self.or_object(self.tend());
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+        let healed = self.or_object(self.stage.wait_for_everything());
+        self.or_object(self.tend());
+        healed
+    }
+
+    fn follow(&self, track: &[Step]) -> Result<()> {
+        for step in track {
+            self.trial.sleep_until(step.at);
+            if !self.trial.is_sending() {
+                ensure!(!self.strict, "the run ended before it could {}", step.fault);
+                break;
+            }
+            if self.strict { self.demand_refusal(step) } else { self.perform(step) }?;
+        }
+        Ok(())
+    }
+
+    fn perform(&self, step: &Step) -> Result<()> {
+        let announce =
+            |whom| println!("{:7.2} s  {}: {whom}", self.trial.now().as_secs_f64(), step.fault);
+        self.faults.fetch_add(1, Ordering::Relaxed);
+        self.stage
+            .perform(step, &announce)
+            .map_err(|it| it.context(format!("about to {}", step.fault)))
+    }
+
+    fn demand_refusal(&self, step: &Step) -> Result<()> {
+        let before = self.stage.wait_for_everything()?.fenced_appends();
+        let start = self.trial.now().as_secs();
+        self.perform(step)?;
+        let has_refused = |status: &Status| status.fenced_appends() > before;
+        let after =
+            self.stage.cli().wait_until("the log refuses a zombie", step.lasts, has_refused);
+        let refused = after.map_or(0, |status| status.fenced_appends() - before);
+
+        // Whatever waited for a zombie is read only after it wakes, so give that time to show.
+        thread::sleep(Duration::from_secs(1));
+        let mut oracle = self.trial.oracle();
+        let waited_ms = oracle.timings.charges.summary(start..self.trial.now().as_secs()).max_ms;
+        println!("           the log refused {refused}; no charge took over {waited_ms:.0} ms");
+        if refused == 0 {
+            oracle.findings.add(Rule::Fencing, format!("nothing was refused on: {}", step.fault));
+        }
+        if waited_ms >= step.lasts.as_secs_f64() * 1e3 * 0.8 {
+            oracle.findings.add(Rule::Fencing, format!("charges waited on: {}", step.fault));
+        }
+        Ok(())
+    }
+
+    /// Keeps every process measured and alive. None should end unless it is killed.
+    fn tend(&self) -> Result<()> {
+        self.stage.living().into_iter().for_each(|(role, it)| self.trial.watch(group(role), it));
+        let fallen = self.stage.revive_the_fallen()?;
+        ensure!(fallen.is_empty(), "{} ended without being killed", fallen.join(" and "));
+        Ok(())
+    }
+
+    fn or_object<T>(&self, outcome: Result<T>) -> Option<T> {
+        let object = |error: &anyhow::Error| {
+            let what = format!("at {:.2} s, {error:#}", self.trial.now().as_secs_f64());
+            println!("  FAILED   {what}");
+            self.trial.oracle().findings.add(Rule::Recovery, what);
+        };
+        outcome.inspect_err(object).ok()
+    }
+}
+
+fn print_promises(report: &Report) {
+    for (promise, rules) in PROMISES {
+        let is_kept = rules.iter().all(|&rule| report.violations.of(rule).next().is_none());
+        println!("{promise:50}{}", if is_kept && report.complete { "kept" } else { "NOT SHOWN" });
+    }
+}
