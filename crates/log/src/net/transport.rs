@@ -21,6 +21,8 @@ pub struct Transport {
     last_serial: u64,
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
     ticks: Interval,
+    /// How many of the session's ticks pass at each of the timer's.
+    stride: u32,
 }
 
 /// The way to a node in this process.
@@ -47,16 +49,25 @@ impl Transport {
 
     /// For a cluster whose name and shape are known already. Needs a tokio runtime.
     pub fn new(cluster: String, topology: Topology) -> (Self, Session) {
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (ticks, stride) = (timer(1), 1);
         let (links, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
-        let transport = Self { cluster, shortcut: None, links, last_serial: 0, inbox, ticks };
+        let transport =
+            Self { cluster, shortcut: None, links, last_serial: 0, inbox, ticks, stride };
         (transport, Session::new(topology, rand::random()))
     }
 
     /// The name of the cluster.
     pub fn cluster(&self) -> &str {
         &self.cluster
+    }
+
+    /// Wakes only once for every `stride` ticks, which are then passed together. An idle session
+    /// costs that much less, and its timeouts and retries are that much coarser. Messages are not
+    /// delayed. It is 1 at first.
+    pub fn set_stride(&mut self, stride: u32) {
+        if stride != self.stride {
+            (self.ticks, self.stride) = (timer(stride), stride);
+        }
     }
 
     pub(super) fn set_shortcut(&mut self, shortcut: Shortcut) {
@@ -75,7 +86,7 @@ impl Transport {
                 // Let the sockets be read first, lest our own delay pass for a node's silence.
                 tokio::task::yield_now().await;
                 self.take_news(session);
-                session.handle_tick();
+                (0..self.stride).for_each(|_| session.handle_tick());
             }
             Some(news) = self.inbox.1.recv() => self.pass_on(news, session),
             () = tokio::task::yield_now(), if session.has_events() => {}
@@ -157,6 +168,12 @@ impl Transport {
         });
         self.links.insert(node, (serial, link));
     }
+}
+
+fn timer(stride: u32) -> Interval {
+    let mut ticks = tokio::time::interval(TICK * stride);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
 }
 
 async fn carry(
