@@ -15,11 +15,12 @@ use tokio::time::{Instant, sleep};
 use crate::protocol::{decode, encode};
 use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
-/// The time between calls on the control shard's replicas, while an election is the likely cause.
-const EAGER_SEARCH: Duration = Duration::from_millis(50);
-/// The same after [`ELECTION`], when many workers calling would be a burden.
-const SLOW_SEARCH: Duration = Duration::from_millis(250);
-const ELECTION: Duration = Duration::from_secs(1);
+/// The pause before a node that gave no useful answer is called on again.
+const SEARCH_PAUSE: Duration = Duration::from_millis(50);
+/// How often a search goes beyond the control shard's replicas.
+const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
+/// An attendant's own connection wakes once in so many ticks.
+const STRIDE: u32 = 5;
 /// Errors are cut to this length, so that a beat stays small.
 const MAX_ERROR_BYTES: usize = 1024;
 
@@ -32,8 +33,8 @@ pub struct Attendant {
     reports: BTreeMap<TaskId, TaskReport>,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
-    lost_at: Duration,
     search_at: Duration,
+    wide_search_at: Duration,
     searches: usize,
     /// The unanswered beats: at most one for each node.
     beats: BTreeMap<CallId, NodeId>,
@@ -50,8 +51,8 @@ impl Attendant {
             has_news: false,
             reports: BTreeMap::new(),
             controller: None,
-            lost_at: now,
             search_at: now,
+            wide_search_at: now,
             searches: 0,
             beats: BTreeMap::new(),
             topology_call: None,
@@ -71,8 +72,9 @@ impl Attendant {
                 Ok(connected) => break connected,
                 Err(error) => tracing::warn!(%error, "waiting for the cluster"),
             }
-            sleep(SLOW_SEARCH).await;
+            sleep(WIDE_SEARCH_PAUSE).await;
         };
+        transport.set_stride(STRIDE);
         let start = Instant::now();
         let mut attendant = Self::new(Duration::ZERO, worker);
         while !reports.is_closed() {
@@ -109,7 +111,11 @@ impl Attendant {
     pub fn handle_event(&mut self, now: Duration, event: &Event) -> bool {
         let Event::Told { call, reply } = event else { return false };
         let Some(node) = self.beats.remove(call) else {
-            return self.topology_call.take_if(|it| it == call).is_some();
+            let is_ours = self.topology_call.take_if(|it| it == call).is_some();
+            if is_ours && reply.is_none() {
+                self.wide_search_at = now;
+            }
+            return is_ours;
         };
         let reply = match reply {
             Some(log::Reply::Owner(Some(bytes))) => decode(bytes),
@@ -122,7 +128,7 @@ impl Attendant {
                 self.accept(version, duties);
             }
             _ if self.controller == Some(node) => {
-                (self.controller, self.lost_at, self.search_at) = (None, now, now);
+                (self.controller, self.search_at) = (None, now);
             }
             _ => {}
         }
@@ -138,21 +144,23 @@ impl Attendant {
         }
     }
 
-    /// Calls on the control shard's replicas, and on one node more, which may know that the shard
-    /// has moved, and can vouch for this worker in `status` if all the replicas are down.
+    /// Leaves a beat with each replica of the control shard, for whichever becomes the controller.
+    /// Now and then it calls on one node more, which may know that the shard has moved, and can
+    /// speak for this worker in `status` if all the replicas are down.
     fn search(&mut self, now: Duration, session: &mut Session) {
-        let eager = now < self.lost_at + ELECTION;
-        self.search_at = now + if eager { EAGER_SEARCH } else { SLOW_SEARCH };
-        self.searches += 1;
+        self.search_at = now + SEARCH_PAUSE;
         let topology = session.topology();
+        let control = topology.shards.get(&ShardId::CONTROL);
+        let mut nodes: Vec<_> = control.into_iter().flat_map(|it| it.holders()).collect();
         let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
         let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
-        let control = topology.shards.get(&ShardId::CONTROL);
-        let nodes: Vec<_> = control.into_iter().flat_map(|it| it.holders()).chain(other).collect();
-        nodes.into_iter().for_each(|node| self.beat(node, session));
-        if let (Some(node), None) = (other, self.topology_call) {
-            self.topology_call = Some(session.inquire(node, Inquiry::Topology));
+        if let Some(node) = other.filter(|_| now >= self.wide_search_at) {
+            self.wide_search_at = now + WIDE_SEARCH_PAUSE;
+            self.searches += 1;
+            self.topology_call.get_or_insert_with(|| session.inquire(node, Inquiry::Topology));
+            nodes.push(node);
         }
+        nodes.into_iter().for_each(|node| self.beat(node, session));
     }
 
     fn beat(&mut self, node: NodeId, session: &mut Session) {
@@ -161,6 +169,7 @@ impl Attendant {
         }
         let beat = WorkerBeat {
             worker: self.worker.clone(),
+            searching: self.controller.is_none(),
             version: self.version,
             jobs: self.duties.jobs.keys().copied().collect(),
             reports: self.reports.clone().into_iter().collect(),

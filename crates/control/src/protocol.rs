@@ -67,6 +67,9 @@ pub enum Reply {
 pub struct WorkerBeat {
     /// Who it is.
     pub worker: Worker,
+    /// Whether it has lost the controller. Any node then keeps the beat for a while, in case it
+    /// becomes the controller itself.
+    pub searching: bool,
     /// The version of its duties.
     pub version: u64,
     /// The jobs whose plans it has.

@@ -1,7 +1,7 @@
 //! Where a node's questions are answered: by the controller if the node is that, and otherwise
 //! with what the node knows for itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +19,8 @@ use crate::{Catalog, Reply, Request, WorkerBeat};
 
 /// How long a beat shows that its worker is up.
 const SIGHTING: Duration = Duration::from_secs(1);
+/// How long a node that is not the controller keeps the beat of a worker that is looking for one.
+const PARKING: Duration = Duration::from_millis(500);
 const MAX_SIGHTINGS: usize = 20_000;
 
 pub(super) struct Desk {
@@ -27,8 +29,10 @@ pub(super) struct Desk {
     catalog: watch::Sender<Catalog>,
     epoch: Instant,
     office: Option<Office>,
-    /// Questions that the controller has yet to answer. It limits how many.
+    /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
+    /// Beats that wait for this node to become the controller, oldest first.
+    parked: VecDeque<(Instant, Asker, WorkerBeat)>,
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
@@ -43,6 +47,7 @@ impl Desk {
             epoch: Instant::now(),
             office: None,
             open: BTreeMap::new(),
+            parked: VecDeque::new(),
             askers: 0,
             sightings: BTreeMap::new(),
         }
@@ -67,12 +72,12 @@ impl Desk {
                         takeover = self.start_over(term);
                     }
                 }
-                office = &mut takeover => self.office = Some(office),
+                office = &mut takeover => self.take_office(office),
                 saved = save(&mut self.office) => if let Err(failure) = saved {
                     tracing::warn!(%failure, "the catalog could not be written");
                     takeover = self.start_over(term);
                 },
-                _ = ticks.tick(), if self.office.is_some() => {
+                _ = ticks.tick(), if self.office.is_some() || !self.parked.is_empty() => {
                     // A beat that has arrived must not be judged late.
                     for _ in 0..questions.len() {
                         questions.try_recv().into_iter().for_each(|it| self.handle(it));
@@ -86,13 +91,22 @@ impl Desk {
 
     /// Stops being the controller, and sets about becoming it again if this node leads in `term`.
     fn start_over(&mut self, term: Option<u64>) -> Fuse<BoxFuture<'static, Office>> {
-        self.office = None;
-        for (_, reply) in std::mem::take(&mut self.open) {
-            drop(reply.send(encode(&Reply::NotController)));
+        if self.office.take().is_some() {
+            for (_, reply) in std::mem::take(&mut self.open) {
+                drop(reply.send(encode(&Reply::NotController)));
+            }
         }
         term.map_or(Fuse::terminated(), |term| {
             Office::take(self.client.clone(), self.cluster.clone(), term, self.epoch).boxed().fuse()
         })
+    }
+
+    fn take_office(&mut self, mut office: Office) {
+        self.notice_hangups();
+        for (_, asker, beat) in self.parked.drain(..).filter(|it| self.open.contains_key(&it.1)) {
+            office.controller.handle_worker(self.epoch.elapsed(), asker, &beat);
+        }
+        self.office = Some(office);
     }
 
     fn handle(&mut self, Question { body, reply, .. }: Question) {
@@ -117,6 +131,13 @@ impl Desk {
                 return Some(Reply::Catalog { catalog, controller: is_controller });
             }
             (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
+            (Some(Request::Worker(beat)), None)
+                if beat.searching && self.parked.len() < MAX_SIGHTINGS =>
+            {
+                self.parked.push_back((Instant::now(), asker, beat.clone()));
+                self.sight(asker, beat);
+                return None;
+            }
             (Some(Request::Worker(beat)), controller) => {
                 controller.into_iter().for_each(|it| it.handle_worker(now, asker, &beat));
                 self.sight(asker, beat);
@@ -155,13 +176,15 @@ impl Desk {
         if let Some(office) = &mut self.office {
             office.controller.handle_tick(self.epoch.elapsed());
         }
+        while let Some((_, asker, _)) = self.parked.pop_front_if(|it| it.0.elapsed() > PARKING) {
+            self.reply(asker, &Reply::NotController);
+        }
     }
 
     fn notice_hangups(&mut self) {
-        let Some(office) = &mut self.office else { return };
         let closed: BTreeMap<_, _> = self.open.extract_if(.., |_, it| it.is_closed()).collect();
-        for &asker in closed.keys() {
-            office.controller.handle_hangup(self.epoch.elapsed(), asker);
+        if let Some(office) = &mut self.office {
+            closed.keys().for_each(|&it| office.controller.handle_hangup(self.epoch.elapsed(), it));
         }
         if !closed.is_empty() {
             self.sightings.retain(|_, (_, asker, _)| !closed.contains_key(asker));
@@ -173,10 +196,16 @@ impl Desk {
         office.flush().await;
         // First, so that whoever is told of an edit finds it in this node's catalog.
         offer(&self.catalog, office.controller.catalog());
-        while let Some((asker, answer)) = office.controller.poll_reply() {
-            if let Some(reply) = self.open.remove(&asker) {
-                drop(reply.send(encode(&answer)));
-            }
+        while let Some((asker, answer)) =
+            self.office.as_mut().and_then(|it| it.controller.poll_reply())
+        {
+            self.reply(asker, &answer);
+        }
+    }
+
+    fn reply(&mut self, asker: Asker, answer: &Reply) {
+        if let Some(reply) = self.open.remove(&asker) {
+            drop(reply.send(encode(answer)));
         }
     }
 }

@@ -160,9 +160,10 @@ impl Controller {
 
     /// Lets time pass. Call it every [`TICK`].
     pub fn handle_tick(&mut self, now: Duration) {
-        for id in self.liveness.tick(now) {
-            tracing::warn!(worker = %id, "a worker has gone silent");
-            self.following.remove(&id);
+        let lost = self.liveness.tick(now);
+        if !lost.is_empty() {
+            tracing::warn!(workers = ?Vec::from_iter(lost.iter().map(|it| it.0)), "gone silent");
+            self.following.retain(|id, _| !lost.contains(id));
             self.stir(now);
         }
         let due = self.held.iter().filter(|(_, held)| held.until <= now).map(|(&id, _)| id);

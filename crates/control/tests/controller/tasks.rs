@@ -67,6 +67,23 @@ fn a_frozen_worker_is_replaced_within_400_ms_and_told_so_when_it_wakes() {
 }
 
 #[test]
+fn a_worker_that_keeps_stalling_is_soon_left_alone_and_later_watched_closely_again() {
+    let mut world = World::with_job(4, 12, 0);
+    let stall = |world: &mut World| {
+        let before = world.catalog.version;
+        world.workers[0].frozen = true;
+        world.run(millis(700));
+        world.workers[0].frozen = false;
+        let replaced = world.catalog.version > before;
+        world.run(millis(3000));
+        replaced
+    };
+    assert_eq!([(); 3].map(|()| stall(&mut world)), [true, true, false]);
+    world.run(millis(20_000));
+    assert!(stall(&mut world));
+}
+
+#[test]
 fn a_pause_of_the_controller_moves_nothing() {
     let mut world = World::with_job(8, 40, 1);
     let before = world.catalog.assignments.clone();

@@ -178,7 +178,7 @@ impl World {
         process.waiting = Some(asker);
         self.askers.insert(asker, at);
         self.beats += 1;
-        let beat = WorkerBeat { worker, version, jobs: Vec::new(), reports };
+        let beat = WorkerBeat { worker, searching: false, version, jobs: Vec::new(), reports };
         self.controller.handle_worker(self.now, asker, &beat);
     }
 
