@@ -30,3 +30,7 @@ pub use rehearsal::{Rehearsal, Written};
 pub use state::{Expiring, Table};
 pub use time::{Time, millis};
 pub use worker::Worker;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/writing-a-job.md")]
+struct Guide;

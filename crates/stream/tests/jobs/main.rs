@@ -1,0 +1,12 @@
+//! The job API and the engine under it, in memory.
+
+mod operators;
+mod planning;
+mod state;
+
+use tagline_stream::{Definition, Job, JobSpec, Rehearsal};
+
+fn rehearse(define: fn(&mut Job), partitions: u32, tasks: u32) -> Rehearsal {
+    let spec = JobSpec { partitions: Some(partitions), tasks: Some(tasks), ..JobSpec::default() };
+    Rehearsal::with(Definition::new("test", define), &spec).unwrap()
+}

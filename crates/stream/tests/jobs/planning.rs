@@ -1,0 +1,97 @@
+//! Any numbers of tasks and partitions either give a sound plan or are refused with the reason.
+
+use tagline_control::{Access, Catalog, Edit, Retention, Settings};
+use tagline_log::{NodeId, Placement, ShardId, Topology};
+use tagline_stream::{Definition, Job, JobSpec, Sink, Source};
+
+const JOIN: Definition = Definition::new("join", join);
+
+fn join(job: &mut Job) {
+    job.param("limit", 1_u8);
+    let mut read = |stream| job.read(Source::json(stream)).key_by(u32::clone).already_partitioned();
+    let (near, far) = read("a").table_join("rows", read("b")).branch(|pair| pair.0);
+    near.write(Sink::json("near"));
+    far.key_by(u32::clone).shuffled().write(Sink::json("far"));
+}
+
+fn cluster(shards: u16, streams: &[(&str, u32)]) -> Catalog {
+    let shards = (0..=shards).map(|it| (ShardId(it), Placement::new(vec![NodeId(1)]))).collect();
+    let topology = Topology { shards, ..Topology::default() };
+    let mut catalog = Catalog::founded("test", &topology, Settings::default());
+    for &(name, partitions) in streams {
+        let (name, partitions) = (name.into(), Some(partitions));
+        edit(&mut catalog, Edit::CreateStream { name, partitions, retention: Retention::DEFAULT });
+    }
+    catalog
+}
+
+fn edit(catalog: &mut Catalog, edit: Edit) {
+    catalog.judge(&edit).unwrap().iter().for_each(|change| catalog.apply(change));
+}
+
+fn spec(partitions: Option<u32>, tasks: Option<u32>) -> JobSpec {
+    JobSpec { partitions, tasks, ..JobSpec::default() }
+}
+
+fn refusal(spec: &JobSpec, catalog: &Catalog) -> String {
+    JOIN.plan(spec, catalog).unwrap_err().to_string()
+}
+
+#[test]
+fn the_numbers_are_exact_and_every_output_partition_is_at_home_with_a_task_that_can_write_it() {
+    let choices = [None, Some(2), Some(3), Some(8), Some(50), Some(400)];
+    for (shards, partitions) in [1, 3, 8].into_iter().flat_map(|it| choices.map(|p| (it, p))) {
+        for tasks in choices {
+            let mut catalog = cluster(shards, &[]);
+            let plan = JOIN.plan(&spec(partitions, tasks), &catalog).unwrap();
+            assert!(tasks.is_none_or(|it| it as usize == plan.tasks.len()));
+            for stream in &plan.streams {
+                assert!(partitions.is_none_or(|it| it as usize == stream.homes.len()));
+                let stage = if stream.name == "far" { "stage1" } else { "read" };
+                let homes =
+                    || plan.tasks.iter().filter(|it| it.name.starts_with(stage)).map(|it| it.home);
+                assert!(stream.homes.iter().all(|&home| homes().any(|it| it == home)));
+                assert!(homes().all(|home| stream.homes.contains(&home)));
+            }
+            edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+            assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
+        }
+    }
+}
+
+#[test]
+fn inputs_that_exist_stay_where_they_are_and_set_the_number_of_partitions() {
+    let catalog = cluster(3, &[("a", 2), ("b", 2)]);
+    let plan = JOIN.plan(&spec(None, None), &catalog).unwrap();
+    assert!(plan.streams.iter().all(|stream| stream.homes.len() == 2));
+    for input in plan.streams.iter().filter(|it| it.access == Access::Read) {
+        assert_eq!(input.homes, catalog.stream(&input.name).unwrap().homes);
+    }
+}
+
+#[test]
+fn what_cannot_work_is_refused_with_the_reason() {
+    let (empty, any) = (cluster(3, &[]), spec(None, None));
+    let with = |name: &str, value: &str| JobSpec {
+        params: [(name.into(), value.into())].into(),
+        ..any.clone()
+    };
+    let cases = [
+        (refusal(&with("limt", "1"), &empty), "no parameter limt; it has limit"),
+        (refusal(&with("limit", "x"), &empty), "\"x\" is not a value for limit"),
+        (refusal(&spec(None, Some(1)), &empty), "needs from 2 tasks"),
+        (refusal(&spec(Some(0), None), &empty), "1 to 100000 partitions"),
+        (
+            refusal(&any, &cluster(3, &[("a", 2), ("b", 3)])),
+            "a and b are joined partition by partition",
+        ),
+        (
+            refusal(&spec(Some(4), None), &cluster(3, &[("a", 2), ("b", 2)])),
+            "a exists with 2 partitions",
+        ),
+        (refusal(&spec(None, Some(2)), &cluster(3, &[("far", 3)])), "far is on more shards"),
+    ];
+    for (refusal, reason) in cases {
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+}

@@ -1,0 +1,172 @@
+//! State survives crashes, and what a crash replays does not grow with history.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Expiring, Job, Out, Process, Rehearsal, Sink, Source, Table, Time};
+
+use crate::rehearse;
+use Change::{Keep, Remove, Set};
+
+/// Gives the key's value in each store, and then sets or removes it.
+#[derive(Serialize, Deserialize)]
+struct Swap {
+    key: u32,
+    table: Change<String>,
+    expiring: Change<(String, Time)>,
+    time: Time,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Change<V> {
+    Keep,
+    Set(V),
+    Remove,
+}
+
+impl<V> Change<V> {
+    fn random(rng: &mut SmallRng, changes: f64, of_which_sets: f64, value: V) -> Self {
+        match rng.random_bool(changes).then(|| rng.random_bool(of_which_sets)) {
+            None => Keep,
+            Some(true) => Set(value),
+            Some(false) => Remove,
+        }
+    }
+}
+
+type Seen = (Option<String>, Option<String>);
+
+struct Stores(Table<u32, String>, Expiring<u32, String>);
+
+impl Process for Stores {
+    type Key = u32;
+    type In = Swap;
+    type Out = Seen;
+
+    fn on_event(&mut self, key: &u32, swap: Swap, out: &mut Out<'_, Seen>) {
+        // An entry may outlast its expiry until the end of a turn.
+        let held = self.1.get(key).filter(|&(_, expiry)| expiry >= swap.time).map(|it| it.0);
+        out.emit((self.0.get(key).map(|it| it.clone()), held));
+        match swap.table {
+            Set(value) => self.0.insert(key, value),
+            Remove => drop(self.0.remove(key)),
+            Keep => {}
+        }
+        match swap.expiring {
+            Set((value, expiry)) => self.1.insert(key, &value, expiry),
+            Remove => self.1.remove(key),
+            Keep => {}
+        }
+    }
+}
+
+fn stores(job: &mut Job) {
+    let swaps = job.read(Source::json("in").timed_by(|swap: &Swap| swap.time));
+    let keyed = swaps.key_by(|swap| swap.key).already_partitioned();
+    keyed.process(|state| Stores(state.table("t"), state.expiring("e"))).write(Sink::json("out"));
+}
+
+/// Checks the job against plain maps, and gives the longest changelog that it saw.
+fn check(
+    job: &mut Rehearsal,
+    steps: Time,
+    mut swap: impl FnMut(&mut SmallRng, Time) -> Swap,
+) -> usize {
+    let (mut table, mut expiring) = (BTreeMap::new(), BTreeMap::<_, (String, Time)>::new());
+    let (mut rng, mut expected, mut longest) = (SmallRng::seed_from_u64(1), Vec::new(), 0);
+    for time in 0..steps {
+        let swap = swap(&mut rng, time);
+        job.send("in", "", &swap);
+        let held = expiring.get(&swap.key).filter(|it| it.1 >= time).map(|it| it.0.clone());
+        expected.push((table.get(&swap.key).cloned(), held));
+        set(&mut table, swap.key, swap.table);
+        set(&mut expiring, swap.key, swap.expiring);
+        if rng.random_ratio(1, 40) {
+            job.step();
+            longest = longest.max(job.changelog_bytes());
+        }
+        if rng.random_ratio(1, 5_000) {
+            job.crash();
+        }
+    }
+    assert!(job.take::<Seen>("out") == expected);
+    longest
+}
+
+fn set<V>(map: &mut BTreeMap<u32, V>, key: u32, change: Change<V>) {
+    match change {
+        Set(value) => drop(map.insert(key, value)),
+        Remove => drop(map.remove(&key)),
+        Keep => {}
+    }
+}
+
+fn text(time: Time, bytes: usize) -> String {
+    format!("{time:0bytes$}")
+}
+
+#[test]
+fn any_mix_of_changes_survives_crashes() {
+    check(&mut rehearse(stores, 1, 1), 60_000, |rng, time| {
+        let bytes = if rng.random_ratio(1, 3_000) { 65_535 } else { rng.random_range(0..90) };
+        let life = [-5, 0, 300, 4_000, 4_000, 4_000, 1 << 40][rng.random_range(0..7)];
+        let (key, value) = (rng.random_range(0..3_000), text(time, bytes));
+        let table = Change::random(rng, 0.6, 0.7, value.clone());
+        let expiring = Change::random(rng, 0.8, 0.9, (value, time + life));
+        Swap { key, table, expiring, time }
+    });
+}
+
+#[test]
+fn overwritten_state_replays_about_twice_its_size_though_most_keys_are_never_touched_again() {
+    let longest = check(&mut rehearse(stores, 1, 1), 100_000, |rng, time| {
+        let key = if time < 5_000 { time as u32 } else { rng.random_range(0..500) };
+        Swap { key, table: Set(text(time, 200)), expiring: Keep, time }
+    });
+    // 1 MB is live, and 20 MB were written.
+    assert!(longest < 3_000_000, "{longest}");
+}
+
+#[test]
+fn expiring_state_replays_about_its_size_though_a_few_entries_never_expire() {
+    let longest = check(&mut rehearse(stores, 1, 1), 100_000, |rng, time| {
+        let life = if time % 1_000 == 0 { 1 << 40 } else { 10_000 };
+        let key = if time % 7 == 0 { rng.random_range(0..=time / 1_000) * 1_000 } else { time };
+        let expiring = if key == time { Set((text(time, 100), time + life)) } else { Keep };
+        Swap { key: key as u32, table: Keep, expiring, time }
+    });
+    // 1 MB is live, and 10 MB were written.
+    assert!(longest < 1_500_000, "{longest}");
+}
+
+#[test]
+fn a_step_whose_output_is_larger_than_any_record_is_committed_once_wherever_a_crash_falls() {
+    fn define(job: &mut Job) {
+        let rows =
+            job.read(Source::json("in")).flat_map(|rows: Time| (0..rows).map(|it| text(it, 1_000)));
+        rows.write(Sink::json("out"));
+    }
+    for steps in 0..18 {
+        let mut job = rehearse(define, 1, 1);
+        job.send("in", "", &9_000);
+        (0..steps).for_each(|_| _ = job.step());
+        job.crash();
+        assert!(job.take::<String>("out").into_iter().eq((0..9_000).map(|it| text(it, 1_000))));
+    }
+}
+
+#[test]
+fn a_commit_in_the_middle_of_a_batch_resumes_there() {
+    fn define(job: &mut Job) {
+        job.read(Source::<u32>::json("in")).key_by(|_| 0).shuffled().write(Sink::json("out"));
+    }
+    let mut job = rehearse(define, 1, 2);
+    let values: Vec<_> = (0..20_000).map(|it| it.to_string()).collect();
+    job.send_batch("in", 0, values.iter().map(|it| (None, Some(it.as_bytes()))));
+    while job.step() {
+        job.crash();
+    }
+    assert!(job.take::<u32>("out").into_iter().eq(0..20_000));
+}

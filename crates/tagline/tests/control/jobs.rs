@@ -1,0 +1,166 @@
+//! Real tasks on real workers: takeovers, standbys, trimming, and code that panics.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use clap::Parser;
+use serde_json::Value;
+use tagline_control::status::Status;
+use tagline_control::{Admin, Phase};
+use tagline_log::{Stamp, Tag};
+use tagline_stream::program::{StartArgs, WorkerArgs};
+use tagline_stream::{Definition, Job, Sink, Source};
+use tagline_testbed::cluster::{Layout, LocalCluster, Process};
+
+use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
+
+const KEYS: usize = 40;
+
+fn tagline(cluster: &LocalCluster, line: &str) -> String {
+    cluster.cli().run(&line.split(' ').collect::<Vec<_>>()).unwrap()
+}
+
+/// Waits until a stream has this many rows, and gives all that it has.
+async fn rows(cluster: &LocalCluster, stream: &str, count: usize) -> Vec<Value> {
+    eventually("the rows are written", async || {
+        let rows = tagline(cluster, &format!("stream read {stream}"));
+        let rows: Vec<_> = rows.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+        (rows.len() >= count).then_some(rows)
+    })
+    .await
+}
+
+/// The built-in job `tally` on two workers that stay dead when they are killed.
+struct Tally {
+    cluster: LocalCluster,
+    admin: Admin,
+    rounds: usize,
+}
+
+impl Tally {
+    async fn start(options: &str) -> Self {
+        let layout = Layout { log_nodes: 3, workers: 2, restart: false, ..Layout::default() };
+        let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+        tagline(&cluster, &format!("job start tally --partitions 2 {options}"));
+        Self { admin: connect(&cluster).await, cluster, rounds: 0 }
+    }
+
+    fn touch(&mut self) {
+        let records: String = (0..KEYS).map(|key| format!(" {key}:")).collect();
+        tagline(&self.cluster, &format!("stream write touches -K :{records}"));
+        self.rounds += 1;
+    }
+
+    async fn check(&self) {
+        let mut counts = BTreeMap::new();
+        for row in rows(&self.cluster, "tallies", KEYS * self.rounds).await {
+            let count: &mut usize = counts.entry(row["key"].to_string()).or_default();
+            *count += 1;
+            assert!(row["count"] == *count && row["intact"] == true, "{row}");
+        }
+        assert_eq!(counts.into_values().collect::<Vec<_>>(), [self.rounds; KEYS]);
+    }
+}
+
+fn worker_of_first_task(status: &Status) -> Process {
+    let worker = status.tasks[0].worker.unwrap().0;
+    Process::new(status.nodes.iter().find(|node| node.id == worker).unwrap().pid)
+}
+
+#[tokio::test]
+async fn a_standby_takes_over_with_the_whole_state() {
+    let mut job = Tally::start("--standbys 1").await;
+    job.touch();
+    job.check().await;
+    let followed = |status: &Status| status.tasks.iter().all(|it| it.standbys_ready.len() == 1);
+    let status = status_when(&job.admin, "standbys follow", followed).await;
+    job.touch();
+    kill(worker_of_first_task(&status)).await;
+    job.touch();
+    job.check().await;
+    let standby = status.tasks[0].standbys.first().copied();
+    status_when(&job.admin, "the standby runs", |it| it.tasks[0].worker == standby).await;
+}
+
+#[tokio::test]
+async fn a_paused_worker_is_replaced_and_adds_nothing_when_it_wakes() {
+    let mut job = Tally::start("--standbys 0").await;
+    job.touch();
+    let zombie = worker_of_first_task(&job.admin.status().await);
+    zombie.pause().unwrap();
+    // These wait in its socket, so it will process them and append.
+    job.touch();
+    job.check().await;
+    zombie.resume().unwrap();
+    status_when(&job.admin, "it is back", |it| it.nodes.iter().all(|node| node.up)).await;
+    job.touch();
+    job.check().await;
+}
+
+#[tokio::test]
+async fn a_job_whose_changelog_and_input_were_trimmed_resumes_exactly() {
+    let mut job = Tally::start("--param block-bytes=20000 --input-retention 1ms").await;
+    for _ in 0..20 {
+        job.touch();
+        job.check().await;
+    }
+    let catalog = job.admin.catalog().await.unwrap();
+    let tally = catalog.job("tally").unwrap();
+    let input = tally.tag("touches", 0).unwrap();
+    for tag in [Tag::local(input.anchor(), tally.first_space, 0), input] {
+        eventually("it is trimmed", async || {
+            let info = job.admin.client().describe(tag.anchor(), vec![tag]).await.ok()?;
+            (info[0].trimmed > Stamp::ZERO && info[0].last?.offset > 1).then_some(())
+        })
+        .await;
+    }
+    tagline(&job.cluster, "job stop tally");
+    job.touch();
+    tagline(&job.cluster, "job start tally");
+    job.touch();
+    job.check().await;
+}
+
+static IS_MENDED: AtomicBool = AtomicBool::new(false);
+
+fn fragile(job: &mut Job) {
+    let checked = |number: u32| {
+        assert!(number != 13 || IS_MENDED.load(Ordering::Relaxed), "unlucky");
+        number
+    };
+    let (numbers, copies) = job.read(Source::json("numbers")).branch(u32::clone);
+    copies.write(Sink::json("copies"));
+    numbers.map(checked).write(Sink::json("checked"));
+}
+
+#[derive(Parser)]
+struct Line<A: clap::Args> {
+    #[command(flatten)]
+    args: A,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_panic_stops_one_task_at_its_record_and_commits_nothing_of_that_step() {
+    const JOBS: &[Definition] = &[Definition::new("fragile", fragile)];
+    let cluster = cluster(1, &[]);
+    let (admin, address) = (connect(&cluster).await, cluster.address().to_owned());
+    let worker = Line::<WorkerArgs>::parse_from(["", "--threads", "1"]).args;
+    tokio::spawn(async move { worker.serve(&address, JOBS).await });
+    let start = Line::<StartArgs>::parse_from(["", "fragile", "--partitions", "2"]).args;
+    start.start(&admin, JOBS).await.unwrap();
+
+    tagline(&cluster, "stream write numbers -p 0 11 12 13 14");
+    let status =
+        status_when(&admin, "it fails", |it| it.tasks[0].report.phase == Phase::Failed).await;
+    let error = status.tasks[0].report.error.as_deref();
+    assert_eq!(error, Some("at numbers partition 0 offset 2: panicked: unlucky"));
+    tagline(&cluster, "stream write numbers -p 1 99");
+    assert_eq!(rows(&cluster, "copies -p 1", 1).await, [99]);
+    assert_eq!(rows(&cluster, "copies -p 0", 2).await, [11, 12]);
+
+    IS_MENDED.store(true, Ordering::Relaxed);
+    for stream in ["checked", "copies"] {
+        assert_eq!(rows(&cluster, &format!("{stream} -p 0"), 4).await, [11, 12, 13, 14]);
+        assert_eq!(rows(&cluster, &format!("{stream} -p 1"), 1).await, [99]);
+    }
+}
