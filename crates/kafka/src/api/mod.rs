@@ -38,6 +38,7 @@ use futures::future::{BoxFuture, ready};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::produce::MAX_BATCH_BYTES;
@@ -52,11 +53,12 @@ pub struct Caller<'a> {
     address: IpAddr,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
+    fetch_session: Mutex<Option<fetch::Session>>,
 }
 
 impl<'a> Caller<'a> {
     pub fn new(door: &'a Door, address: IpAddr) -> Self {
-        Self { door, address, news: Arc::default() }
+        Self { door, address, news: Arc::default(), fetch_session: Mutex::default() }
     }
 }
 

@@ -24,13 +24,16 @@ pub struct Buffer {
     /// The [`Edge::byte`] of `bytes[0]`. Dropped batches are cut off only now and then.
     base: usize,
     start: Edge,
+    /// The last of `ends`, or else `start`. It is here so that an idle partition is cheap to check.
+    end: Edge,
     /// Where each batch ends.
     ends: VecDeque<Edge>,
 }
 
 impl Buffer {
     pub fn starting_at(offset: u64) -> Self {
-        Self { bytes: Vec::new(), base: 0, start: Edge { offset, byte: 0 }, ends: VecDeque::new() }
+        let start = Edge { offset, byte: 0 };
+        Self { bytes: Vec::new(), base: 0, start, end: start, ends: VecDeque::new() }
     }
 
     pub fn start_offset(&self) -> u64 {
@@ -38,7 +41,11 @@ impl Buffer {
     }
 
     pub fn end_offset(&self) -> u64 {
-        self.end().offset
+        self.end.offset
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.end.byte - self.start.byte
     }
 
     /// Adds the tag's next slice, and drops the oldest batches that do not fit in `capacity`.
@@ -52,6 +59,7 @@ impl Buffer {
         self.bytes.extend_from_slice(&slice.data);
         set_base_offset(&mut self.bytes[at..], slice.mark.offset as i64);
         let end = Edge { offset: slice.mark.end_offset(), byte: self.base + self.bytes.len() };
+        self.end = end;
         self.ends.push_back(end);
         self.drop_while(|start| end.byte - start.byte > capacity);
     }
@@ -65,7 +73,7 @@ impl Buffer {
 
     /// How many bytes there are from the batch that holds `offset` on.
     pub fn bytes_from(&self, offset: u64) -> usize {
-        self.end().byte - self.batch_holding(offset).1
+        self.end.byte - self.batch_holding(offset).1
     }
 
     /// Whole batches, from the one that holds `offset` on. It must not be before the start.
@@ -84,14 +92,10 @@ impl Buffer {
     /// The batch's index and first byte.
     fn batch_holding(&self, offset: u64) -> (usize, usize) {
         if offset >= self.end_offset() {
-            return (self.ends.len(), self.end().byte);
+            return (self.ends.len(), self.end.byte);
         }
         let index = self.ends.partition_point(|end| end.offset <= offset);
         (index, index.checked_sub(1).map_or(self.start, |before| self.ends[before]).byte)
-    }
-
-    fn end(&self) -> Edge {
-        self.ends.back().copied().unwrap_or(self.start)
     }
 
     fn drop_while(&mut self, is_unwanted: impl Fn(Edge) -> bool) {

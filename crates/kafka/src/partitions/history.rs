@@ -1,6 +1,6 @@
 //! Reading a partition's past from the log. Every answer is vouched for by the shard's leader.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_batch::{Batch, Unpacker, set_base_offset};
@@ -14,13 +14,11 @@ use crate::door::PATIENCE;
 /// How far a search by time reads before it settles for the offset that it has reached.
 const MAX_SEARCH_BYTES: u64 = 16 << 20;
 
-/// The batches that hold the offsets from `offset` to `end`, which must be committed, or as many
-/// of them as start within `max_bytes`.
+/// The batches that hold a range of committed offsets, or as many as start within `max_bytes`.
 pub async fn read_from(
     client: &Client,
     tag: Tag,
-    offset: u64,
-    end: u64,
+    Range { start: offset, end }: Range<u64>,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ResponseError> {
     let first = seek(client, tag, Seek::Offset(offset)).await?;

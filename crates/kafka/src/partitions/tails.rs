@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, ShardId, Slice, Stamp, Start, Tag,
 };
@@ -20,8 +21,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use super::Allowance;
 use super::buffer::Buffer;
 
-/// What all tails may hold, in equal shares.
-const TOTAL_BYTES: usize = 128 << 20;
+/// A tail may grow while all together hold less than this, and is always allowed an equal share
+/// of it. So they never hold twice as much for longer than a sweep or two.
+const TOTAL_BYTES: usize = 64 << 20;
 const MAX_TAIL_BYTES: usize = 8 << 20;
 
 /// A batch is kept for one to two of these.
@@ -37,7 +39,7 @@ struct Tail {
     swept_end: u64,
     idle_sweeps: u32,
     /// Woken, and forgotten, by the next batch.
-    waiters: Vec<Weak<Notify>>,
+    waiters: SmallVec<[Weak<Notify>; 2]>,
 }
 
 /// Where an offset stands in its partition.
@@ -52,16 +54,33 @@ pub struct Standing {
 #[derive(Clone)]
 pub struct Tails {
     client: Client,
-    tails: Arc<Mutex<FxHashMap<Tag, Tail>>>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    tails: FxHashMap<Tag, Tail>,
+    held_bytes: usize,
+}
+
+impl State {
+    /// Changes a feed's own tail, keeping count of the bytes.
+    fn change<T>(&mut self, tag: Tag, change: impl FnOnce(&mut Tail) -> T) -> T {
+        let tail = self.tails.get_mut(&tag).expect("only its feed removes a tail");
+        self.held_bytes -= tail.buffer.held_bytes();
+        let result = change(tail);
+        self.held_bytes += tail.buffer.held_bytes();
+        result
+    }
 }
 
 /// All the tails, held still.
-pub struct View<'a>(MutexGuard<'a, FxHashMap<Tag, Tail>>);
+pub struct View<'a>(MutexGuard<'a, State>);
 
 impl View<'_> {
     /// None if the tag has no tail. Otherwise `waiter` is notified of the tag's next batch.
     pub fn watch(&mut self, tag: Tag, offset: u64, waiter: &Arc<Notify>) -> Option<Standing> {
-        let tail = self.0.get_mut(&tag)?;
+        let tail = self.0.tails.get_mut(&tag)?;
         tail.idle_sweeps = 0;
         if !tail.waiters.iter().any(|it| it.as_ptr() == Arc::as_ptr(waiter)) {
             tail.waiters.push(Arc::downgrade(waiter));
@@ -75,7 +94,7 @@ impl View<'_> {
 
     /// The batches from `offset` on, if they are in memory, and an end that none of them passes.
     pub fn copy(&self, tag: Tag, offset: u64, allowance: Allowance) -> Option<(Bytes, u64)> {
-        let buffer = &self.0.get(&tag)?.buffer;
+        let buffer = &self.0.tails.get(&tag)?.buffer;
         let is_here = offset >= buffer.start_offset();
         is_here.then(|| (buffer.copy_from(offset, allowance), buffer.end_offset()))
     }
@@ -83,11 +102,11 @@ impl View<'_> {
 
 impl Tails {
     pub fn new(client: Client) -> Self {
-        Self { client, tails: Arc::default() }
+        Self { client, state: Arc::default() }
     }
 
     pub fn view(&self) -> View<'_> {
-        View(self.tails.lock())
+        View(self.state.lock())
     }
 
     /// Learns from the leader of `shard` where these tags end, and starts the tails that are
@@ -97,7 +116,7 @@ impl Tails {
         // The answer is of one moment, so none of the tags has a slice between its own last one
         // and the highest of all their stamps.
         let (mut new_tags, mut stamp) = (Vec::new(), Stamp::ZERO);
-        let mut tails = self.tails.lock();
+        let tails = &mut self.state.lock().tails;
         for info in &described {
             let end = info.end_offset();
             let tail = tails.entry(info.tag).or_insert_with(|| {
@@ -127,33 +146,31 @@ impl Tails {
                 _ = sweeps.tick() => if !self.sweep(&tags) { break },
             }
         }
-        let mut tails = self.tails.lock();
-        tags.iter().filter_map(|tag| tails.remove(tag)).for_each(|mut tail| tail.wake());
-    }
-
-    fn push(&self, slices: &[Slice]) {
-        let mut tails = self.tails.lock();
-        let share = (TOTAL_BYTES / tails.len()).min(MAX_TAIL_BYTES);
-        for slice in slices {
-            let tail = tails.get_mut(&slice.tag).expect("only its feed removes a tail");
-            tail.buffer.push(slice, if tail.idle_sweeps < IDLE_SWEEPS { share } else { 0 });
+        let mut state = self.state.lock();
+        for tag in tags {
+            let mut tail = state.tails.remove(&tag).expect("only its feed removes a tail");
+            state.held_bytes -= tail.buffer.held_bytes();
             tail.wake();
         }
     }
 
-    /// Drops old batches. False once none of the tags is being fetched.
-    fn sweep(&self, tags: &[Tag]) -> bool {
-        let mut tails = self.tails.lock();
-        let mut is_wanted = false;
-        for tag in tags {
-            let tail = tails.get_mut(tag).expect("only its feed removes a tail");
-            tail.buffer.drop_before(tail.swept_end);
-            tail.swept_end = tail.buffer.end_offset();
-            tail.waiters.retain(|waiter| waiter.strong_count() > 0);
-            tail.idle_sweeps = tail.idle_sweeps.saturating_add(1);
-            is_wanted |= tail.idle_sweeps < IDLE_SWEEPS;
+    fn push(&self, slices: &[Slice]) {
+        let mut state = self.state.lock();
+        let share = TOTAL_BYTES / state.tails.len();
+        for slice in slices {
+            let spare = TOTAL_BYTES.saturating_sub(state.held_bytes);
+            state.change(slice.tag, |tail| {
+                let capacity = (tail.buffer.held_bytes() + spare).max(share).min(MAX_TAIL_BYTES);
+                tail.buffer.push(slice, if tail.is_wanted() { capacity } else { 0 });
+                tail.wake();
+            });
         }
-        is_wanted
+    }
+
+    /// False once none of the tags is being fetched.
+    fn sweep(&self, tags: &[Tag]) -> bool {
+        let mut state = self.state.lock();
+        tags.iter().filter(|&&tag| state.change(tag, Tail::sweep)).count() > 0
     }
 }
 
@@ -164,8 +181,21 @@ impl Tail {
             confirmed_end: end,
             swept_end: end,
             idle_sweeps: 0,
-            waiters: Vec::new(),
+            waiters: SmallVec::new(),
         }
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.idle_sweeps < IDLE_SWEEPS
+    }
+
+    /// Drops old batches, and says whether it is still wanted.
+    fn sweep(&mut self) -> bool {
+        self.buffer.drop_before(self.swept_end);
+        self.swept_end = self.buffer.end_offset();
+        self.waiters.retain(|waiter| waiter.strong_count() > 0);
+        self.idle_sweeps = self.idle_sweeps.saturating_add(1);
+        self.is_wanted()
     }
 
     fn wake(&mut self) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::ForgottenTopic;
 
 use crate::harness::{Cluster, PATIENCE, until};
 use crate::wire::*;
@@ -45,12 +46,55 @@ fn a_long_poll_of_thousands_of_partitions_is_woken_by_a_commit_to_one() {
 }
 
 #[test]
+fn a_session_hears_only_of_partitions_with_news() {
+    let cluster = Cluster::start(&["--partitions", "3"]);
+    let mut wire = cluster.leader();
+    let opening = fetch([(0, 0), (1, 0), (2, 0)], Duration::ZERO).with_session_epoch(0);
+    let opened = wire.call(&opening).unwrap();
+    let id = opened.session_id;
+    assert_eq!(fetched(opened).len(), 3);
+    let next = |epoch, moved: &[(i32, i64)], wait| {
+        fetch(moved.to_vec(), wait).with_session_id(id).with_session_epoch(epoch)
+    };
+
+    wire.produce(batch(&["a"], None)).unwrap();
+    assert_eq!(fetched(wire.call(&next(1, &[], PATIENCE)).unwrap()), [Ok((rows(0, &["a"]), 1))]);
+    assert_eq!(fetched(wire.call(&next(2, &[(0, 1)], Duration::ZERO)).unwrap()), []);
+
+    wire.call(&produce([(0, batch(&["b"], None)), (2, batch(&["c"], None))])).unwrap();
+    let forgotten = ForgottenTopic::default().with_topic(topic()).with_partitions(vec![0]);
+    let request = next(3, &[], PATIENCE).with_forgotten_topics_data(vec![forgotten]);
+    assert_eq!(fetched(wire.call(&request).unwrap()), [Ok((rows(0, &["c"]), 1))]);
+    assert_eq!(fetched(wire.call(&next(4, &[(2, 1)], Duration::ZERO)).unwrap()), []);
+
+    let elsewhere = cluster.leader().call(&next(5, &[], PATIENCE)).unwrap();
+    assert_eq!(outcome(elsewhere.error_code, ()), Err(FetchSessionIdNotFound));
+    let repeated = wire.call(&next(4, &[], PATIENCE)).unwrap();
+    assert_eq!(outcome(repeated.error_code, ()), Err(InvalidFetchSessionEpoch));
+}
+
+#[test]
+fn a_session_with_little_room_serves_its_partitions_in_turn() {
+    let cluster = Cluster::start(&["--partitions", "4"]);
+    let mut wire = cluster.leader();
+    wire.call(&produce((1..4).map(|it| (it, batch(&[&it.to_string()], None))))).unwrap();
+    let mut request = fetch((1..4).map(|it| (it, 0)), PATIENCE).with_max_bytes(1);
+    let mut served = Vec::new();
+    for epoch in 0..4 {
+        let response = wire.call(&request.clone().with_session_epoch(epoch)).unwrap();
+        request.session_id = response.session_id;
+        served.extend(fetched(response).into_iter().flat_map(|it| it.unwrap().0).map(|it| it.1));
+    }
+    assert_eq!(served, ["1", "2", "3", "1"]);
+}
+
+#[test]
 fn a_poll_holds_out_for_its_minimum_until_time_is_up() {
     let cluster = Cluster::start(&[]);
     let (mut consumer, mut producer) = (cluster.leader(), cluster.leader());
-    let (large, request) = ("x".repeat(1000), fetch([(0, 0)], PATIENCE).with_min_bytes(1000));
+    let large = "x".repeat(1000);
     producer.produce(batch(&["small"], None)).unwrap();
-    let impatient = request.clone().with_max_wait_ms(20);
+    let impatient = fetch([(0, 0)], Duration::from_millis(20)).with_min_bytes(1000);
     until(|| Ok(fetched(consumer.call(&impatient).unwrap()) == [Ok((rows(0, &["small"]), 1))]));
 
     consumer.send(&fetch([(0, 1)], PATIENCE).with_min_bytes(1000)).unwrap();

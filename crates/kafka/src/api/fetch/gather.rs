@@ -1,0 +1,85 @@
+//! Filling an answer with whole batches, within the sizes that the client allows.
+
+use futures::StreamExt;
+use tagline_batch::batches;
+
+use super::{Session, Want};
+use crate::Door;
+use crate::partitions::{Allowance, Standing, read_from};
+
+/// How many partitions' history one fetch reads at a time.
+const CONCURRENT_READS: usize = 8;
+
+/// What is left of the size of an answer.
+struct Budget {
+    bytes: usize,
+    /// The first batch is sent whatever its size, or its reader could never pass it.
+    is_untouched: bool,
+}
+
+impl Budget {
+    fn allowance(&self, want: &Want) -> Allowance {
+        let first_batch_bytes = if self.is_untouched { usize::MAX } else { self.bytes };
+        Allowance { bytes: want.max_bytes.min(self.bytes), first_batch_bytes }
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.is_untouched &= bytes == 0;
+    }
+}
+
+/// History goes first. A tail that gets no turn becomes history, so nothing starves.
+pub async fn records(door: &Door, session: &mut Session, max_bytes: usize) {
+    let mut budget = Budget { bytes: max_bytes, is_untouched: true };
+    take_history(door, session, &mut budget).await;
+    take_tails(door, &mut session.wants, &mut budget);
+}
+
+async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
+    let (wants, mut reads) = (&mut session.wants, Vec::new());
+    let first = session.turn.min(wants.len());
+    for index in (first..wants.len()).chain(0..first) {
+        let want = &wants[index];
+        if let (Ok(tag), Some(Standing { end, ready_bytes: None })) = (want.tag, want.standing) {
+            let max_bytes = want.max_bytes.min(budget.bytes);
+            reads.push((index, tag, want.offset..end, max_bytes));
+        }
+    }
+    let read = move |(index, tag, offsets, max_bytes)| async move {
+        (index, read_from(&door.host.client, tag, offsets, max_bytes).await)
+    };
+    let mut reads = futures::stream::iter(reads).map(read).buffered(CONCURRENT_READS);
+    while let Some((index, read)) = reads.next().await {
+        let want = &mut wants[index];
+        let Ok(mut records) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
+        let (allowance, mut taken) = (budget.allowance(want), 0);
+        for len in batches(&records).map(|batch| batch.as_bytes().len()) {
+            if !allowance.admits(taken, len) {
+                break;
+            }
+            taken += len;
+        }
+        records.truncate(taken);
+        want.records = records.into();
+        budget.spend(taken);
+        session.turn = index + usize::from(taken > 0);
+        if taken == 0 || budget.bytes == 0 {
+            break;
+        }
+    }
+}
+
+fn take_tails(door: &Door, wants: &mut [Want], budget: &mut Budget) {
+    let tails = door.tails.view();
+    for want in wants {
+        let allowance = budget.allowance(want);
+        if let (Ok(tag), Some(Standing { end, ready_bytes: Some(1..) })) =
+            (want.tag, &mut want.standing)
+            && let Some((records, newer_end)) = tails.copy(tag, want.offset, allowance)
+        {
+            budget.spend(records.len());
+            (want.records, *end) = (records, newer_end.max(*end));
+        }
+    }
+}

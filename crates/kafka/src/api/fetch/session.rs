@@ -1,0 +1,125 @@
+//! The partitions that a fetch is about.
+//!
+//! A client may open a session, after which requests name only the partitions whose offsets have
+//! moved, and answers only those with news. A session belongs to its connection, so there is no
+//! cache to size or evict: a client that connects again is told to start another.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::fetch_request::FetchPartition;
+use kafka_protocol::messages::{FetchRequest, TopicName};
+use rustc_hash::FxHashMap;
+use tagline_control::{Catalog, Stream};
+
+use super::Want;
+use crate::door::tag_of;
+
+const MAX_PARTITIONS: usize = 100_000;
+const MAX_PARTITION_BYTES: usize = 4 << 20;
+
+/// The epochs of a request that wants no session, and of one that wants a new one.
+const SESSIONLESS: i32 = -1;
+const OPENING: i32 = 0;
+/// A connection has one session at most, so all can have the same id.
+const ID: i32 = 1;
+/// Stands for a negative offset: it too is beyond the end.
+const NO_OFFSET: u64 = u64::MAX;
+
+#[derive(Default)]
+pub struct Session {
+    pub(super) wants: Vec<Want>,
+    /// The index in `wants` of the partition that is served first.
+    pub(super) turn: usize,
+    /// What the next request must have. None if the session ends with this one.
+    next_epoch: Option<i32>,
+    /// Indices in `wants`, in a session that lasts.
+    places: FxHashMap<(TopicName, i32), usize>,
+    catalog_version: u64,
+}
+
+impl Session {
+    /// The session that `request` opens or continues.
+    pub(super) fn of(
+        catalog: &Catalog,
+        earlier: Option<Self>,
+        request: &FetchRequest,
+    ) -> Result<Self, ResponseError> {
+        let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
+        let mut session = match request.session_epoch {
+            OPENING if count <= MAX_PARTITIONS => Self { next_epoch: Some(1), ..Self::default() },
+            OPENING | SESSIONLESS => Self { wants: Vec::with_capacity(count), ..Self::default() },
+            epoch => {
+                let found = earlier.filter(|it| it.wants.len() <= MAX_PARTITIONS);
+                let found = found.filter(|_| request.session_id == ID);
+                let mut session = found.ok_or(FetchSessionIdNotFound)?;
+                if session.next_epoch != Some(epoch) {
+                    return Err(InvalidFetchSessionEpoch);
+                }
+                session.next_epoch = Some(epoch.checked_add(1).unwrap_or(1));
+                session.forget(request);
+                session.look_up_again(catalog);
+                session
+            }
+        };
+        session.catalog_version = catalog.version;
+        for topic in &request.topics {
+            let stream = catalog.stream(&topic.topic).map(AsRef::as_ref);
+            topic.partitions.iter().for_each(|it| session.note(&topic.topic, stream, it));
+        }
+        Ok(session)
+    }
+
+    pub(super) fn is_lasting(&self) -> bool {
+        self.next_epoch.is_some()
+    }
+
+    pub(super) fn id(&self) -> i32 {
+        if self.is_lasting() { ID } else { 0 }
+    }
+
+    fn note(&mut self, topic: &TopicName, stream: Option<&Stream>, asked: &FetchPartition) {
+        let offset = asked.fetch_offset.try_into().unwrap_or(NO_OFFSET);
+        let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(MAX_PARTITION_BYTES);
+        if self.is_lasting() {
+            let key = (topic.clone(), asked.partition);
+            let place = *self.places.entry(key).or_insert(self.wants.len());
+            if let Some(want) = self.wants.get_mut(place) {
+                (want.offset, want.max_bytes) = (offset, max_bytes);
+                return;
+            }
+        }
+        self.wants.push(Want {
+            topic: topic.clone(),
+            partition: asked.partition,
+            offset,
+            max_bytes,
+            tag: tag_of(stream, asked.partition),
+            standing: None,
+            confirmed_end: None,
+            records: Bytes::new(),
+            told_end: None,
+        });
+    }
+
+    fn forget(&mut self, request: &FetchRequest) {
+        for topic in &request.forgotten_topics_data {
+            for &partition in &topic.partitions {
+                let Some(place) = self.places.remove(&(topic.topic.clone(), partition)) else {
+                    continue;
+                };
+                self.wants.swap_remove(place);
+                if let Some(moved) = self.wants.get(place) {
+                    self.places.insert((moved.topic.clone(), moved.partition), place);
+                }
+            }
+        }
+    }
+
+    /// An error lasts for one answer, and a tag for one version of the catalog.
+    fn look_up_again(&mut self, catalog: &Catalog) {
+        let is_current = self.catalog_version == catalog.version;
+        for want in self.wants.iter_mut().filter(|want| !is_current || want.tag.is_err()) {
+            want.tag = tag_of(catalog.stream(&want.topic).map(AsRef::as_ref), want.partition);
+        }
+    }
+}

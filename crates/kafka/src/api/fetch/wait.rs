@@ -1,0 +1,96 @@
+//! The wait of a long poll.
+//!
+//! Data is right even from a deposed leader. What such a leader could get wrong is an absence. So
+//! "there is nothing new" and "that offset is out of range" are said only once the shard's true
+//! leader has agreed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
+use tagline_log::{ShardId, Tag};
+use tokio::time::sleep;
+
+use super::Want;
+use crate::Door;
+use crate::api::Call;
+
+/// Returns once there is something to tell: enough data, an error, or that time is up.
+pub async fn until_ready(
+    call: &Call<'_>,
+    wants: &mut [Want],
+    min_bytes: usize,
+    max_wait: Duration,
+) {
+    let (door, news) = (call.door, &call.caller.news);
+    let mut leading = door.host.leading.clone();
+    let mut time_up = std::pin::pin!(sleep(max_wait));
+    let mut is_time_up = min_bytes == 0;
+    loop {
+        {
+            let (led, mut tails) = (leading.borrow_and_update(), door.tails.view());
+            for want in wants.iter_mut() {
+                match want.tag {
+                    Ok(tag) if led.contains_key(&tag.anchor()) => {
+                        want.standing = tails.watch(tag, want.offset, news);
+                    }
+                    Ok(_) => want.tag = Err(NotLeaderOrFollower),
+                    Err(_) => {}
+                }
+            }
+        }
+        if wants.iter().any(is_in_doubt) {
+            confirm(door, wants, is_in_doubt).await;
+            continue;
+        }
+        let ready = wants.iter().map(|want| want.tag.ok().and(want.standing?.ready_bytes));
+        // An error, history to read, or a tail that has just ended is no reason to wait.
+        let Some(ready_bytes) = ready.sum::<Option<usize>>() else { return };
+        let is_confirmed = || wants.iter().all(|want| want.confirmed_end.is_some());
+        if ready_bytes >= min_bytes.max(1) || is_time_up && (ready_bytes > 0 || is_confirmed()) {
+            return;
+        }
+        tokio::select! {
+            biased;
+            () = news.notified() => {}
+            Ok(()) = leading.changed() => {}
+            () = &mut time_up, if !is_time_up => {
+                is_time_up = true;
+                // What was confirmed before the wait is old news by now.
+                wants.iter_mut().for_each(|want| want.confirmed_end = None);
+            }
+            () = confirm(door, wants, |want| want.confirmed_end.is_none()), if is_time_up => {}
+        }
+    }
+}
+
+/// Asks each shard's leader where the chosen partitions end.
+async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
+    let mut shards = BTreeMap::<ShardId, Vec<(Tag, &mut Want)>>::new();
+    for want in wants.iter_mut().filter(|want| is_chosen(want)) {
+        if let Ok(tag) = want.tag {
+            shards.entry(tag.anchor()).or_default().push((tag, want));
+        }
+    }
+    join_all(shards.into_iter().map(|(shard, wants)| confirm_on(door, shard, wants))).await;
+}
+
+async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
+    let ends = door.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
+    let mut ends = ends.into_iter().flatten();
+    for (_, want) in wants {
+        want.confirmed_end = ends.next();
+        match want.confirmed_end {
+            None => want.tag = Err(NotLeaderOrFollower),
+            Some(end) if want.offset > end => want.tag = Err(OffsetOutOfRange),
+            Some(_) => {}
+        }
+    }
+}
+
+/// Whether it has no tail yet, or asks for more than the tail knows of.
+fn is_in_doubt(want: &Want) -> bool {
+    let is_known = want.standing.is_some_and(|standing| want.offset <= standing.end);
+    want.tag.is_ok() && !is_known && want.confirmed_end.is_none()
+}
