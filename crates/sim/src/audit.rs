@@ -1,0 +1,85 @@
+//! The end of every run: once faults and writing have stopped, each shard must take a record, say
+//! where its tags end, and serve all of them from every one of its replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tagline_log::{
+    Answer, Order, Placement, Query, ReadSpec, Serial, ShardId, Source, Tag, TagInfo, Topology,
+};
+
+use crate::history::Audit;
+use crate::{Breach, ClientId, Promise, ReadId, SharedHistory, User, World, ms};
+
+/// How long anything may take once faults have stopped.
+const PATIENCE: Duration = ms(30_000);
+const PROBE_SPACE: u32 = 99;
+
+/// Adds the log's last word to `history`. Fails if the log does not give it.
+pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
+    expect(world, "stray requests to arrive", |world| !world.has_strays())?;
+    let shards: Vec<_> = world.topology().shards.keys().copied().collect();
+    let user = world.launch(|topology, seed| User::new(history, topology, seed));
+    for &shard in &shards {
+        let serial = Serial { source: 0, epoch: 0, first: 0 };
+        world.client(user).publish(&[((Tag::local(shard, PROBE_SPACE, 0), 1, 0), Some(serial))]);
+    }
+    expect(world, "every shard to take a record", |world| world.client(user).is_settled())?;
+
+    let written = |history: &crate::History| -> BTreeSet<Tag> {
+        history.records.iter().flat_map(|it| &it.slices).map(|&(tag, ..)| tag).collect()
+    };
+    let names = Vec::from_iter(written(&history.borrow()));
+    let tags = describe(world, history, user, &names)?;
+    let readers = 0..world.shape().replicas as usize;
+    let reads: Vec<_> = readers.map(|nth| read_replicas(world, history, nth, &names)).collect();
+    expect(world, "every replica to serve every tag", |_| {
+        reads.iter().all(|&read| history.borrow()[read].has_reached(&tags))
+    })?;
+    history.borrow_mut().audit = Some(Audit { tags, reads });
+    Ok(())
+}
+
+/// Waits for something that must happen, now that nothing is in its way.
+pub(crate) fn expect(
+    world: &mut World,
+    what: &str,
+    is_done: impl FnMut(&mut World) -> bool,
+) -> Result<(), Breach> {
+    if world.run_until(PATIENCE, is_done) {
+        return Ok(());
+    }
+    let mut story = format!("waited {PATIENCE:?} for {what}\n{:?}", world.topology().shards);
+    for status in world.nodes().filter_map(|node| Some(world.node(node)?.status())) {
+        story.extend(status.replicas.iter().map(|it| format!("\nnode {}: {it:?}", status.id)));
+    }
+    Err(Breach { promise: Promise::Progress, story })
+}
+
+fn describe(
+    world: &mut World,
+    history: &SharedHistory,
+    user: ClientId<User>,
+    names: &[Tag],
+) -> Result<BTreeMap<(Tag, ShardId), TagInfo>, Breach> {
+    let mut tags = BTreeMap::new();
+    for shard in (0..world.shape().shards).map(ShardId) {
+        let call = world.client(user).call(shard, Query::Describe(names.to_vec()));
+        expect(world, "a shard to describe its tags", |world| world.client(user).is_settled())?;
+        let Some((_, Ok(Answer::Tags(infos)))) = history.borrow()[call].answer.clone() else {
+            panic!("a description cannot be refused");
+        };
+        tags.extend(infos.into_iter().map(|info| ((info.tag, shard), info)));
+    }
+    Ok(tags)
+}
+
+/// Reads `tags` through a session that knows only the `nth` replica of each shard.
+fn read_replicas(world: &mut World, history: &SharedHistory, nth: usize, tags: &[Tag]) -> ReadId {
+    let user = world.launch(|mut topology, seed| {
+        topology.shards.values_mut().for_each(|it| *it = Placement::new(vec![it.replicas[nth]]));
+        User::new(history, Topology { version: u64::MAX, ..topology }, seed)
+    });
+    let spec = ReadSpec::new(tags.iter().copied());
+    world.client(user).read(ReadSpec { order: Order::Ahead, source: Source::Follower, ..spec })
+}

@@ -1,0 +1,62 @@
+//! Runs many seeds side by side, or replays one.
+
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Instant;
+
+use clap::Parser;
+use tagline_sim::{Bug, Coverage, Trial, Verbosity};
+
+/// Runs Tagline's cores under seeded faults, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// The first seed. A fresh one if left out.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many consecutive seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many to run at a time. One for each core if left out.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// What to print of each run.
+    #[arg(long, value_enum, default_value_t)]
+    show: Verbosity,
+    /// Plant a bug, to see it found.
+    #[arg(long, value_enum)]
+    bug: Option<Bug>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let first = args.seed.unwrap_or_else(|| u64::from(rand::random::<u32>()) << 16);
+    let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    println!("running {} seeds from {first}", args.count);
+
+    let (started, taken, (results, outcomes)) =
+        (Instant::now(), AtomicU64::new(0), mpsc::channel());
+    let (mut coverage, mut failed) = (Coverage::default(), Vec::new());
+    thread::scope(|scope| {
+        for results in vec![results; threads] {
+            let turns = std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed));
+            let seeds =
+                turns.take_while(|&nth| nth < args.count).map(|nth| first.wrapping_add(nth));
+            let run = |seed| (seed, Trial { seed, bug: args.bug, verbosity: args.show }.run());
+            scope.spawn(move || seeds.map(run).try_for_each(|it| results.send(it).ok()));
+        }
+        for (seed, outcome) in outcomes {
+            outcome.breaches.iter().for_each(|breach| println!("seed {seed} FAILED {breach}"));
+            failed.extend(outcome.breaches.first().map(|_| seed));
+            coverage.merge(&outcome.coverage);
+        }
+    });
+
+    print!("{coverage}");
+    println!("{} of {} seeds failed, in {:.1?}", failed.len(), args.count, started.elapsed());
+    let Some(seed) = failed.iter().min() else { return ExitCode::SUCCESS };
+    println!("to replay one: cargo run --release -p tagline-sim -- --seed {seed} --show story");
+    ExitCode::FAILURE
+}

@@ -1,0 +1,105 @@
+//! The checkers, one for each promise. They see the log only as its clients did.
+
+/// Ends a checker with a story, unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($story:tt)+) => {
+        if !$condition {
+            return Err(format!($($story)+));
+        }
+    };
+}
+
+mod agreement;
+mod atomicity;
+mod causality;
+mod durability;
+mod evidence;
+mod fencing;
+mod frontier;
+mod holds;
+mod once;
+mod queries;
+mod refusal;
+mod time;
+mod trimming;
+
+use std::fmt;
+
+use evidence::Evidence;
+
+use crate::History;
+
+/// Something that must hold whatever the faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// What was acknowledged or read stays, on every replica.
+    Durability,
+    /// What was refused never appears.
+    Refusal,
+    /// Nothing is stored or delivered twice.
+    Once,
+    /// Everyone sees the same bytes at the same positions and offsets.
+    Agreement,
+    /// Reads come in order, and nothing appears at or below an announced frontier.
+    Frontier,
+    /// A record is in all of its tags or in none.
+    Atomicity,
+    /// Nothing from an old instance follows a fence, and each instance saves a prefix.
+    Fencing,
+    /// A record lies after all that its writer had seen.
+    Causality,
+    /// Reading below a trim point is an error, never a skip.
+    Trimming,
+    /// Nothing is trimmed that was held, or that nobody asked to trim.
+    Holds,
+    /// Logged time never goes back, and survives one bad clock.
+    Time,
+    /// A query reflects all that was acknowledged before it was asked.
+    Queries,
+    /// Everything gets done once faults stop.
+    Progress,
+    /// No assertion in the product fails.
+    Invariants,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    /// Which.
+    pub promise: Promise,
+    /// How.
+    pub story: String,
+}
+
+type Verdict = Result<(), String>;
+type Checker = fn(&Evidence) -> Verdict;
+
+const CHECKERS: [(Promise, Checker); 12] = [
+    (Promise::Durability, durability::check),
+    (Promise::Refusal, refusal::check),
+    (Promise::Once, once::check),
+    (Promise::Agreement, agreement::check),
+    (Promise::Frontier, frontier::check),
+    (Promise::Atomicity, atomicity::check),
+    (Promise::Fencing, fencing::check),
+    (Promise::Causality, causality::check),
+    (Promise::Trimming, trimming::check),
+    (Promise::Holds, holds::check),
+    (Promise::Time, time::check),
+    (Promise::Queries, queries::check),
+];
+
+/// The first breach of each promise that `history` shows to be broken.
+pub fn judge(history: &History) -> Vec<Breach> {
+    let evidence = Evidence::gather(history);
+    let breach = |(promise, check): (Promise, Checker)| {
+        check(&evidence).err().map(|story| Breach { promise, story })
+    };
+    CHECKERS.into_iter().filter_map(breach).collect()
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.story)
+    }
+}

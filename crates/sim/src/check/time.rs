@@ -1,0 +1,31 @@
+//! The time at which records are logged never goes back within a shard. While at most one clock is
+//! far off, it is also close to the truth.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::evidence::sightings;
+use super::{Evidence, Verdict};
+use crate::world::EPOCH;
+
+/// Good clocks are within a second of the truth, and news of them can be some seconds old.
+const TOLERANCE: Duration = Duration::from_secs(10);
+
+pub(super) fn check(evidence: &Evidence) -> Verdict {
+    let (history, mut timeline) = (evidence.history, BTreeMap::new());
+    for (_, id, slice) in sightings(history) {
+        timeline.insert((slice.shard, slice.mark.stamp), slice.mark.logged_ms);
+        let (sent, logged) = (&history[id], Duration::from_millis(slice.mark.logged_ms));
+        let latest = EPOCH + sent.settled.unwrap_or(Duration::from_secs(100)) + TOLERANCE;
+        require!(
+            history.clocks_were_wild || (EPOCH + sent.sent - TOLERANCE..latest).contains(&logged),
+            "{id:?} was sent at {:?}, and logged at {logged:?}",
+            EPOCH + sent.sent
+        );
+    }
+    for (earlier, later) in timeline.iter().zip(timeline.iter().skip(1)) {
+        let is_same_shard = earlier.0.0 == later.0.0;
+        require!(!is_same_shard || earlier.1 <= later.1, "time goes from {earlier:?} to {later:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! A whole cluster in one thread, with its network, disks and clocks drawn from a seed.
+//!
+//! A [`World`] runs the same [`Node`](tagline_log::Node) and [`Session`](tagline_log::Session) as
+//! the real driver. [`User`]s write down all that they send and see in a [`History`], and one
+//! checker for each [`Promise`] judges it afterwards. A [`Trial`] adds a random workload and random
+//! faults; a scripted scenario moves the same pieces by hand.
+//!
+//! ```
+//! let outcome = tagline_sim::Trial::new(7).run();
+//! assert_eq!(outcome.breaches, []);
+//! assert_eq!(outcome.fingerprint, tagline_sim::Trial::new(7).run().fingerprint);
+//! ```
+
+mod audit;
+mod check;
+mod history;
+mod nemesis;
+mod operator;
+mod sabotage;
+mod trace;
+mod trial;
+mod user;
+mod workload;
+mod world;
+
+pub use audit::audit;
+pub use check::{Breach, Promise, judge};
+pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHistory};
+pub use operator::Operator;
+pub use sabotage::Bug;
+pub use trace::{Coverage, Verbosity};
+pub use trial::{Outcome, Trial};
+pub use user::User;
+pub use world::{ClientId, Party, Program, Shape, Stop, Weather, World};
+
+/// So many milliseconds.
+pub const fn ms(milliseconds: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(milliseconds)
+}

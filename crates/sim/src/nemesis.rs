@@ -1,0 +1,315 @@
+//! Random faults, as many and as mean as the promises allow.
+//!
+//! Each seed leaves some kinds of fault out and makes others frequent, which finds more than
+//! one even mix would. Anything may happen to any number of processes and wires. Only disks are
+//! spared: a majority of each group keeps what it has synced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tagline_log::store::{DiskSnapshot, OpenError};
+use tagline_log::{NodeId, ShardId, StartError};
+
+use crate::operator::Harm;
+use crate::{Operator, Party, Stop, Weather, World, ms};
+
+const ROOMY_BYTES: u64 = 1 << 40;
+const HOUR_MS: i64 = 3_600_000;
+
+type Fault = fn(&mut Nemesis, &mut World, NodeId);
+
+/// Each fault, with its usual weight. It is given a victim, which is often a leader.
+const FAULTS: [(Fault, u32); 16] = [
+    (Nemesis::crash, 8),
+    (Nemesis::crash_all, 1),
+    (Nemesis::pause, 4),
+    (Nemesis::isolate, 5),
+    (Nemesis::partition, 5),
+    (Nemesis::break_connection, 6),
+    (Nemesis::jump_clock, 2),
+    (Nemesis::slow_disk, 3),
+    (Nemesis::fill_disk, 2),
+    (Nemesis::fail_sync, 2),
+    (Nemesis::flip_bits, 2),
+    (Nemesis::wipe, 3),
+    (Nemesis::back_up, 4),
+    (Nemesis::roll_back, 4),
+    (Nemesis::move_shard, 3),
+    (Nemesis::destroy, 1),
+];
+
+/// The end of a fault.
+enum Relief {
+    Resume(Party),
+    Mend(Vec<(Party, Party)>),
+    SpeedUp(NodeId),
+    MakeRoom(NodeId),
+}
+
+pub(crate) struct Nemesis {
+    pub operator: Operator,
+    /// The one node whose clock may be far off, or none if all may be.
+    pub bad_clock: Option<NodeId>,
+    faults: Vec<(Fault, u32)>,
+    mean_gap: Duration,
+    longest: Duration,
+    next_fault: Duration,
+    reliefs: Vec<(Duration, Relief)>,
+    /// When each stopped node is started again.
+    restarts: BTreeMap<NodeId, Duration>,
+    backups: BTreeMap<NodeId, DiskSnapshot>,
+}
+
+impl Nemesis {
+    /// Draws a temperament, and the weather.
+    pub fn new(world: &mut World) -> Self {
+        let (shape, rng) = (world.shape(), &mut world.rng);
+        let mut pick = |choices: &[f64]| *choices.choose(rng).expect("there are choices");
+        let mut millis = |choices: &[f64]| ms(1).mul_f64(pick(choices));
+        let (latency, jitter) = (millis(&[0.05, 0.5, 1.0, 5.0]), millis(&[0.0, 0.2, 3.0, 15.0]));
+        let (disk_time, mean_gap) = (millis(&[0.2, 2.0, 10.0]), millis(&[60.0, 200.0, 500.0]));
+        let longest = millis(&[100.0, 600.0, 2500.0]);
+        let (loss, duplication) = (pick(&[0.0, 0.0, 0.01, 0.1]), pick(&[0.0, 0.01, 0.1]));
+        let straggling = pick(&[0.0, 0.0, 0.001, 0.01]);
+        let faults = FAULTS.map(|(it, weight)| (it, weight * pick(&[0.0, 1.0, 1.0, 4.0]) as u32));
+        let has_one_bad_clock = shape.replicas > 1 && rng.random_bool(0.7);
+        let bad_clock = has_one_bad_clock.then(|| NodeId(rng.random_range(1..=shape.nodes)));
+        world.weather = Weather { latency, jitter, loss, duplication, straggling, disk_time };
+        Self {
+            operator: Operator::default(),
+            bad_clock,
+            faults: faults.into(),
+            mean_gap,
+            longest,
+            next_fault: world.up_to(ms(600)),
+            reliefs: Vec::new(),
+            restarts: BTreeMap::new(),
+            backups: BTreeMap::new(),
+        }
+    }
+
+    /// Lets a few milliseconds pass, in which faults begin and end.
+    pub fn torment(&mut self, world: &mut World) {
+        let time = world.up_to(ms(20));
+        world.run_for(time);
+        if world.now() >= self.next_fault {
+            // Faults come in bursts, so that one strikes while the last is being recovered from.
+            let gap = if world.rng.random_bool(0.3) { ms(30) } else { self.mean_gap * 2 };
+            self.next_fault = world.now() + world.up_to(gap);
+            let victim = self.victim(world);
+            if let Ok(&(fault, _)) = self.faults.choose_weighted(&mut world.rng, |it| it.1) {
+                fault(self, world, victim);
+            }
+        }
+        self.relieve(world, world.now());
+    }
+
+    /// Ends every fault that can end. Bad clocks stay bad.
+    pub fn relent(&mut self, world: &mut World) {
+        world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
+        self.operator.survivors(world).for_each(|node| world.disk(node).revive());
+        self.relieve(world, Duration::MAX);
+    }
+
+    fn relieve(&mut self, world: &mut World, until: Duration) {
+        for (_, relief) in self.reliefs.extract_if(.., |(due, _)| *due <= until) {
+            match relief {
+                Relief::Resume(party) => world.resume(party),
+                Relief::Mend(cuts) => {
+                    cuts.iter().take(1).for_each(|it| world.mark(it.0, "network mended", ""));
+                    cuts.into_iter().for_each(|(from, to)| world.mend(from, to));
+                }
+                Relief::SpeedUp(node) => world.slow_disk(node, Duration::ZERO),
+                Relief::MakeRoom(node) => world.disk(node).set_capacity(ROOMY_BYTES),
+            }
+        }
+        let stopped = self.operator.survivors(world).filter(|&node| world.node(node).is_none());
+        for node in stopped.collect::<Vec<_>>() {
+            let due = self.end_time(world);
+            if *self.restarts.entry(node).or_insert(due) <= until {
+                self.restarts.remove(&node);
+                self.restart(world, node);
+            }
+        }
+        self.operator.tend(world);
+    }
+
+    fn restart(&mut self, world: &mut World, node: NodeId) {
+        let is_rotten = self.operator.harmed.get(&node) == Some(&Harm::Rotten);
+        let is_full = |(_, it): &(_, Relief)| matches!(it, Relief::MakeRoom(full) if *full == node);
+        match world.start(node) {
+            Ok(()) => {}
+            Err(StartError::Store(OpenError::Damaged { .. })) if is_rotten => {
+                world.mark(node, "too damaged to start", "");
+                self.wipe(world, node);
+            }
+            Err(StartError::Store(OpenError::Io { .. })) if self.reliefs.iter().any(is_full) => {
+                world.mark(node, "too full to start", "");
+            }
+            Err(error) => panic!("node {node} does not start: {error}"),
+        }
+    }
+
+    fn victim(&self, world: &mut World) -> NodeId {
+        let shard = ShardId(world.rng.random_range(0..world.shape().shards));
+        let anyone = self.operator.survivors(world).choose(&mut world.rng);
+        world.leader(shard).filter(|_| world.rng.random()).or(anyone).expect("some node is left")
+    }
+
+    fn end_time(&self, world: &mut World) -> Duration {
+        let longest = if world.rng.random_bool(0.3) { ms(30) } else { self.longest };
+        world.now() + world.up_to(longest)
+    }
+
+    fn later(&mut self, world: &mut World, relief: Relief) {
+        self.reliefs.push((self.end_time(world), relief));
+    }
+
+    /// Notes the harm that is about to be done, unless it would be more than the promises cover.
+    fn may_harm(&mut self, world: &World, node: NodeId, harm: Harm) -> bool {
+        let is_allowed = self.operator.can_spare(world, node);
+        if is_allowed {
+            let worst = self.operator.harmed.entry(node).or_insert(harm);
+            *worst = harm.max(*worst);
+        }
+        is_allowed
+    }
+
+    fn crash(&mut self, world: &mut World, node: NodeId) {
+        let how = if world.rng.random() { Stop::Kill } else { Stop::PowerCut };
+        world.stop(node, how);
+    }
+
+    fn crash_all(&mut self, world: &mut World, victim: NodeId) {
+        world.mark(victim, "fault: all nodes lose power", "");
+        self.operator.survivors(world).for_each(|node| world.stop(node, Stop::PowerCut));
+    }
+
+    fn pause(&mut self, world: &mut World, node: NodeId) {
+        let anyone = *world.parties().choose(&mut world.rng).expect("there are nodes");
+        let party = if world.rng.random() { anyone } else { node.into() };
+        world.pause(party);
+        self.later(world, Relief::Resume(party));
+    }
+
+    /// Cuts a node off from its peers, one way or both. Its clients still reach it.
+    fn isolate(&mut self, world: &mut World, node: NodeId) {
+        let peers: Vec<_> = world.nodes().filter(|&peer| peer != node).map(Party::Node).collect();
+        self.split(world, &[node.into()], &peers);
+    }
+
+    fn partition(&mut self, world: &mut World, _: NodeId) {
+        let mut parties = world.parties();
+        parties.shuffle(&mut world.rng);
+        let (near, far) = parties.split_at(world.rng.random_range(0..parties.len()));
+        // Whoever is on neither side still reaches everyone.
+        let bystanders = world.rng.random_range(0..far.len());
+        self.split(world, near, &far[bystanders..]);
+    }
+
+    fn split(&mut self, world: &mut World, near: &[Party], far: &[Party]) {
+        let outward = near.iter().flat_map(|&from| far.iter().map(move |&to| (from, to)));
+        let inward = outward.clone().map(|(from, to)| (to, from));
+        let cuts: Vec<_> = match world.rng.random_range(0..4) {
+            0 => outward.collect(),
+            1 => inward.collect(),
+            _ => outward.chain(inward).collect(),
+        };
+        if let Some(&(first, _)) = cuts.first() {
+            world.mark(first, "fault: network cut", format_args!("{cuts:?}"));
+            cuts.iter().for_each(|&(from, to)| world.cut(from, to));
+            self.later(world, Relief::Mend(cuts));
+        }
+    }
+
+    fn break_connection(&mut self, world: &mut World, _: NodeId) {
+        world.break_connection();
+    }
+
+    fn jump_clock(&mut self, world: &mut World, node: NodeId) {
+        let (node, most_ms) = match world.rng.random() {
+            true => (self.bad_clock.unwrap_or(node), 24 * HOUR_MS),
+            false => (node, 900),
+        };
+        let error_ms = world.rng.random_range(-most_ms..=most_ms);
+        world.mark(node, "fault: clock jumped", format_args!("to {error_ms} ms ahead"));
+        world.set_clock(node, error_ms);
+    }
+
+    fn slow_disk(&mut self, world: &mut World, node: NodeId) {
+        let delay = world.up_to(self.longest);
+        world.mark(node, "fault: slow disk", format_args!("{delay:?}"));
+        world.slow_disk(node, delay);
+        self.later(world, Relief::SpeedUp(node));
+    }
+
+    fn fill_disk(&mut self, world: &mut World, node: NodeId) {
+        let room_bytes = [0, 4 << 10, 40 << 10, 100 << 10][world.rng.random_range(0..4)];
+        world.mark(node, "fault: full disk", format_args!("{room_bytes} bytes left"));
+        world.disk(node).set_capacity(world.disk(node).used_bytes() + room_bytes);
+        self.later(world, Relief::MakeRoom(node));
+    }
+
+    fn fail_sync(&mut self, world: &mut World, node: NodeId) {
+        if world.node(node).is_some() {
+            world.mark(node, "fault: fsync will fail", "");
+            world.disk(node).fail_next_sync();
+        }
+    }
+
+    fn flip_bits(&mut self, world: &mut World, node: NodeId) {
+        if self.may_harm(world, node, Harm::Rotten) {
+            for _ in 0..world.rng.random_range(1..4) {
+                let file = world.disk(node).flip_bit();
+                world.mark(node, "fault: bit flipped", format_args!("{file:?}"));
+            }
+        }
+    }
+
+    fn wipe(&mut self, world: &mut World, node: NodeId) {
+        if self.operator.can_spare(world, node) {
+            self.operator.harmed.insert(node, Harm::Forgetful);
+            self.crash(world, node);
+            world.mark(node, "fault: disk wiped", "");
+            world.disk(node).wipe();
+        }
+    }
+
+    fn back_up(&mut self, world: &mut World, _: NodeId) {
+        for node in self.operator.survivors(world) {
+            if self.operator.harmed.get(&node) != Some(&Harm::Rotten) {
+                self.backups.insert(node, world.disk(node).snapshot());
+            }
+        }
+    }
+
+    fn roll_back(&mut self, world: &mut World, node: NodeId) {
+        if self.backups.contains_key(&node) && self.may_harm(world, node, Harm::Forgetful) {
+            self.crash(world, node);
+            world.mark(node, "fault: disk rolled back", "");
+            world.disk(node).restore(&self.backups[&node]);
+            world.disk(node).crash();
+        }
+    }
+
+    /// Changes a shard's preferred leader, and moves one of its replicas if there is a spare node.
+    fn move_shard(&mut self, world: &mut World, _: NodeId) {
+        let shard = ShardId(world.rng.random_range(0..world.shape().shards));
+        let mut replicas = world.topology().shards[&shard].replicas.clone();
+        replicas.shuffle(&mut world.rng);
+        if let Some(spare) = self.operator.spare(world, &replicas) {
+            replicas[0] = spare;
+            replicas.shuffle(&mut world.rng);
+        }
+        self.operator.move_shard(world, shard, replicas);
+    }
+
+    fn destroy(&mut self, world: &mut World, node: NodeId) {
+        let has_spare = self.operator.survivors(world).count() > world.shape().replicas as usize;
+        if has_spare && self.operator.can_spare(world, node) {
+            self.operator.destroy(world, node);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Whoever looks after a cluster: moves shards as the controller would, replaces dead machines,
+//! and keeps count of the disks that cannot be trusted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tagline_log::{NodeId, ReplicaStatus, Role, ShardId};
+
+use crate::{Stop, World};
+
+/// Why a node does not count towards the majority that keeps what was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Harm {
+    /// Its disk is old or empty, until it has caught up.
+    Forgetful,
+    /// Its disk may have damage that it has not noticed yet, until it is wiped.
+    Rotten,
+    /// It is gone for good, until its shards have other homes.
+    Destroyed,
+}
+
+/// Carries moves through, and knows how much more harm the promises allow for.
+#[derive(Default)]
+pub struct Operator {
+    pub(crate) harmed: BTreeMap<NodeId, Harm>,
+    destroyed: BTreeSet<NodeId>,
+}
+
+impl Operator {
+    /// Starts moving a shard. Its old holders keep their copies until [`Operator::tend`] sees that
+    /// the group has changed.
+    pub fn move_shard(&self, world: &mut World, shard: ShardId, replicas: Vec<NodeId>) {
+        world.mark(replicas[0], "shard moved", format_args!("{shard} to {replicas:?}"));
+        let mut topology = world.topology().clone();
+        let placement = topology.shards.get_mut(&shard).expect("the shard exists");
+        placement.leaving = placement.holders().filter(|it| !replicas.contains(it)).collect();
+        placement.replicas = replicas;
+        world.announce(topology);
+    }
+
+    /// Takes a machine away for good. [`Operator::tend`] moves its shards to other nodes.
+    pub fn destroy(&mut self, world: &mut World, node: NodeId) {
+        world.mark(node, "fault: destroyed", "");
+        world.stop(node, Stop::PowerCut);
+        self.harmed.insert(node, Harm::Destroyed);
+        self.destroyed.insert(node);
+    }
+
+    /// One round of looking after the cluster. Nodes hear of its decisions late and out of step.
+    pub fn tend(&mut self, world: &mut World) {
+        for (shard, placement) in world.topology().shards.clone() {
+            let mut replicas = placement.replicas;
+            if let Some(dead) = replicas.iter().position(|it| self.destroyed.contains(it)) {
+                replicas[dead] = self.spare(world, &replicas).expect("there was a spare");
+                self.move_shard(world, shard, replicas);
+            } else if !placement.leaving.is_empty() && has_moved(world, shard) {
+                let mut topology = world.topology().clone();
+                topology.shards.get_mut(&shard).expect("the shard exists").leaving.clear();
+                world.announce(topology);
+            }
+        }
+        for node in world.nodes() {
+            if world.rng.random_bool(0.1) {
+                world.offer_topology(node);
+            }
+        }
+        self.harmed.retain(|&node, harm| match harm {
+            Harm::Forgetful => !(is_whole(world, node) && world.is_synced(node)),
+            Harm::Rotten => true,
+            Harm::Destroyed => held_by(world, node).next().is_some(),
+        });
+    }
+
+    /// Vouches for each sound disk that waits only for machines that are gone, as `status` advises.
+    pub(crate) fn vouch_where_needed(&self, world: &mut World) {
+        let is_stuck = |it: &ReplicaStatus| {
+            let are_gone = it.waiting_for.iter().all(|peer| self.destroyed.contains(peer));
+            it.role == Role::Returning && !it.waiting_for.is_empty() && are_gone
+        };
+        for node in world.nodes().filter(|node| !self.harmed.contains_key(node)) {
+            if world.node(node).is_some_and(|it| it.status().replicas.iter().any(is_stuck)) {
+                world.vouch(node);
+            }
+        }
+    }
+
+    /// Whether every shard is where it should be, with a leader and with all its replicas whole.
+    pub fn is_content(&self, world: &World) -> bool {
+        let mut shards = world.topology().shards.iter();
+        shards.all(|(&shard, placement)| placement.leaving.is_empty() && has_moved(world, shard))
+            && self.survivors(world).all(|node| is_whole(world, node))
+    }
+
+    /// Whether every group would still have a sound majority if `node` came to harm.
+    pub(crate) fn can_spare(&self, world: &World, node: NodeId) -> bool {
+        let others = self.harmed.keys().filter(|&&other| other != node).count() as u32;
+        others < (world.shape().replicas - 1) / 2
+    }
+
+    /// The nodes that have not been destroyed.
+    pub(crate) fn survivors(&self, world: &World) -> impl Iterator<Item = NodeId> + use<'_> {
+        world.nodes().filter(|node| !self.destroyed.contains(node))
+    }
+
+    /// A node that could take a replica of a shard that is on `replicas`.
+    pub(crate) fn spare(&self, world: &mut World, replicas: &[NodeId]) -> Option<NodeId> {
+        self.survivors(world).filter(|node| !replicas.contains(node)).choose(&mut world.rng)
+    }
+}
+
+/// Whether the shard's leader has the newest topology, and exactly the voters that it names.
+fn has_moved(world: &World, shard: ShardId) -> bool {
+    let topology = world.topology();
+    let is_informed = |&it: &NodeId| world.node(it).is_some_and(|it| it.topology() == topology);
+    let leader = world.leader(shard).filter(is_informed).and_then(|it| world.replica(it, shard));
+    leader.is_some_and(|ReplicaStatus { voters, learners, .. }| {
+        let wanted = &topology.shards[&shard].replicas;
+        learners.is_empty() && BTreeSet::from_iter(&voters) == BTreeSet::from_iter(wanted)
+    })
+}
+
+fn held_by(world: &World, node: NodeId) -> impl Iterator<Item = ShardId> {
+    let shards = world.topology().shards.iter();
+    shards.filter(move |(_, it)| it.holders().any(|it| it == node)).map(|(&shard, _)| shard)
+}
+
+/// Whether a node says that it has all it should, of every shard that it should hold.
+fn is_whole(world: &World, node: NodeId) -> bool {
+    let Some(status) = world.node(node).map(|it| it.status()) else { return false };
+    let is_sound =
+        |it: &ReplicaStatus| matches!(it.role, Role::Follower | Role::Leader) && it.damaged == 0;
+    status.replicas.iter().map(|it| it.shard).eq(held_by(world, node))
+        && status.replicas.iter().all(is_sound)
+}

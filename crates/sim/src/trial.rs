@@ -1,0 +1,137 @@
+//! One seed's run: a cluster under load and faults, then a calm in which all must come right.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tagline_log::ShardId;
+
+use crate::audit::expect;
+use crate::nemesis::Nemesis;
+use crate::workload::Workload;
+use crate::{
+    Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
+    judge, ms,
+};
+
+/// How long an operator gives the cluster to recover by itself before vouching for any disk.
+const VOUCH_AFTER: Duration = ms(4000);
+
+/// A run that has yet to be made.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// Decides everything.
+    pub seed: u64,
+    /// A bug for the checkers to find.
+    pub bug: Option<Bug>,
+    /// What to print.
+    pub verbosity: Verbosity,
+}
+
+/// What came of a [`Trial`].
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// The first breach of each promise that was broken.
+    pub breaches: Vec<Breach>,
+    /// A hash of every message and the time that it arrived.
+    pub fingerprint: u64,
+    /// What the run got to.
+    pub coverage: Coverage,
+}
+
+impl Trial {
+    /// A quiet run of the product as it is.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, bug: None, verbosity: Verbosity::Quiet }
+    }
+
+    /// Makes the run and judges it.
+    pub fn run(self) -> Outcome {
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
+        let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
+        let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
+        world.narrate(self.verbosity);
+
+        let history = SharedHistory::default();
+        let ending = catch_unwind(AssertUnwindSafe(|| play(&mut world, &history)));
+        let ending = ending.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let story = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
+            Err(Breach { promise: Promise::Invariants, story })
+        });
+        let history = history.borrow();
+        tally(&mut world, &history);
+        Outcome {
+            breaches: judge(&history).into_iter().chain(ending.err()).collect(),
+            fingerprint: world.trace.fingerprint(),
+            coverage: world.coverage().clone(),
+        }
+    }
+}
+
+fn play(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
+    let launch = |world: &mut World| world.launch(|it, seed| Workload::new(history, it, seed));
+    let mut nemesis = Nemesis::new(world);
+    history.borrow_mut().clocks_were_wild = nemesis.bad_clock.is_none();
+    let mut clients: Vec<_> = (0..world.rng.random_range(2..=4)).map(|_| launch(world)).collect();
+
+    let end = ms(world.rng.random_range(2000..6000));
+    while world.now() < end {
+        nemesis.torment(world);
+        if world.rng.random_bool(0.003) {
+            world.kill(clients.remove(0));
+            clients.push(launch(world));
+        }
+    }
+    clients.iter().for_each(|&client| world.client(client).wind_down());
+    calm_down(world, &mut nemesis)?;
+    expect(world, "every append and call to be answered", |world| {
+        clients.iter().all(|&client| world.client(client).user.is_settled())
+    })?;
+    audit(world, history)?;
+    expect(world, "every reader to reach the end", |world| {
+        clients.iter().all(|&client| has_read_all(world.client(client), &history.borrow()))
+    })
+}
+
+/// Ends the faults, and waits until the cluster has the shape that it should.
+fn calm_down(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
+    let vouch_from = world.now() + VOUCH_AFTER;
+    expect(world, "the cluster to recover", |world| {
+        nemesis.relent(world);
+        if world.now() >= vouch_from {
+            nemesis.operator.vouch_where_needed(world);
+        }
+        nemesis.operator.is_content(world)
+    })
+}
+
+/// Whether every bounded read has ended, and every other has all that there is.
+fn has_read_all(client: &Workload, history: &History) -> bool {
+    let tags = &history.audit.as_ref().expect("the audit is over").tags;
+    let mut open = client.user.reads().map(|read| &history[read]);
+    open.all(|read| read.spec.through.is_none() && read.has_reached(tags))
+}
+
+/// Adds what the shards counted, and what the clients were told, to the coverage.
+fn tally(world: &mut World, history: &History) {
+    let led = |shard| world.replica(world.leader(shard)?, shard);
+    let leaders: Vec<_> = (0..world.shape().shards).map(ShardId).filter_map(led).collect();
+    let coverage = &mut world.trace.coverage;
+    for counters in leaders.iter().map(|replica| replica.counters) {
+        coverage.add("shards: repeats not stored again", counters.repeats);
+        coverage.add("shards: zombies refused", counters.zombies_refused);
+    }
+    let told = |is_it: fn(Fate) -> bool| history.records.iter().filter(move |it| is_it(it.fate));
+    let counts = [
+        ("clients: records saved", told(|it| !matches!(it, Fate::Unknown | Fate::Refused)).count()),
+        ("clients: records refused", told(|it| it == Fate::Refused).count()),
+        ("clients: records in doubt", told(|it| it == Fate::Unknown).count()),
+        ("clients: slices read", history.reads.iter().map(|it| it.slices().count()).sum()),
+        ("clients: reads trimmed", history.reads.iter().filter_map(|it| it.failure).count()),
+    ];
+    counts.into_iter().for_each(|(mark, count)| coverage.add(mark, count as u64));
+}

@@ -1,0 +1,134 @@
+//! Clients: any program around a [`Session`], with the sockets that the real transport gives it.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use rand::RngExt;
+use tagline_log::protocol::Response;
+use tagline_log::{ConnectionId, NodeId, Session, Topology, Transmit};
+
+use super::{Party, World};
+
+/// What a client's process runs.
+pub trait Program: Any {
+    /// Its way to the log.
+    fn session(&mut self) -> &mut Session;
+
+    /// Does all that the session's input has made possible. `is_tick` is true once every tick.
+    fn advance(&mut self, now: Duration, is_tick: bool);
+}
+
+/// Names a client that runs a `P`.
+pub struct ClientId<P>(usize, PhantomData<P>);
+
+pub(super) struct Client {
+    program: Option<Box<dyn Program>>,
+    links: BTreeMap<NodeId, ConnectionId>,
+    inbox: Vec<(NodeId, ConnectionId, Option<Response>)>,
+    is_tick: bool,
+}
+
+impl Client {
+    pub fn is_alive(&self) -> bool {
+        self.program.is_some()
+    }
+}
+
+impl World {
+    /// Starts a client, whose program is made from the newest topology and a seed of its own.
+    pub fn launch<P: Program>(&mut self, make: impl FnOnce(Topology, u64) -> P) -> ClientId<P> {
+        let program = Box::new(make(self.topology().clone(), self.rng.random()));
+        let (id, links, inbox) = (self.clients.len(), BTreeMap::new(), Vec::new());
+        self.clients.push(Client { program: Some(program), links, inbox, is_tick: false });
+        self.begin_ticking(Party::Client(id));
+        ClientId(id, PhantomData)
+    }
+
+    /// A living client's program. What is done with it is sent in the client's next turn.
+    pub fn client<P: Program>(&mut self, id: ClientId<P>) -> &mut P {
+        self.wake(id.into());
+        let program: &mut dyn Any = self.clients[id.0].program.as_deref_mut().expect("it lives");
+        program.downcast_mut().expect("an id has its program's type")
+    }
+
+    /// Ends a client's process. What it has sent may still arrive.
+    pub fn kill<P>(&mut self, id: ClientId<P>) {
+        self.mark(id, "fault: client killed", "");
+        self.paused.remove(&id.into());
+        self.clients[id.0].program = None;
+        for connection in std::mem::take(&mut self.clients[id.0].links).into_values() {
+            self.send_request(connection, None);
+        }
+    }
+
+    /// False if the client is dead.
+    pub(super) fn tick_client(&mut self, id: usize) -> bool {
+        self.clients[id].is_tick = true;
+        self.wake(Party::Client(id));
+        self.clients[id].is_alive()
+    }
+
+    pub(super) fn tell_client(
+        &mut self,
+        id: usize,
+        node: NodeId,
+        connection: ConnectionId,
+        frame: Option<Response>,
+    ) {
+        self.clients[id].inbox.push((node, connection, frame));
+        self.wake(Party::Client(id));
+    }
+
+    pub(super) fn run_client(&mut self, id: usize) {
+        let Some(mut program) = self.clients[id].program.take() else { return };
+        for (node, connection, frame) in std::mem::take(&mut self.clients[id].inbox) {
+            match frame {
+                _ if self.clients[id].links.get(&node) != Some(&connection) => {}
+                Some(response) => program.session().handle_response(node, response),
+                None => {
+                    self.hang_up(id, node);
+                    program.session().handle_disconnect(node);
+                }
+            }
+        }
+        let is_tick = std::mem::take(&mut self.clients[id].is_tick);
+        if is_tick {
+            program.session().handle_tick();
+        }
+        program.advance(self.now, is_tick);
+        while let Some(transmit) = program.session().poll_transmit() {
+            match transmit {
+                Transmit::HangUp(node) => self.hang_up(id, node),
+                Transmit::Send(node, request) => {
+                    let link = self.clients[id].links.get(&node).copied();
+                    let connection = link.unwrap_or_else(|| self.connect(id, node));
+                    self.clients[id].links.insert(node, connection);
+                    self.send_request(connection, Some(request));
+                }
+            }
+        }
+        self.clients[id].program = Some(program);
+    }
+
+    fn hang_up(&mut self, id: usize, node: NodeId) {
+        if let Some(connection) = self.clients[id].links.remove(&node) {
+            self.send_request(connection, None);
+        }
+    }
+}
+
+impl<P> Clone for ClientId<P> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<P> Copy for ClientId<P> {}
+
+impl<P> From<ClientId<P>> for Party {
+    fn from(id: ClientId<P>) -> Self {
+        Self::Client(id.0)
+    }
+}

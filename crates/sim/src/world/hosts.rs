@@ -1,0 +1,236 @@
+//! A log node's machine: its disk, its clock, and the loop that the real driver runs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
+use tagline_log::store::{Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
+use tagline_log::{
+    ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output, ReplicaStatus, ShardId,
+    StartError, Tuning,
+};
+
+use super::{EPOCH, Event, Party, World};
+
+/// An operator's connection, on which nobody waits for the reply.
+const CONSOLE: ConnectionId = ConnectionId(0);
+
+/// How a node's process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Its connections close, and the operating system keeps its unsynced writes.
+    Kill,
+    /// It falls silent, and its unsynced writes are kept, lost or torn.
+    PowerCut,
+}
+
+pub(super) struct Host {
+    disk: MemoryDisk,
+    /// Added to each job.
+    disk_delay: Duration,
+    clock_error_ms: i64,
+    pub is_powered: bool,
+    /// How often a process has started here.
+    pub life: u64,
+    process: Option<Process>,
+}
+
+struct Process {
+    node: Node,
+    started: Duration,
+    inbox: Vec<Input>,
+    jobs: BTreeMap<u64, Job>,
+}
+
+pub(super) enum Input {
+    Tick,
+    Done(Box<Done>),
+    Envelope(NodeId, Box<Envelope>),
+    PeerLost(NodeId),
+    Request(ConnectionId, Request),
+    Congestion(ConnectionId, bool),
+    Disconnect(ConnectionId),
+}
+
+impl Host {
+    pub fn new(seed: u64) -> Self {
+        let (disk, disk_delay) = (MemoryDisk::new(seed), Duration::ZERO);
+        Self { disk, disk_delay, clock_error_ms: 0, is_powered: true, life: 0, process: None }
+    }
+
+    fn wall_ns(&self, now: Duration) -> u64 {
+        ((EPOCH + now).as_nanos() as u64).saturating_add_signed(self.clock_error_ms * 1_000_000)
+    }
+}
+
+impl World {
+    /// Starts a node that is not running, on whatever its disk holds. Its command line may name
+    /// any topology that there has ever been.
+    pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
+        let config = NodeConfig {
+            identity: Identity { cluster: "simulated".into(), node: id },
+            topology: self.topologies.choose(&mut self.rng).cloned(),
+            store: StoreConfig::tiny(),
+            tuning: Tuning::tiny(),
+        };
+        let host = self.hosts.get_mut(&id).expect("the node exists");
+        assert!(host.process.is_none(), "node {id} is running already");
+        let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
+        let node = Node::open(self.saboteur.mount(&host.disk), config, self.rng.random(), now)?;
+        let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
+        host.process = Some(Process { node, started, inbox, jobs });
+        (host.life, host.is_powered) = (host.life + 1, true);
+        self.mark(id, "started", "");
+        if self.saboteur.trusts_any_disk() {
+            self.vouch(id);
+        }
+        self.wake(id.into());
+        Ok(())
+    }
+
+    /// Ends a node's process, with each of its disk jobs anywhere between begun and done.
+    pub fn stop(&mut self, id: NodeId, how: Stop) {
+        let host = self.hosts.get_mut(&id).expect("the node exists");
+        let mut jobs: Vec<_> =
+            host.process.take().into_iter().flat_map(|it| it.jobs.into_values()).collect();
+        jobs.shuffle(&mut self.rng);
+        for job in jobs {
+            host.disk.fail_after(self.rng.random_range(0..6));
+            drop(job.run());
+        }
+        self.paused.remove(&id.into());
+        match how {
+            Stop::Kill => {
+                host.disk.revive();
+                self.mark(id, "fault: killed", "");
+                self.close_all_of(id);
+            }
+            Stop::PowerCut => {
+                host.disk.crash();
+                host.is_powered = false;
+                self.mark(id, "fault: power cut", "");
+            }
+        }
+    }
+
+    /// A running node.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.hosts[&id].process.as_ref().map(|process| &process.node)
+    }
+
+    /// What a running node says of one of its replicas.
+    pub fn replica(&self, id: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
+        self.node(id)?.status().replicas.into_iter().find(|replica| replica.shard == shard)
+    }
+
+    /// The running node that leads `shard` in the highest term.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        let term = |id| Some((self.node(id)?.leading().find(|&(it, _)| it == shard)?.1, id));
+        self.nodes().filter_map(term).max().map(|(_, id)| id)
+    }
+
+    /// A node's disk, to be harmed.
+    pub fn disk(&self, id: NodeId) -> &MemoryDisk {
+        &self.hosts[&id].disk
+    }
+
+    /// Makes each disk job that a node starts from now on take this much longer.
+    pub fn slow_disk(&mut self, id: NodeId, delay: Duration) {
+        self.hosts.get_mut(&id).expect("the node exists").disk_delay = delay;
+    }
+
+    /// Sets how far a node's wall clock is ahead of the truth.
+    pub fn set_clock(&mut self, id: NodeId, error_ms: i64) {
+        self.hosts.get_mut(&id).expect("the node exists").clock_error_ms = error_ms;
+    }
+
+    /// Gives a node the newest topology, if it is running.
+    pub fn offer_topology(&mut self, id: NodeId) {
+        let newest = self.topologies.last().expect("there is always the first");
+        if let Some(process) = &mut self.hosts.get_mut(&id).expect("the node exists").process
+            && process.node.topology().version < newest.version
+        {
+            process.node.set_topology(newest.clone());
+            self.trace.collect(self.now, id.into());
+        }
+    }
+
+    /// Gives an operator's word that a node's disk has forgotten nothing.
+    pub fn vouch(&mut self, id: NodeId) {
+        self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
+    }
+
+    /// Whether a node is running, and has synced all that it has written to its log.
+    pub(crate) fn is_synced(&self, id: NodeId) -> bool {
+        self.hosts[&id].process.as_ref().is_some_and(|process| {
+            let is_writing = process.jobs.values().any(|job| job.lane() == Lane::Log);
+            !is_writing && process.inbox.is_empty() && !process.node.status().disk_full
+        })
+    }
+
+    pub(super) fn tell_node(&mut self, id: NodeId, input: Input) {
+        if let Some(process) = self.process(id) {
+            process.inbox.push(input);
+            self.wake(id.into());
+        }
+    }
+
+    pub(super) fn end_job(&mut self, id: NodeId, job: u64) {
+        if let Some(job) = self.process(id).and_then(|process| process.jobs.remove(&job)) {
+            self.tell_node(id, Input::Done(Box::new(job.run())));
+        }
+    }
+
+    pub(super) fn run_node(&mut self, id: NodeId) {
+        let host = self.hosts.get_mut(&id).expect("the node exists");
+        let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
+        let Some(Process { node, started, inbox, .. }) = &mut host.process else { return };
+        node.set_time(Now { monotonic: self.now - *started, wall_ns });
+        let mut is_tick = false;
+        for input in inbox.drain(..) {
+            match input {
+                Input::Tick => is_tick = true,
+                Input::Done(done) => node.handle_done(*done),
+                Input::Envelope(from, envelope) => node.handle_envelope(from, *envelope),
+                Input::PeerLost(peer) => node.handle_peer_lost(peer),
+                Input::Request(connection, request) => {
+                    node.handle_request(connection, request).expect("sessions keep the protocol");
+                }
+                Input::Congestion(connection, it) => node.handle_congestion(connection, it),
+                Input::Disconnect(connection) => node.handle_disconnect(connection),
+            }
+        }
+        if is_tick {
+            node.handle_tick();
+        }
+        node.flush();
+
+        while let Some(output) = self.process(id).and_then(|process| process.node.poll_output()) {
+            match output {
+                Output::Job(job) => {
+                    let (serial, time) = (self.next_serial(), self.up_to(self.weather.disk_time));
+                    self.process(id).expect("it just ran").jobs.insert(serial, job);
+                    self.schedule(time + disk_delay, Event::JobEnds(id, serial));
+                }
+                Output::Send { to, envelope, .. } => self.send_envelope(id, to, envelope),
+                Output::Respond(connection, mut response) => {
+                    self.saboteur.tamper_with_response(id, wall_ns, &mut response);
+                    self.send_response(connection, response);
+                }
+                Output::Question(connection, request, _) => {
+                    self.send_response(connection, Response::Reply(request, Reply::Owner(None)));
+                }
+                Output::Failed(why) => {
+                    self.mark(Party::Node(id), "exited because its disk failed", why);
+                    self.stop(id, Stop::Kill);
+                }
+            }
+        }
+    }
+
+    fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+        self.hosts.get_mut(&id)?.process.as_mut()
+    }
+}

@@ -1,0 +1,285 @@
+//! Machines, programs and the wires between them, moved by one queue of timed events.
+//!
+//! The world has no opinion on what should go wrong or when: it offers the faults as methods. All
+//! chance comes from its seed, so the same calls give the same run.
+
+mod clients;
+mod hosts;
+mod network;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tagline_log::{ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
+
+use clients::Client;
+pub use clients::{ClientId, Program};
+pub use hosts::Stop;
+use hosts::{Host, Input};
+use network::Network;
+pub use network::Weather;
+
+use crate::sabotage::Saboteur;
+use crate::trace::Trace;
+use crate::{Bug, Coverage, Verbosity};
+
+/// The wall clock when a world begins.
+pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+/// The longest that a program takes to notice input. Whatever comes meanwhile shares its turn.
+const WAKE_TIME: Duration = Duration::from_micros(200);
+
+/// The size of a cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Nodes count from 1.
+    pub nodes: u32,
+    /// Shard `s` starts on node `s + 1`, which is preferred as its leader, and on those after it.
+    pub shards: u16,
+    /// The size of each group.
+    pub replicas: u32,
+}
+
+/// Whoever sends and receives messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    /// A log node.
+    Node(NodeId),
+    /// A client, by the order in which they were added.
+    Client(usize),
+}
+
+enum Event {
+    Tick(Party),
+    Wake(Party),
+    JobEnds(NodeId, u64),
+    Envelope { from: NodeId, to: NodeId, envelope: Box<Envelope> },
+    PeerLost { peer: NodeId, to: NodeId },
+    Requests(ConnectionId),
+    Responses(ConnectionId),
+}
+
+/// A cluster and its clients.
+pub struct World {
+    /// How the network and the disks behave.
+    pub weather: Weather,
+    pub(crate) rng: StdRng,
+    pub(crate) trace: Trace,
+    shape: Shape,
+    now: Duration,
+    agenda: BTreeMap<(Duration, u64), Event>,
+    last_serial: u64,
+    hosts: BTreeMap<NodeId, Host>,
+    clients: Vec<Client>,
+    network: Network,
+    paused: BTreeSet<Party>,
+    waking: BTreeSet<Party>,
+    /// Every topology that was ever announced, oldest first.
+    topologies: Vec<Topology>,
+    saboteur: Saboteur,
+}
+
+impl World {
+    /// A new cluster, whose nodes have just been started.
+    pub fn new(shape: Shape, seed: u64) -> Self {
+        Self::with_bug(shape, seed, None)
+    }
+
+    /// The same, but its nodes behave as if they had `bug`.
+    pub fn with_bug(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
+        let mut world = Self {
+            weather: Weather::FAIR,
+            rng: StdRng::seed_from_u64(seed),
+            trace: Trace::new(),
+            shape,
+            now: Duration::ZERO,
+            agenda: BTreeMap::new(),
+            last_serial: 0,
+            hosts: BTreeMap::new(),
+            clients: Vec::new(),
+            network: Network::default(),
+            paused: BTreeSet::new(),
+            waking: BTreeSet::new(),
+            topologies: vec![shape.genesis()],
+            saboteur: Saboteur::new(bug),
+        };
+        for node in (1..=shape.nodes).map(NodeId) {
+            world.hosts.insert(node, Host::new(world.rng.random()));
+            world.begin_ticking(Party::Node(node));
+            world.start(node).expect("an empty disk can be used");
+        }
+        world
+    }
+
+    /// The cluster's size.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// The true time since the world began.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// The newest topology.
+    pub fn topology(&self) -> &Topology {
+        self.topologies.last().expect("there is always the first")
+    }
+
+    /// Makes `topology` the newest. Nodes get it through [`World::offer_topology`] or each other.
+    pub fn announce(&mut self, topology: Topology) {
+        self.topologies.push(Topology { version: self.topology().version + 1, ..topology });
+    }
+
+    /// Prints the run from here on.
+    pub fn narrate(&mut self, verbosity: Verbosity) {
+        self.trace.verbosity = verbosity;
+    }
+
+    /// What has happened how often.
+    pub fn coverage(&self) -> &Coverage {
+        &self.trace.coverage
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.agenda.first_key_value().is_some_and(|(&(at, _), _)| at <= end) {
+            self.step();
+        }
+        self.now = end;
+    }
+
+    /// Lets time pass until `is_done`, which is asked every tick. False if `limit` passes first.
+    #[must_use]
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&mut Self) -> bool,
+    ) -> bool {
+        let end = self.now + limit;
+        while !is_done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run_for(TICK);
+        }
+        true
+    }
+
+    /// Lets exactly one thing happen.
+    pub fn step(&mut self) {
+        let ((at, _), event) = self.agenda.pop_first().expect("clocks tick for ever");
+        self.now = at;
+        match event {
+            Event::Tick(party) => {
+                match party {
+                    Party::Node(node) => self.tell_node(node, Input::Tick),
+                    Party::Client(client) if self.tick_client(client) => {}
+                    Party::Client(_) => return,
+                }
+                self.schedule(TICK, Event::Tick(party));
+            }
+            Event::Wake(party) => {
+                self.waking.remove(&party);
+                match party {
+                    _ if self.paused.contains(&party) => {}
+                    Party::Node(node) => self.run_node(node),
+                    Party::Client(client) => self.run_client(client),
+                }
+                self.trace.collect(self.now, party);
+            }
+            Event::JobEnds(node, job) => self.end_job(node, job),
+            Event::Envelope { from, to, envelope } => self.deliver_envelope(from, to, envelope),
+            Event::PeerLost { peer, to } => self.tell_node(to, Input::PeerLost(peer)),
+            Event::Requests(connection) => self.deliver_request(connection),
+            Event::Responses(connection) => self.deliver_response(connection),
+        }
+    }
+
+    /// Freezes a process. Its input queues up, and its connections stay open.
+    pub fn pause(&mut self, party: impl Into<Party>) {
+        let party = party.into();
+        self.mark(party, "fault: paused", "");
+        self.paused.insert(party);
+    }
+
+    /// Lets a frozen process go on.
+    pub fn resume(&mut self, party: impl Into<Party>) {
+        let party = party.into();
+        if self.paused.remove(&party) {
+            self.mark(party, "resumed", "");
+            self.wake(party);
+        }
+    }
+
+    /// Every node and every living client.
+    pub fn parties(&self) -> Vec<Party> {
+        let clients = (0..self.clients.len()).filter(|&client| self.clients[client].is_alive());
+        self.nodes().map(Party::Node).chain(clients.map(Party::Client)).collect()
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.shape.nodes).map(NodeId)
+    }
+
+    pub(crate) fn mark(&mut self, party: impl Into<Party>, mark: &str, detail: impl fmt::Display) {
+        self.trace.mark(self.now, party.into(), mark, detail);
+    }
+
+    /// A time below `limit`.
+    pub(crate) fn up_to(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.rng.random())
+    }
+
+    fn begin_ticking(&mut self, party: Party) {
+        let phase = self.up_to(TICK);
+        self.schedule(phase, Event::Tick(party));
+    }
+
+    fn wake(&mut self, party: Party) {
+        if !self.paused.contains(&party) && self.waking.insert(party) {
+            let delay = self.up_to(WAKE_TIME);
+            self.schedule(delay, Event::Wake(party));
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, event: Event) {
+        let serial = self.next_serial();
+        self.agenda.insert((self.now + delay, serial), event);
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+}
+
+impl Shape {
+    fn genesis(self) -> Topology {
+        let place = |shard: u16| {
+            let nodes = (0..self.replicas).map(|nth| (u32::from(shard) + nth) % self.nodes + 1);
+            (ShardId(shard), Placement::new(nodes.map(NodeId).collect()))
+        };
+        let nodes = (1..=self.nodes).map(|node| (NodeId(node), String::new())).collect();
+        Topology { version: 1, nodes, shards: (0..self.shards).map(place).collect() }
+    }
+}
+
+impl From<NodeId> for Party {
+    fn from(node: NodeId) -> Self {
+        Self::Node(node)
+    }
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(f, "node {node}"),
+            Self::Client(client) => write!(f, "client {client}"),
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! The wires. Envelopes between nodes are lost, delayed, reordered and repeated. A client's
+//! connection delivers in order, stalls, or breaks, and what a client sent may arrive long after it
+//! has hung up or died.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tagline_log::protocol::{Request, Response};
+use tagline_log::{ConnectionId, Envelope, NodeId};
+
+use super::{Event, Input, Party, World};
+use crate::ms;
+
+/// How often a connection tries again to get across a cut.
+const RETRANSMIT_TIME: Duration = ms(20);
+/// The longest that a straggling message is held.
+const STRAGGLE_TIME: Duration = ms(1500);
+/// A client with this many responses on their way counts as not reading its socket.
+const CONGESTED_FRAMES: usize = 12;
+
+/// How the network and the disks behave where no particular fault has struck.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// The least time that a message takes.
+    pub latency: Duration,
+    /// It takes up to this much more, so envelopes overtake each other.
+    pub jitter: Duration,
+    /// The share of envelopes that are lost.
+    pub loss: f64,
+    /// The share of envelopes that come twice.
+    pub duplication: f64,
+    /// The share of messages that are held for up to a second or two.
+    pub straggling: f64,
+    /// The longest that a disk job takes.
+    pub disk_time: Duration,
+}
+
+impl Weather {
+    /// A healthy data centre.
+    pub const FAIR: Self = Self {
+        latency: Duration::from_micros(500),
+        jitter: Duration::from_micros(100),
+        loss: 0.0,
+        duplication: 0.0,
+        straggling: 0.0,
+        disk_time: ms(1),
+    };
+}
+
+#[derive(Default)]
+pub(super) struct Network {
+    /// Nothing gets from the first to the second.
+    cuts: BTreeSet<(Party, Party)>,
+    connections: BTreeMap<ConnectionId, Connection>,
+}
+
+struct Connection {
+    client: usize,
+    node: NodeId,
+    /// The life of the node that accepted it, once one has.
+    life: Option<u64>,
+    requests: Pipe<Request>,
+    responses: Pipe<Response>,
+    is_congested: bool,
+}
+
+/// One direction of a connection: frames with the time at which each is due. `None` is the end.
+struct Pipe<T> {
+    frames: VecDeque<(Duration, Option<T>)>,
+    is_closed: bool,
+}
+
+impl<T> Pipe<T> {
+    fn new() -> Self {
+        Self { frames: VecDeque::new(), is_closed: false }
+    }
+
+    /// True if the pipe was idle, so that nothing is yet scheduled to move it.
+    fn push(&mut self, due: Duration, frame: Option<T>) -> bool {
+        if self.is_closed {
+            return false;
+        }
+        self.is_closed = frame.is_none();
+        self.frames.push_back((due, frame));
+        self.frames.len() == 1
+    }
+
+    fn next_delay(&self, now: Duration) -> Option<Duration> {
+        self.frames.front().map(|(due, _)| due.saturating_sub(now))
+    }
+
+    /// Loses the frames after the first `kept`, but not the end.
+    fn lose_after(&mut self, kept: usize) {
+        let mut nth = 0..;
+        self.frames.retain(|(_, frame)| nth.next() <= Some(kept) || frame.is_none());
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_closed && self.frames.is_empty()
+    }
+}
+
+impl World {
+    /// Lets nothing get from `from` to `to`. The other direction is not affected.
+    pub fn cut(&mut self, from: impl Into<Party>, to: impl Into<Party>) {
+        self.network.cuts.insert((from.into(), to.into()));
+    }
+
+    /// Undoes one [`World::cut`].
+    pub fn mend(&mut self, from: impl Into<Party>, to: impl Into<Party>) {
+        self.network.cuts.remove(&(from.into(), to.into()));
+    }
+
+    /// Cuts a party off from every node, both ways.
+    pub fn isolate(&mut self, party: impl Into<Party>) {
+        let party = party.into();
+        self.mark(party, "fault: isolated", "");
+        for node in self.nodes() {
+            self.cut(party, node);
+            self.cut(node, party);
+        }
+    }
+
+    /// Undoes every cut.
+    pub fn heal(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    /// Breaks some client's connection. A part of what was on its way still arrives.
+    pub(crate) fn break_connection(&mut self) {
+        let Some((&id, it)) = self.network.connections.iter_mut().choose(&mut self.rng) else {
+            return;
+        };
+        it.requests.lose_after(self.rng.random_range(0..=it.requests.frames.len()));
+        it.responses.lose_after(self.rng.random_range(0..=it.responses.frames.len()));
+        let (client, node) = (Party::Client(it.client), it.node);
+        self.mark(client, "fault: connection broken", format_args!("to node {node}"));
+        self.send_request(id, None);
+        self.send_response(id, None);
+    }
+
+    /// Whether some request that its client has given up on is still on its way.
+    pub(crate) fn has_strays(&self) -> bool {
+        let mut pipes = self.network.connections.values().map(|it| &it.requests);
+        pipes.any(|pipe| pipe.is_closed && pipe.frames.len() > 1)
+    }
+
+    fn is_cut(&self, from: impl Into<Party>, to: impl Into<Party>) -> bool {
+        self.network.cuts.contains(&(from.into(), to.into()))
+    }
+
+    fn travel_time(&mut self) -> Duration {
+        let straggles = self.rng.random_bool(self.weather.straggling);
+        let spread = if straggles { STRAGGLE_TIME } else { self.weather.jitter };
+        self.weather.latency + self.up_to(spread)
+    }
+
+    pub(super) fn send_envelope(&mut self, from: NodeId, to: NodeId, envelope: Envelope) {
+        if self.is_cut(from, to) || self.rng.random_bool(self.weather.loss) {
+            return;
+        }
+        let twin = self.rng.random_bool(self.weather.duplication).then(|| envelope.clone());
+        for envelope in twin.into_iter().chain([envelope]).map(Box::new) {
+            let time = self.travel_time();
+            self.schedule(time, Event::Envelope { from, to, envelope });
+        }
+    }
+
+    pub(super) fn deliver_envelope(&mut self, from: NodeId, to: NodeId, envelope: Box<Envelope>) {
+        if self.node(to).is_some() {
+            self.trace.message(self.now, from.into(), to.into(), &envelope);
+            self.tell_node(to, Input::Envelope(from, envelope));
+        }
+    }
+
+    /// What the operating system does for a process that has died.
+    pub(super) fn close_all_of(&mut self, node: NodeId) {
+        let accepted = |it: &Connection| it.node == node && it.life.is_some();
+        let ids = self.network.connections.iter().filter(|(_, it)| accepted(it)).map(|(&id, _)| id);
+        for id in ids.collect::<Vec<_>>() {
+            self.send_response(id, None);
+        }
+        for to in self.nodes().filter(|&to| to != node) {
+            if !self.is_cut(node, to) {
+                let time = self.travel_time();
+                self.schedule(time, Event::PeerLost { peer: node, to });
+            }
+        }
+    }
+
+    pub(super) fn connect(&mut self, client: usize, node: NodeId) -> ConnectionId {
+        let (id, requests, responses) =
+            (ConnectionId(self.next_serial()), Pipe::new(), Pipe::new());
+        let it = Connection { client, node, life: None, requests, responses, is_congested: false };
+        self.network.connections.insert(id, it);
+        id
+    }
+
+    /// Sends a request, or with `None` hangs up.
+    pub(super) fn send_request(&mut self, id: ConnectionId, request: Option<Request>) {
+        let time = self.travel_time();
+        let connection = self.network.connections.get_mut(&id);
+        if connection.is_some_and(|it| it.requests.push(self.now + time, request)) {
+            self.schedule(time, Event::Requests(id));
+        }
+    }
+
+    /// Sends a response, or with `None` hangs up.
+    pub(super) fn send_response(&mut self, id: ConnectionId, frame: impl Into<Option<Response>>) {
+        let time = self.travel_time();
+        let Some(connection) = self.network.connections.get_mut(&id) else { return };
+        if connection.responses.push(self.now + time, frame.into()) {
+            self.schedule(time, Event::Responses(id));
+        }
+        self.gauge(id);
+    }
+
+    pub(super) fn deliver_request(&mut self, id: ConnectionId) {
+        let Connection { client, node, .. } = self.network.connections[&id];
+        if self.is_cut(Party::Client(client), node) {
+            return self.schedule(RETRANSMIT_TIME, Event::Requests(id));
+        }
+        let is_running = self.node(node).is_some();
+        let (host, it) = (&self.hosts[&node], self.network.connections.get_mut(&id));
+        let it = it.expect("found above");
+        let is_known = is_running && *it.life.get_or_insert(host.life) == host.life;
+        let (_, frame) = it.requests.frames.pop_front().expect("a frame was due");
+        let (next, is_refused) = (it.requests.next_delay(self.now), host.is_powered && !is_known);
+        // A connection that has lost a frame must not deliver a later one to the next life.
+        it.life.get_or_insert(0);
+        match frame {
+            Some(request) if is_known => {
+                self.trace.message(self.now, Party::Client(client), node.into(), &request);
+                if let Some(request) = self.saboteur.tamper_with_request(client, request) {
+                    self.tell_node(node, Input::Request(id, request));
+                }
+            }
+            Some(_) if !is_refused => {}
+            _ => {
+                self.send_response(id, None);
+                self.tell_node(node, Input::Disconnect(id));
+            }
+        }
+        self.move_on(id, next, Event::Requests(id));
+    }
+
+    pub(super) fn deliver_response(&mut self, id: ConnectionId) {
+        let Connection { client, node, .. } = self.network.connections[&id];
+        if self.is_cut(node, Party::Client(client)) || self.paused.contains(&Party::Client(client))
+        {
+            return self.schedule(RETRANSMIT_TIME, Event::Responses(id));
+        }
+        let pipe = &mut self.network.connections.get_mut(&id).expect("found above").responses;
+        let (_, frame) = pipe.frames.pop_front().expect("a frame was due");
+        let next = pipe.next_delay(self.now);
+        self.trace.message(self.now, node.into(), Party::Client(client), &frame);
+        self.tell_client(client, node, id, frame);
+        self.gauge(id);
+        self.move_on(id, next, Event::Responses(id));
+    }
+
+    fn move_on(&mut self, id: ConnectionId, delay: Option<Duration>, event: Event) {
+        let Connection { requests, responses, .. } = &self.network.connections[&id];
+        match delay {
+            Some(delay) => self.schedule(delay, event),
+            None if requests.is_over() && responses.is_over() => {
+                self.network.connections.remove(&id);
+            }
+            None => {}
+        }
+    }
+
+    /// Tells a node when a client falls behind with reading its socket, and when it has caught up.
+    fn gauge(&mut self, id: ConnectionId) {
+        let it = self.network.connections.get_mut(&id).expect("the caller found it");
+        let is_congested = it.responses.frames.len() > CONGESTED_FRAMES;
+        if std::mem::replace(&mut it.is_congested, is_congested) != is_congested {
+            let node = it.node;
+            self.tell_node(node, Input::Congestion(id, is_congested));
+        }
+    }
+}
