@@ -66,10 +66,12 @@ impl Replica {
     }
 
     fn take_stock(&mut self, cx: &Context) {
-        let due = self.steering().committed;
+        let (due, last) = (self.steering().committed, self.log_end().index);
         let keeps_up = |node: NodeId| {
             let progress = self.raft.raft.prs().get(node.0.into());
-            let is_replicating = |it: &&raft::Progress| it.state == ProgressState::Replicate;
+            // On a quiet shard, a peer that has everything is never taken out of probing.
+            let is_replicating =
+                |it: &&raft::Progress| it.state == ProgressState::Replicate || it.matched == last;
             cx.is_heard(node) && progress.filter(is_replicating).is_some_and(|it| it.matched >= due)
         };
         let peers = self.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
