@@ -178,7 +178,11 @@ impl Replica {
 
     /// Whether its state and its slices agree, and are no older than it may once have shown.
     fn is_caught_up(&self) -> bool {
-        let needed = self.standing.floor().max(self.copier.trusted_from);
-        self.standing.is_cleared() && self.applied >= needed
+        self.standing.is_cleared() && self.applied >= self.needed()
+    }
+
+    /// What it must have applied to be caught up.
+    fn needed(&self) -> LogEnd {
+        self.standing.floor().max(self.copier.trusted_from)
     }
 }

@@ -84,8 +84,9 @@ impl Replica {
         through: Stamp,
         cx: &mut Context,
     ) {
-        if !self.is_caught_up() || self.state.last_stamp < through || cx.replay_allowance_bytes <= 0
-        {
+        // A new leader serves before it has caught up: its first commit may wait for this copy.
+        let has_all = self.standing.is_cleared() && self.state.last_stamp >= through;
+        if !has_all || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         tags.iter_mut().for_each(|(tag, after)| *after = self.state.tags.trimmed(*tag).max(*after));
@@ -104,7 +105,8 @@ impl Replica {
                 let page = result.ok().map(|page| {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
-                    CopiedPage { slices: page.slices, through: page.through, applied: self.applied }
+                    let applied = self.applied.max(self.needed());
+                    CopiedPage { slices: page.slices, through: page.through, applied }
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }
