@@ -10,7 +10,7 @@ use super::{ConnectionId, Now, Output, Route, Tuning};
 use crate::protocol::{End, RequestId, Response};
 use crate::replica::{Errand, Letter};
 use crate::store::{Space, Store, Ticket};
-use crate::{Answer, Failure, NodeId, ShardId, Topology};
+use crate::{Answer, Failure, NodeId, Placement, ShardId, Topology};
 
 /// A peer counts as there for this long after its last message.
 const HEARD_TICKS: u64 = 15;
@@ -66,9 +66,16 @@ impl Connection {
 }
 
 impl Context {
+    /// Where the shard should be. Nowhere, if the topology does not know it.
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        static NOWHERE: Placement =
+            Placement { founders: Vec::new(), replicas: Vec::new(), leaving: Vec::new() };
+        self.topology.shards.get(&shard).unwrap_or(&NOWHERE)
+    }
+
     /// The nodes that should be the shard's voters, the preferred leader first.
     pub fn wanted(&self, shard: ShardId) -> &[NodeId] {
-        self.topology.shards.get(&shard).map_or(&[], |placement| &placement.replicas)
+        &self.placement(shard).replicas
     }
 
     pub fn is_heard(&self, node: NodeId) -> bool {

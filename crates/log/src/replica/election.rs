@@ -133,7 +133,7 @@ impl Replica {
 
     pub(super) fn send_polls(&self, cx: &mut Context) {
         let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
-        for peer in self.standing.waiting_for(&self.state.members, cx.wanted(self.shard)) {
+        for peer in self.standing.waiting_for(&self.state.members, cx.placement(self.shard)) {
             self.send(peer, Message::Poll { round, least_term }, cx);
         }
     }
@@ -152,19 +152,20 @@ impl Replica {
             && (least_term == 0 || self.ballot.1 <= cx.store.synced())
         {
             let members = self.state.members.clone();
-            let report = Report { term, is_leader, end: self.log_end(), members };
+            let (end, topology_version) = (self.log_end(), cx.topology.version);
+            let report = Report { term, is_leader, end, members, topology_version };
             self.send(to, Message::Report { round, report }, cx);
         }
     }
 
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
-        let wanted = cx.wanted(self.shard);
-        let Some(term) = self.standing.conclude(&self.state.members, wanted) else { return };
+        let placement = cx.placement(self.shard);
+        let Some(term) = self.standing.conclude(&self.state.members, placement) else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
         self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
         // After a cold start, let the preferred replica be the first to campaign.
-        if wanted.first() == Some(&cx.me) {
+        if placement.replicas.first() == Some(&cx.me) {
             self.raft.raft.election_elapsed = self.election_ticks - 2 * HEARTBEAT_TICKS;
         }
     }

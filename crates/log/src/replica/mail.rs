@@ -16,6 +16,8 @@ impl Replica {
             Message::Poll { round, least_term } => self.answer_poll(from, round, least_term, cx),
             Message::Introduce => {}
             _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),
+            // A newer topology may name other holders. It is on its way, and so is the next poll.
+            Message::Report { report, .. } if report.topology_version > cx.topology.version => {}
             Message::Report { round, report } => {
                 self.standing.handle_report(from, round, report);
                 self.conclude_poll(cx);

@@ -60,6 +60,7 @@ pub(crate) struct Report {
     pub is_leader: bool,
     pub end: LogEnd,
     pub members: Members,
+    pub topology_version: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -161,7 +161,7 @@ impl Replica {
             voters: members.voters.clone(),
             learners: members.learners.clone(),
             applied: self.applied.index,
-            waiting_for: self.standing.waiting_for(members, cx.wanted(self.shard)),
+            waiting_for: self.standing.waiting_for(members, cx.placement(self.shard)),
             damaged: self.copier.damaged(),
             counters: self.state.counters,
         }

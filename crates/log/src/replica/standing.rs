@@ -9,9 +9,9 @@
 use std::collections::BTreeMap;
 
 use super::message::Report;
-use crate::NodeId;
 use crate::shard::Members;
 use crate::store::LogEnd;
+use crate::{NodeId, Placement};
 
 /// How long a poll waits for the rest once it has enough answers but not the leader's.
 const LEADER_TICKS: u32 = 30;
@@ -62,8 +62,9 @@ impl Standing {
     }
 
     /// The peers that the open poll should still be sent to.
-    pub fn waiting_for(&self, members: &Members, wanted: &[NodeId]) -> Vec<NodeId> {
-        let mut peers = [&self.newest(members).voters, wanted].concat();
+    pub fn waiting_for(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
+        let mut peers = self.newest(members).voters.clone();
+        peers.extend(placement.holders());
         peers.retain(|&peer| self.poll.is_open && self.is_missing(peer));
         peers.sort_unstable();
         peers.dedup();
@@ -85,20 +86,26 @@ impl Standing {
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
     ///
-    /// `wanted` is covered as well as the voters, because a replica with an empty disk knows only
-    /// the founders, who may all be gone.
-    pub fn conclude(&mut self, members: &Members, wanted: &[NodeId]) -> Option<u64> {
-        let voters = &self.newest(members).voters;
+    /// The voters that it knows of may be long out of date: an empty disk knows only the founders,
+    /// who may all be gone, or back with empty disks themselves. So it covers the wanted replicas
+    /// too, and unless a leader has named the voters, any group that the holders could form.
+    pub fn conclude(&mut self, members: &Members, placement: &Placement) -> Option<u64> {
+        let (voters, wanted) = (&self.newest(members).voters, &placement.replicas);
         if !self.poll.is_open || !self.covers(voters) || !self.covers(wanted) {
             return None;
         }
-        let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
 
+        let heard_leader = reports.clone().any(|report| report.is_leader && report.term == term);
+        let silent = placement.holders().filter(|&holder| self.is_missing(holder)).count();
+        if !heard_leader && silent > 0 && silent >= voters.len().min(wanted.len()) / 2 {
+            return None;
+        }
+
         // A leader that has not answered may still be counting an earlier life's acknowledgement
         // towards an entry that none of the others had when they answered. So end its term.
-        let heard_leader = reports.clone().any(|report| report.is_leader && report.term == term);
+        let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         if !(self.is_cleared || is_unanimous || heard_leader || self.poll.least_term > 0) {
             if self.poll.age_ticks >= LEADER_TICKS {
                 self.poll_again(term + 1);
