@@ -84,23 +84,28 @@ impl Context {
 
     /// The time, by this node's clock unless most of `group` disagree with it. So one bad clock
     /// can neither hold the log's time back nor drag it ahead.
-    pub fn trusted_time_ns(&self, group: &[NodeId]) -> u64 {
+    ///
+    /// When the clocks that were heard are evenly split, the shard's last logged time decides:
+    /// the slower half is right unless it is behind even that.
+    pub fn trusted_time_ns(&self, group: &[NodeId], logged_ms: u64) -> u64 {
         let (own, since_zero) = (self.now.wall_ns, self.now.monotonic.as_nanos() as u64);
-        let median = self.median(group, own, |peer| peer.epoch_ns.saturating_add(since_zero));
+        let peers = group.iter().filter_map(|node| self.peers.get(node));
+        let mut clocks: Vec<_> =
+            peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();
+        clocks.sort_unstable();
+        let (slower, faster) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let is_behind = slower.saturating_add(CLOCK_TOLERANCE_NS) / 1_000_000 < logged_ms;
+        let median = if is_behind { faster } else { slower };
         if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
     }
 
     /// How much room there is for an append, which needs this disk and most of `group`'s.
     pub fn space(&self, group: &[NodeId]) -> Space {
         let own = self.store.space();
-        own.max(self.median(group, own, |peer| peer.space))
-    }
-
-    fn median<T: Ord + Copy>(&self, group: &[NodeId], own: T, of: impl Fn(&Peer) -> T) -> T {
-        let mut values: Vec<_> =
-            group.iter().map(|node| self.peers.get(node).map_or(own, &of)).collect();
-        values.sort_unstable();
-        values.get(values.len() / 2).copied().unwrap_or(own)
+        let of = |node| self.peers.get(node).map_or(own, |peer| peer.space);
+        let mut spaces: Vec<_> = group.iter().map(of).collect();
+        spaces.sort_unstable();
+        spaces.get(spaces.len() / 2).map_or(own, |&median| own.max(median))
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: Letter) {

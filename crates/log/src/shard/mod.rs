@@ -49,7 +49,7 @@ pub(crate) struct ShardState {
     pub last_stamp: Stamp,
     pub ceiling: Stamp,
     /// Never goes back, whatever the clocks do.
-    logged_ms: u64,
+    pub logged_ms: u64,
     pub members: Members,
     pub tags: Tags,
     writers: Writers,
