@@ -158,7 +158,7 @@ impl Replica {
     pub(super) fn follow_role(&mut self, cx: &mut Context) {
         let term = (self.raft.raft.state == StateRole::Leader).then_some(self.raft.raft.term);
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
-            tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some());
+            tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
             self.abdicate(cx);
             self.leadership = term.map(Leadership::new);
         }
