@@ -75,8 +75,8 @@ impl Replica {
 
         let mut ballot = disk.ballot;
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
-        let mut tail = Tail::new(applied, ballot, &state.members);
-        tail.append(disk.entries.into_iter().map(message::from_stored).collect());
+        let entries = disk.entries.into_iter().map(message::from_stored).collect();
+        let tail = Tail::new(applied, ballot, &state.members, entries);
         let config =
             raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
@@ -98,6 +98,7 @@ impl Replica {
             feed: Feed::new(shard),
             copier: Copier::default(),
         };
+        replica.flush(cx);
         replica.send_polls(cx);
         replica.conclude_poll(cx);
         replica

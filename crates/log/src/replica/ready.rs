@@ -2,6 +2,7 @@
 //! wait for the disk, and committed entries are applied.
 
 use protobuf::Message as _;
+use raft::StateRole;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, MessageType};
 
 use super::message::{Letter, to_stored};
@@ -116,7 +117,11 @@ impl Replica {
             ConfChangeType::AddNode => Change::Promote(node),
             ConfChangeType::RemoveNode => Change::Remove(node),
         };
-        self.raft.apply_conf_change(&step).expect("a leader never removes itself");
+        self.raft.apply_conf_change(&step).expect("a group keeps at least one voter");
+        // It was elected with the end of its own vote already in its log.
+        if self.raft.raft.state == StateRole::Leader && !self.raft.raft.promotable() {
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
         self.state.members.apply(change, step.id);
         tracing::info!(shard = %self.shard, ?change, "membership changed");
     }

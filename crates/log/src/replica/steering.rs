@@ -115,10 +115,12 @@ impl Replica {
         }
         let keeps_up = |node| self.streak(node) >= PROMOTION_PERIODS;
         let (change_type, node) = match members.next_step(cx.wanted(self.shard), keeps_up) {
-            Some(Change::AddLearner(node)) => (ConfChangeType::AddLearnerNode, node),
-            Some(Change::Promote(node)) => (ConfChangeType::AddNode, node),
             // An unwanted leader hands over, and its heir removes it.
-            Some(Change::Remove(node)) if node != cx.me => (ConfChangeType::RemoveNode, node),
+            Some(Change::AddLearner(node)) if node != cx.me => {
+                (ConfChangeType::AddLearnerNode, node)
+            }
+            Some(Change::Promote(node)) => (ConfChangeType::AddNode, node),
+            Some(Change::Remove(node)) => (ConfChangeType::RemoveNode, node),
             _ => return,
         };
         // A change waits for an entry of this term, lest it race one from an earlier leader.

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::shard::Members;
@@ -20,11 +20,16 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(base: LogEnd, ballot: Ballot, members: &Members) -> Self {
-        let (term, vote, commit) = (ballot.term, ballot.vote, base.index);
+    /// The log as it was recovered: `entries` follow `base`, where the group was `members`.
+    pub fn new(base: LogEnd, ballot: Ballot, members: &Members, entries: Vec<Entry>) -> Self {
+        // The commit index is not stored. But a change of members is proposed only once the last
+        // has committed, and a replica must not count majorities in a group two changes old.
+        let mut changes = entries.iter().filter(|it| it.entry_type == EntryType::EntryConfChange);
+        let commit = changes.nth_back(1).map_or(base.index, |change| change.index);
+        let (term, vote) = (ballot.term, ballot.vote);
         let hard_state = HardState { term, vote, commit, ..Default::default() };
         let initial = RaftState::new(hard_state, conf_state(members));
-        Self { base, entries: VecDeque::new(), bytes: 0, initial }
+        Self { base, bytes: entries.iter().map(weight).sum(), entries: entries.into(), initial }
     }
 
     /// Adds entries, in place of any at or after the first one's index.

@@ -17,6 +17,7 @@ pub(crate) struct Members {
 /// One step. Majorities before and after a single step always overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
+    /// Also takes a voter's vote.
     AddLearner(NodeId),
     Promote(NodeId),
     Remove(NodeId),
@@ -46,6 +47,9 @@ impl Members {
 
     /// The next step towards exactly `wanted` as voters. It never weakens the group: a learner is
     /// promoted only once it keeps up, and nobody's vote is taken before all the wanted have one.
+    ///
+    /// A voter leaves in two steps. The second proves, even after a restart, that the first has
+    /// committed, so nobody is left waiting for the vote of a replica that has been deleted.
     pub fn next_step(
         &self,
         wanted: &[NodeId],
@@ -58,7 +62,7 @@ impl Members {
         } else if let Some(&&node) = missing.iter().find(|node| !self.learners.contains(node)) {
             Some(Change::AddLearner(node))
         } else if missing.is_empty() && !wanted.is_empty() {
-            unwanted(&self.voters).map(Change::Remove)
+            unwanted(&self.voters).map(Change::AddLearner)
         } else {
             missing.into_iter().copied().find(|&node| keeps_up(node)).map(Change::Promote)
         }
