@@ -152,7 +152,10 @@ impl Replica {
             && (least_term == 0 || self.ballot.1 <= cx.store.synced())
         {
             let members = self.state.members.clone();
-            let (end, topology_version) = (self.log_end(), cx.topology.version);
+            // A log that cannot campaign must not be one that candidates have to match. Whatever
+            // has committed of it is on enough of the voters.
+            let end = if self.raft.raft.promotable() { self.log_end() } else { self.applied };
+            let topology_version = cx.topology.version;
             let report = Report { term, is_leader, end, members, topology_version };
             self.send(to, Message::Report { round, report }, cx);
         }
