@@ -31,13 +31,21 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     };
     let names = Vec::from_iter(written(&history.borrow()));
     let tags = describe(world, history, user, &names)?;
+    // A replica that has yet to apply a trim would start a read that it cannot finish.
+    expect(world, "every replica to apply what its leader has", |world| {
+        world.topology().shards.iter().all(|(&shard, placement)| {
+            let applied = |&node| world.replica(node, shard).map(|replica| replica.applied);
+            let all: BTreeSet<_> = placement.replicas.iter().map(applied).collect();
+            all.len() == 1
+        })
+    })?;
     let readers = 0..world.shape().replicas as usize;
     let reads: Vec<_> = readers.map(|nth| read_replicas(world, history, nth, &names)).collect();
-    expect(world, "every replica to serve every tag", |_| {
+    let served = expect(world, "every replica to serve every tag", |_| {
         reads.iter().all(|&read| history.borrow()[read].has_reached(&tags))
-    })?;
+    });
     history.borrow_mut().audit = Some(Audit { tags, reads });
-    Ok(())
+    served
 }
 
 /// Waits for something that must happen, now that nothing is in its way.
