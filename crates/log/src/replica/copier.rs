@@ -100,6 +100,11 @@ impl Replica {
         checkpoint: Checkpoint,
         cx: &mut Context,
     ) {
+        // After a power cut, nobody may have applied as much as the last leader offered.
+        let is_out_of_reach = |it: &Offer| it.term < term && it.checkpoint.end > checkpoint.end;
+        if self.copier.offer.as_ref().is_some_and(is_out_of_reach) {
+            self.copier.drop_offer();
+        }
         if let Some(offer) = &mut self.copier.offer {
             // The state on offer is committed, so it is as good from a later leader.
             (offer.term, offer.leader) = (offer.term, offer.leader).max((term, leader));
