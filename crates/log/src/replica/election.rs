@@ -51,6 +51,9 @@ impl Replica {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
             // terms that a returning replica must sit out.
             self.rise_to(message.term - 1);
+            if message.term <= self.standing.abstain_through && self.leader().is_none() {
+                return self.turn_away(&message);
+            }
         }
         let term = self.raft.raft.term;
         let is_backable = LogEnd { term: message.log_term, index: message.index }
@@ -76,6 +79,15 @@ impl Replica {
             // An error means that the sender is not a member, which is no concern of ours.
             drop(self.raft.step(message));
         }
+    }
+
+    /// Tells a candidate that its term is one that this replica sits out, so it tries a later one.
+    fn turn_away(&mut self, request: &RaftMessage) {
+        self.rise_to(self.standing.abstain_through);
+        let (msg_type, term) = (MessageType::MsgRequestPreVoteResponse, self.raft.raft.term);
+        let (from, to) = (request.to, request.from);
+        let refusal = RaftMessage { msg_type, from, to, term, reject: true, ..Default::default() };
+        self.raft.raft.msgs.push(refusal);
     }
 
     fn rise_to(&mut self, term: u64) {
