@@ -96,10 +96,15 @@ impl Replica {
         }
     }
 
+    /// Whether its log has every committed entry that it may ever have acknowledged.
+    fn is_sound(&self) -> bool {
+        self.standing.is_cleared() && self.log_end() >= self.standing.floor()
+    }
+
     fn may_campaign(&self) -> bool {
         let log = &self.raft.raft.raft_log;
         let is_synced = log.persisted == log.last_index();
-        self.raft.raft.promotable() && is_synced && self.log_end() >= self.standing.floor()
+        self.raft.raft.promotable() && is_synced && self.is_sound()
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
@@ -145,7 +150,7 @@ impl Replica {
 
     pub(super) fn send_polls(&self, cx: &mut Context) {
         let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
-        for peer in self.standing.waiting_for(&self.state.members, cx.placement(self.shard)) {
+        for peer in self.standing.unheard(&self.state.members, cx.placement(self.shard)) {
             self.send(peer, Message::Poll { round, least_term }, cx);
         }
     }
@@ -168,7 +173,14 @@ impl Replica {
             // has committed of it is on enough of the voters.
             let end = if self.raft.raft.promotable() { self.log_end() } else { self.applied };
             let topology_version = cx.topology.version;
-            let report = Report { term, is_leader, end, members, topology_version };
+            let report = Report {
+                term,
+                is_leader,
+                is_sound: self.is_sound(),
+                end,
+                members,
+                topology_version,
+            };
             self.send(to, Message::Report { round, report }, cx);
         }
     }
@@ -187,7 +199,7 @@ impl Replica {
 
     /// Ends the wait for peers, on an operator's word.
     pub fn vouch(&mut self, cx: &mut Context) {
-        if !self.standing.is_cleared() || self.log_end() < self.standing.floor() {
+        if !self.is_sound() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
             self.standing.vouch();
             cx.store.forget_loss(self.shard);

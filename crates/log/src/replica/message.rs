@@ -58,6 +58,8 @@ pub(crate) enum Message {
 pub(crate) struct Report {
     pub term: u64,
     pub is_leader: bool,
+    /// False while the sender may itself have forgotten something.
+    pub is_sound: bool,
     pub end: LogEnd,
     pub members: Members,
     pub topology_version: u64,

@@ -61,11 +61,18 @@ impl Standing {
         &self.poll
     }
 
-    /// The peers that the open poll should still be sent to.
+    /// The peers that have not answered the open poll.
     pub fn waiting_for(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
+        let mut peers = self.unheard(members, placement);
+        peers.retain(|&peer| self.is_missing(peer));
+        peers
+    }
+
+    /// The peers that the open poll should still be sent to.
+    pub fn unheard(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
         let mut peers = self.newest(members).voters.clone();
         peers.extend(placement.holders());
-        peers.retain(|&peer| self.poll.is_open && self.is_missing(peer));
+        peers.retain(|&peer| self.poll.is_open && self.is_doubtful(peer));
         peers.sort_unstable();
         peers.dedup();
         peers
@@ -98,8 +105,8 @@ impl Standing {
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
 
         let heard_leader = reports.clone().any(|report| report.is_leader && report.term == term);
-        let silent = placement.holders().filter(|&holder| self.is_missing(holder)).count();
-        if !heard_leader && silent > 0 && silent >= voters.len().min(wanted.len()) / 2 {
+        let doubts = self.doubts(placement.holders());
+        if !heard_leader && doubts > 0 && doubts >= voters.len().min(wanted.len()) / 2 {
             return None;
         }
 
@@ -141,9 +148,20 @@ impl Standing {
         node != self.me && !self.poll.reports.contains_key(&node)
     }
 
+    fn is_doubtful(&self, node: NodeId) -> bool {
+        node != self.me && !self.poll.reports.get(&node).is_some_and(|report| report.is_sound)
+    }
+
+    /// How many of `group` may hide something. A peer that is returning itself may have forgotten
+    /// just what this one has, so its answer counts only once all have answered.
+    fn doubts(&self, group: impl Iterator<Item = NodeId>) -> usize {
+        let doubtful: Vec<_> = group.filter(|&node| self.is_doubtful(node)).collect();
+        if doubtful.iter().any(|&node| self.is_missing(node)) { doubtful.len() } else { 0 }
+    }
+
     /// Whether every majority of `group` has a peer in it that has answered, if it has any peer.
     fn covers(&self, group: &[NodeId]) -> bool {
-        let missing = group.iter().filter(|&&node| self.is_missing(node)).count();
-        missing == 0 || missing + usize::from(group.contains(&self.me)) <= group.len() / 2
+        let doubts = self.doubts(group.iter().copied());
+        doubts == 0 || doubts + usize::from(group.contains(&self.me)) <= group.len() / 2
     }
 }
