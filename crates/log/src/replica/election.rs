@@ -62,9 +62,11 @@ impl Replica {
         let is_allowed = match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => is_backable,
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
-            MessageType::MsgTimeoutNow => {
-                self.may_campaign() && term >= self.standing.abstain_through
+            // An heir that must sit out the next term ends this one, or it could never take over.
+            MessageType::MsgTimeoutNow if term < self.standing.abstain_through => {
+                return self.rise_to(self.standing.abstain_through);
             }
+            MessageType::MsgTimeoutNow => self.may_campaign(),
             // A disk that hangs must not make the queue in front of it grow without end.
             MessageType::MsgAppend => self.unsynced_bytes < cx.tuning.backlog_bytes,
             MessageType::MsgHeartbeat => {

@@ -15,6 +15,8 @@ use crate::{NodeId, Placement};
 
 /// How long a poll waits for the rest once it has enough answers but not the leader's.
 const LEADER_TICKS: u32 = 30;
+/// How long it waits for the rest even so. Hearing from all saves it from sitting out a term.
+const STRAGGLER_TICKS: u32 = 3;
 /// How often a replica that is still behind polls again. The best log may have lost its unsynced
 /// end since it was reported, and then nobody would ever reach it.
 const REPOLL_TICKS: u32 = 50;
@@ -119,12 +121,16 @@ impl Standing {
             }
             return None;
         }
+        if !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS {
+            return None;
+        }
+        let may_have_voted = !is_unanimous && voters.contains(&self.me);
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (!std::mem::replace(&mut self.is_cleared, true)).then(|| {
             // A silent peer may be a candidate that holds our vote. It cannot be more than one
             // term ahead of a majority: see `Replica::step`.
-            self.abstain_through = term + u64::from(!is_unanimous);
+            self.abstain_through = term + u64::from(may_have_voted);
             term
         })
     }
