@@ -38,7 +38,8 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// The Raft index of the last entry that it applied.
     pub applied: u64,
-    /// While [`Role::Returning`]: the peers that have not answered its poll.
+    /// The peers that have not answered its poll. It polls while [`Role::Returning`], and again
+    /// while [`Role::CatchingUp`] with a log that nobody may have any more.
     pub waiting_for: Vec<NodeId>,
     /// How many damaged ranges it has yet to fetch from peers.
     pub damaged: usize,

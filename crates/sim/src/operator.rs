@@ -76,7 +76,7 @@ impl Operator {
     pub(crate) fn vouch_where_needed(&self, world: &mut World) {
         let is_stuck = |it: &ReplicaStatus| {
             let are_gone = it.waiting_for.iter().all(|peer| self.destroyed.contains(peer));
-            it.role == Role::Returning && !it.waiting_for.is_empty() && are_gone
+            it.leader.is_none() && !it.waiting_for.is_empty() && are_gone
         };
         for node in world.nodes().filter(|node| !self.harmed.contains_key(node)) {
             if world.node(node).is_some_and(|it| it.status().replicas.iter().any(is_stuck)) {
