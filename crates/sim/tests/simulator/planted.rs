@@ -1,0 +1,74 @@
+//! Each checker finds a bug that was planted for it.
+
+use tagline_sim::{Bug, Promise, Trial};
+
+fn is_found(bug: Bug, promise: Promise) {
+    let breaches = |seed| Trial { bug: Some(bug), ..Trial::new(seed) }.run().breaches;
+    let found = (0..300).flat_map(breaches).find(|breach| breach.promise == promise);
+    assert!(found.is_some(), "{bug:?} never broke {promise:?}");
+}
+
+#[test]
+fn a_lying_fsync_loses_what_was_acknowledged() {
+    is_found(Bug::LyingFsync, Promise::Durability);
+}
+
+#[test]
+fn a_false_refusal_is_seen_by_a_reader() {
+    is_found(Bug::FalseRefusal, Promise::Refusal);
+}
+
+#[test]
+fn forgetting_serials_doubles_a_retry() {
+    is_found(Bug::ForgetsSerials, Promise::Once);
+}
+
+#[test]
+fn a_node_with_its_own_offsets_disagrees_with_the_others() {
+    is_found(Bug::OwnOffsets, Promise::Agreement);
+}
+
+#[test]
+fn a_hasty_frontier_is_undercut() {
+    is_found(Bug::HastyFrontier, Promise::Frontier);
+}
+
+#[test]
+fn a_dropped_slice_leaves_half_a_record() {
+    is_found(Bug::DropsSlice, Promise::Atomicity);
+}
+
+#[test]
+fn a_weak_fence_lets_a_zombie_write() {
+    is_found(Bug::WeakFence, Promise::Fencing);
+}
+
+#[test]
+fn ignoring_what_a_writer_has_seen_puts_an_effect_before_its_cause() {
+    is_found(Bug::IgnoresCause, Promise::Causality);
+}
+
+#[test]
+fn starting_at_the_trim_point_is_a_skip() {
+    is_found(Bug::SkipsTrimmed, Promise::Trimming);
+}
+
+#[test]
+fn an_ignored_hold_is_overtaken() {
+    is_found(Bug::IgnoresHolds, Promise::Holds);
+}
+
+#[test]
+fn one_nodes_clock_is_not_the_logs_time() {
+    is_found(Bug::OwnClock, Promise::Time);
+}
+
+#[test]
+fn a_stale_answer_misses_an_acknowledged_record() {
+    is_found(Bug::StaleQuery, Promise::Queries);
+}
+
+#[test]
+fn lost_credit_leaves_a_reader_waiting() {
+    is_found(Bug::LosesCredit, Promise::Progress);
+}
