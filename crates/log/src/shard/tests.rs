@@ -179,7 +179,7 @@ fn a_dead_voter_is_removed_only_after_its_replacement_has_caught_up_and_votes() 
     let (mut members, wanted) = (Members::new(&[a, b, dead]), [a, b, spare]);
     members.apply(members.next_step(&wanted, |_| false).unwrap(), 2);
     assert_eq!(members.next_step(&wanted, |_| false), None);
-    for step in [Change::Promote(spare), Change::Remove(dead)] {
+    for step in [Change::Promote(spare), Change::AddLearner(dead), Change::Remove(dead)] {
         assert_eq!(members.next_step(&wanted, |_| true), Some(step));
         members.apply(step, 2);
     }
