@@ -30,7 +30,7 @@ pub use operator::Operator;
 pub use sabotage::Bug;
 pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Trial};
-pub use user::User;
+pub use user::{Outline, User};
 pub use world::{ClientId, Party, Program, Shape, Stop, Weather, World};
 
 /// So many milliseconds.

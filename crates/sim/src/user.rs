@@ -11,6 +11,9 @@ use tagline_log::{
 use crate::history::{Call, Instance, Read, Sent};
 use crate::{CallId, Fate, InstanceId, Program, ReadId, RecordId, SharedHistory};
 
+/// A slice to be made up: its tag, and how many items and bytes it has.
+pub type Outline = (Tag, u32, usize);
+
 /// A [`Session`] whose every exchange goes into a history.
 pub struct User {
     session: Session,
@@ -57,8 +60,8 @@ impl User {
         id
     }
 
-    /// Appends a record that has, for each tag, a slice of so many items and bytes.
-    pub fn append(&mut self, writer: InstanceId, slices: &[(Tag, u32, usize)]) -> RecordId {
+    /// Appends a record.
+    pub fn append(&mut self, writer: InstanceId, slices: &[Outline]) -> RecordId {
         let home = self.history.borrow()[writer].spec.home;
         let id = self.draft(home, slices, self.seen);
         let (mut history, mut record) = (self.history.borrow_mut(), Record::new());
@@ -78,8 +81,8 @@ impl User {
     }
 
     /// Publishes slices of one shard's local tags in one command. Each is a record of its own.
-    pub fn publish(&mut self, items: &[((Tag, u32, usize), Option<Serial>)]) -> Vec<RecordId> {
-        let draft = |&(slice @ (tag, count, _), serial): &((Tag, u32, usize), _)| {
+    pub fn publish(&mut self, items: &[(Outline, Option<Serial>)]) -> Vec<RecordId> {
+        let draft = |&(slice @ (tag, count, _), serial): &(Outline, _)| {
             let id = self.draft(tag.anchor(), &[slice], Stamp::ZERO);
             let data = self.history.borrow()[id].slices[0].2.clone();
             (id, Item { tag, count, time_ms: id.0 as u64, serial, data })
@@ -152,7 +155,7 @@ impl User {
         self.seen
     }
 
-    fn draft(&self, home: ShardId, slices: &[(Tag, u32, usize)], cause: Stamp) -> RecordId {
+    fn draft(&self, home: ShardId, slices: &[Outline], cause: Stamp) -> RecordId {
         let records = &mut self.history.borrow_mut().records;
         let id = RecordId(records.len());
         let slices = slices.iter().map(|&(tag, n, len)| (tag, n, id.payload(tag, len))).collect();

@@ -15,7 +15,7 @@ use tagline_log::{
 };
 
 use crate::world::EPOCH;
-use crate::{Program, RecordId, SharedHistory, User, ms};
+use crate::{Outline, Program, RecordId, SharedHistory, User, ms};
 
 const SPACE: u32 = 100;
 const LOCAL_TAGS: u32 = 3;
@@ -214,7 +214,7 @@ impl Workload {
         self.rng.random_range(1..=most).min(self.rng.random_range(1..=most))
     }
 
-    fn slice(&mut self, tag: Tag) -> (Tag, u32, usize) {
+    fn slice(&mut self, tag: Tag) -> Outline {
         let most_bytes = if self.rng.random_bool(0.005) { 6 << 10 } else { self.slice_bytes };
         (tag, self.few(3) as u32, self.rng.random_range(0..most_bytes))
     }
