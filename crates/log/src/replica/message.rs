@@ -60,6 +60,8 @@ pub(crate) struct Report {
     pub is_leader: bool,
     /// False while the sender may itself have forgotten something.
     pub is_sound: bool,
+    /// Whether it knows that damage has taken the end of its log.
+    pub has_lost: bool,
     pub end: LogEnd,
     pub members: Members,
     pub topology_version: u64,

@@ -125,7 +125,13 @@ impl Standing {
             return None;
         }
         let may_have_voted = !is_unanimous && voters.contains(&self.me);
+        let damaged = 1 + reports.clone().filter(|report| report.has_lost).count();
+        let is_outnumbered = 2 * damaged < voters.len();
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
+        // What no undamaged peer has was never committed, and nobody could bring it back.
+        if is_outnumbered {
+            self.lost = self.lost.min(Some(self.reported));
+        }
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (!std::mem::replace(&mut self.is_cleared, true)).then(|| {
             // A silent peer may be a candidate that holds our vote. It cannot be more than one
