@@ -98,6 +98,8 @@ impl Replica {
             feed: Feed::new(shard),
             copier: Copier::default(),
         };
+        // The store may have acted on trims that are still to be applied again.
+        replica.copier.trusted_from = replica.log_end();
         replica.flush(cx);
         replica.send_polls(cx);
         replica.conclude_poll(cx);

@@ -89,7 +89,8 @@ impl Replica {
         if !has_all || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
-        tags.iter_mut().for_each(|(tag, after)| *after = self.state.tags.trimmed(*tag).max(*after));
+        tags.iter_mut()
+            .for_each(|(tag, after)| *after = cx.store.trimmed(self.shard, *tag).max(*after));
         tags.retain(|&(_, after)| after < through);
         let ticket = cx.store.read(self.shard, tags, through, cx.tuning.page_bytes);
         cx.await_store(ticket, self.shard, Errand::Copy(peer, id));

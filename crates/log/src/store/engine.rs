@@ -224,6 +224,11 @@ impl Store {
         }
     }
 
+    /// The stamp at or below which a tag's slices were given up.
+    pub fn trimmed(&self, shard: ShardId, tag: Tag) -> Stamp {
+        self.shards.present.get(&shard).map_or(Stamp::ZERO, |shard| shard.trimmed(tag))
+    }
+
     /// The stamp of a tag's newest slice, even if that is now trimmed; zero if it never had one.
     pub fn held_through(&self, shard: ShardId, tag: Tag) -> Stamp {
         let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
