@@ -87,7 +87,7 @@ pub struct NodeBeat {
     pub node: Node,
     /// The version of the topology that it is working to.
     pub topology_version: u64,
-    /// The voters of each shard that it leads.
+    /// The voters of each shard that it leads, unless a learner shows that a move is under way.
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
 }
 

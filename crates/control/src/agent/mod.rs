@@ -132,7 +132,8 @@ async fn send_beat(
         None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
     };
     let status = admin.client().status(id).await.ok()?;
-    let led = status.replicas.into_iter().filter(|replica| replica.role == Role::Leader);
+    let led =
+        status.replicas.into_iter().filter(|it| it.role == Role::Leader && it.learners.is_empty());
     let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
     let beat =
         NodeBeat { id, node: node.clone(), topology_version: status.topology_version, voters };
