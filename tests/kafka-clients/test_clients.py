@@ -1,6 +1,7 @@
 """What every client must be able to do. See README.md."""
 
 import itertools
+import logging
 import os
 import signal
 import threading
@@ -16,6 +17,7 @@ from harness import CLIENTS, GO, JAVA, PATIENCE_S, PYTHON, Child, Tagline, wait_
 
 KAFKA = os.environ.get("KAFKA")
 PARTITIONS = 6
+QUIET = logging.Logger("librdkafka", logging.CRITICAL + 1)
 only_on_tagline = unittest.skipIf(KAFKA, "needs a Tagline cluster")
 
 
@@ -26,7 +28,7 @@ def setUpModule():
         unittest.addModuleCleanup(cluster.stop)
         cluster.wait_until_ready()
     bootstrap = KAFKA or cluster.addresses[0]
-    admin = AdminClient({"bootstrap.servers": bootstrap, "log_level": 0})
+    admin = AdminClient({"bootstrap.servers": bootstrap, "logger": QUIET})
 
 
 def new_topic(partitions=PARTITIONS, **options):
@@ -222,7 +224,7 @@ class Clients(unittest.TestCase):
 
     @only_on_tagline
     def test_a_transactional_producer_is_refused_for_good(self):
-        producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": "ledger", "log_level": 0})
+        producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": "ledger", "logger": QUIET})
         refusal = KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
         self.assert_refused(refusal, lambda: producer.init_transactions(PATIENCE_S))
         self.assertEqual(JAVA.run("transact", bootstrap), "TransactionalIdAuthorizationException")

@@ -25,6 +25,8 @@ const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
 /// The input buffer grows by this much at least, and by what has arrived at most: a length alone
 /// reserves nothing.
 const READ_BYTES: usize = 32 << 10;
+/// A buffer that had to hold a larger request than this is not used again.
+const KEPT_BYTES: usize = 4 << 20;
 
 /// A connection on which nothing happens is closed after one to two of these.
 const IDLE: Duration = Duration::from_secs(10 * 60);
@@ -45,6 +47,8 @@ pub enum Hangup {
     Misdirected,
     #[error("a request of {0} bytes is too large, or this is not Kafka's plaintext protocol")]
     TooLarge(usize),
+    #[error("a request names {0} things, which is too many; split it")]
+    TooWide(usize),
     #[error("version {version} of API {key} is not supported")]
     Unsupported { key: i16, version: i16 },
     #[error("a request could not be decoded: {0}")]
@@ -57,7 +61,10 @@ impl Hangup {
     /// Whether the client asked for something that can never be served.
     pub fn blames_client(&self) -> bool {
         use Hangup::*;
-        matches!(self, TooLarge(_) | Unsupported { .. } | Undecodable(_) | Unencodable(_))
+        matches!(
+            self,
+            TooLarge(_) | TooWide(_) | Unsupported { .. } | Undecodable(_) | Unencodable(_)
+        )
     }
 }
 
@@ -84,7 +91,11 @@ impl Inbox {
 
     fn take(&mut self, frame: &Frame) -> Bytes {
         self.0.advance(LENGTH_BYTES);
-        self.0.split_to(frame.len).freeze()
+        let request = self.0.split_to(frame.len).freeze();
+        if frame.len > KEPT_BYTES {
+            self.0 = BytesMut::from(&self.0[..]);
+        }
+        request
     }
 
     /// False at the end of the stream. Cancel-safe.

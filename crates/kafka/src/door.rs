@@ -53,7 +53,7 @@ impl Door {
     pub fn open(mut host: Host) -> Arc<Self> {
         host.client = host.client.with_patience(PATIENCE);
         Arc::new(Self {
-            scout: Scout::new(&host.client),
+            scout: Scout::new(host.client.clone()),
             tails: Tails::new(host.client.clone()),
             seats: Seats::start(host.clone()),
             producer_ids: ProducerIds::default(),

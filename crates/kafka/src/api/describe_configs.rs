@@ -1,5 +1,7 @@
 //! DescribeConfigs: a topic's settings. Other resources have none.
 
+use std::collections::BTreeSet;
+
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
@@ -15,7 +17,11 @@ const SET_ON_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 
 pub async fn serve(call: &Call<'_>, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
-    let results = request.resources.into_iter().map(|resource| {
+    // Each is answered once, so that a small request cannot ask for a huge answer.
+    let mut seen = BTreeSet::new();
+    let mut resources = request.resources;
+    resources.retain(|it| seen.insert((it.resource_type, it.resource_name.clone())));
+    let results = resources.into_iter().map(|resource| {
         let settings = settings(call, &resource);
         let (code, message) = Complaint::of(&settings);
         let configs = settings.into_iter().flatten().map(|setting| {

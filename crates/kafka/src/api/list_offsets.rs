@@ -11,11 +11,11 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use tagline_log::{Client, ShardId, Tag, TagInfo};
+use tagline_log::{Client, Tag, TagInfo};
 
 use super::{Call, code_of};
 use crate::door::tag_of;
-use crate::partitions::{first_at_or_after, first_offset};
+use crate::partitions::{by_shard, first_at_or_after, first_offset};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -58,11 +58,8 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 
 /// The state of those tags whose shards answer.
 async fn describe(client: &Client, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
-    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
-    for tag in tags {
-        shards.entry(tag.anchor()).or_default().push(tag);
-    }
-    let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
+    let lots = by_shard(tags.into_iter(), |&tag| tag);
+    let answers = join_all(lots.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
     answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()
 }
 

@@ -47,6 +47,9 @@ use crate::connection::Hangup;
 
 pub const PRODUCE: i16 = ProduceRequest::KEY;
 
+/// The most topics and partitions that one produce request may name.
+const MAX_WIDTH: usize = 200_000;
+
 /// The client at the other end of a connection.
 pub struct Caller<'a> {
     door: &'a Door,
@@ -134,7 +137,9 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
     let call = Call { door: caller.door, caller, header: header.map_err(undecodable)? };
     match api {
         ApiKey::Produce => {
-            let outcome = produce::start(call.door, call.decode(frame)?).await;
+            let request: ProduceRequest = call.decode(frame)?;
+            check_width(request.topic_data.iter().map(|it| 1 + it.partition_data.len()).sum())?;
+            let outcome = produce::start(call.door, request).await;
             let answer = async move {
                 outcome.await?.map_or(Ok(BytesMut::new()), |response| call.encode(&response))
             };
@@ -177,6 +182,11 @@ where
         Ok(frame)
     });
     frame.map_err(|error| Hangup::Unencodable(error.to_string()))
+}
+
+/// An answer takes far more memory for each thing that it names than the request took.
+fn check_width(things: usize) -> Result<(), Hangup> {
+    if things <= MAX_WIDTH { Ok(()) } else { Err(Hangup::TooWide(things)) }
 }
 
 fn undecodable(reason: impl Display) -> Hangup {

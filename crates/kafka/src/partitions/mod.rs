@@ -4,8 +4,32 @@ mod buffer;
 mod history;
 mod tails;
 
+use std::collections::BTreeMap;
+
 pub use history::{first_at_or_after, first_offset, read_from};
+use tagline_log::{ShardId, Tag};
 pub use tails::{Standing, Tails};
+
+/// Far fewer than the log takes in one question.
+const TAGS_PER_QUESTION: usize = 10_000;
+
+/// Sorts items into lots whose tags one question to one shard can cover.
+pub fn by_shard<T>(
+    items: impl Iterator<Item = T>,
+    tag: impl Fn(&T) -> Tag,
+) -> Vec<(ShardId, Vec<T>)> {
+    let (mut full, mut open) = (Vec::new(), BTreeMap::<ShardId, Vec<T>>::new());
+    for item in items {
+        let shard = tag(&item).anchor();
+        let lot = open.entry(shard).or_default();
+        if lot.len() == TAGS_PER_QUESTION {
+            full.push((shard, std::mem::take(lot)));
+        }
+        lot.push(item);
+    }
+    full.extend(open);
+    full
+}
 
 /// How much of one partition may go into an answer.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,7 @@ use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::*;
 use tagline_batch::Producer;
 
-use crate::harness::{Cluster, persist, until};
+use crate::harness::{Cluster, freeze, persist, until};
 use crate::wire::*;
 
 fn kill_all(cluster: &Cluster) {
@@ -18,7 +18,7 @@ fn kill_all(cluster: &Cluster) {
 
 /// Freezes the leader until another has taken over, and gives that one's index.
 fn depose(cluster: &Cluster, leader: usize) -> usize {
-    cluster.processes()[leader].pause().unwrap();
+    freeze(cluster.processes()[leader]);
     persist(|| match cluster.leader_according_to((leader + 1) % 3)? {
         same if same == leader => Err(LeaderNotAvailable),
         other => Ok(other),
@@ -149,7 +149,7 @@ fn a_leader_without_followers_acknowledges_and_asserts_nothing() {
         |wire| wire.list_offset(LATEST).map(drop),
         |wire| wire.committed().map(drop),
     ];
-    followers.iter().for_each(|process| process.pause().unwrap());
+    followers.into_iter().for_each(freeze);
     std::thread::scope(|scope| {
         for attempt in attempts {
             let mut wire = cluster.connect(leader);

@@ -46,6 +46,14 @@ fn a_long_poll_of_thousands_of_partitions_is_woken_by_a_commit_to_one() {
 }
 
 #[test]
+fn a_fetch_may_name_more_partitions_than_the_log_takes_in_one_question() {
+    let cluster = Cluster::start(&[]);
+    let request = fetch(std::iter::repeat_n((0, 0), 120_000), Duration::ZERO);
+    let answers = fetched(cluster.leader().call(&request).unwrap());
+    assert!(answers == vec![Ok((vec![], 0)); 120_000]);
+}
+
+#[test]
 fn a_session_hears_only_of_partitions_with_news() {
     let cluster = Cluster::start(&["--partitions", "3"]);
     let mut wire = cluster.leader();

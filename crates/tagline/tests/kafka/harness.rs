@@ -1,11 +1,12 @@
 //! Three log nodes with one data shard, whose leader has every partition and every group.
 
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{self, LeaderNotAvailable};
 use kafka_protocol::messages::MetadataRequest;
-use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process, Role};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process, Role, Status};
 
 use crate::wire::{Outcome, Rows, TOPIC, Wire, lost};
 
@@ -28,6 +29,16 @@ pub fn until(mut is_so: impl FnMut() -> Outcome<bool>) {
     persist(|| is_so()?.then_some(()).ok_or(ResponseError::RequestTimedOut))
 }
 
+/// Pauses a process. Its threads run on for a moment after the signal, so this waits for them.
+pub fn freeze(process: Process) {
+    process.pause().unwrap();
+    until(|| {
+        let threads = fs::read_dir(format!("/proc/{}/task", process.pid())).unwrap();
+        let mut states = threads.flat_map(|it| fs::read_to_string(it?.path().join("stat")));
+        Ok(states.all(|state| state.contains(") T ")))
+    });
+}
+
 pub struct Cluster {
     pub local: LocalCluster,
     addresses: Vec<String>,
@@ -36,10 +47,18 @@ pub struct Cluster {
 impl Cluster {
     /// A cluster with the usual topic, created with these options.
     pub fn start(options: &[&str]) -> Self {
-        let layout = Layout { shards: 1, workers: 0, ..Layout::default() };
+        Self::with_workers(0, options)
+    }
+
+    pub fn with_workers(workers: u16, options: &[&str]) -> Self {
+        let layout = Layout { shards: 1, workers, ..Layout::default() };
         let local = LocalCluster::start(env!("CARGO_BIN_EXE_tagline"), &layout).unwrap();
         local.cli().run(&[&["stream", "create", TOPIC], options].concat()).unwrap();
-        let status = local.cli().status().unwrap();
+        let is_settled = |status: &Status| {
+            let mut shards = status.shards.iter();
+            shards.all(|it| it.in_sync.len() == 3 && it.leader == it.wanted.first().copied())
+        };
+        let status = local.cli().wait_until("leaders have settled", PATIENCE, is_settled).unwrap();
         let addresses = status.nodes.into_iter().map(|node| node.address).collect();
         let cluster = Self { local, addresses };
         cluster.with_leader(|wire| wire.fetch(0).and(wire.committed()));
@@ -52,9 +71,8 @@ impl Cluster {
 
     /// The processes of the nodes, in the order of their addresses.
     pub fn processes(&self) -> Vec<Process> {
-        let all_up = |it: &tagline_testbed::cluster::Status| {
-            it.nodes.iter().all(|node| node.up && !node.process().has_ended())
-        };
+        let all_up =
+            |it: &Status| it.nodes.iter().all(|node| node.up && !node.process().has_ended());
         let status = self.cli().wait_until("all nodes are up", PATIENCE, all_up).unwrap();
         status.nodes_of(Role::Log).map(|node| node.process()).collect()
     }

@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{MetadataRequest, ProduceRequest, TopicName};
+use kafka_protocol::messages::{DeleteTopicsRequest, MetadataRequest, ProduceRequest, TopicName};
 use tagline_batch::{BatchBuilder, Compression, MAX_UNPACKED_BYTES, Producer};
 use tagline_kafka::MAX_BATCH_BYTES;
 
@@ -89,6 +89,22 @@ fn a_node_that_does_not_lead_sends_producers_away() {
     assert_eq!(wire.committed(), Err(NotCoordinator));
     let hung_up = wire.call(&produce([(0, batch(&["a"], None))]).with_acks(0)).unwrap_err();
     assert_eq!(hung_up.kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
+#[test]
+fn the_output_of_a_job_refuses_producers_and_its_input_cannot_be_deleted() {
+    let cluster = Cluster::with_workers(1, &[]);
+    cluster.cli().run(&["job", "start", "billing", "--partitions", "1"]).unwrap();
+    let mut wire = cluster.leader();
+    let mut forgery = produce([(0, batch(&["{}"], None))]);
+    forgery.topic_data[0].name = TopicName("charges".into());
+    until(|| Ok(offsets(wire.call(&forgery).unwrap()) == [Err(InvalidTopicException)]));
+    assert!(cluster.cli().run(&["stream", "write", "charges", "{}"]).is_err());
+    assert_eq!(cluster.cli().run(&["stream", "read", "charges"]).unwrap(), "");
+
+    let deletion = DeleteTopicsRequest::default().with_topic_names(vec![topic()]);
+    let code = wire.call(&deletion).unwrap().responses[0].error_code;
+    assert_eq!(outcome(code, ()), Err(PolicyViolation));
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! "there is nothing new" and "that offset is out of range" are said only once the shard's true
 //! leader has agreed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,6 +14,7 @@ use tokio::time::sleep;
 use super::Want;
 use crate::Door;
 use crate::api::Call;
+use crate::partitions::by_shard;
 
 /// Returns once there is something to tell: enough data, an error, or that time is up.
 pub async fn until_ready(
@@ -67,13 +67,9 @@ pub async fn until_ready(
 
 /// Asks each shard's leader where the chosen partitions end.
 async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
-    let mut shards = BTreeMap::<ShardId, Vec<(Tag, &mut Want)>>::new();
-    for want in wants.iter_mut().filter(|want| is_chosen(want)) {
-        if let Ok(tag) = want.tag {
-            shards.entry(tag.anchor()).or_default().push((tag, want));
-        }
-    }
-    join_all(shards.into_iter().map(|(shard, wants)| confirm_on(door, shard, wants))).await;
+    let chosen = wants.iter_mut().filter(|want| is_chosen(want));
+    let lots = by_shard(chosen.filter_map(|want| Some((want.tag.ok()?, want))), |(tag, _)| *tag);
+    join_all(lots.into_iter().map(|(shard, wants)| confirm_on(door, shard, wants))).await;
 }
 
 async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
