@@ -10,9 +10,9 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::driver::Arrival;
 use super::frame::MAGIC;
-use super::link::{GREETING_TIME, Greeting, Hello, Input, MAX_NODE_FRAME_BYTES, Stream};
+use super::link::{GREETING_TIME, Greeting, Hello, Input, Stream};
 use crate::store::Identity;
-use crate::{ConnectionId, MAX_RECORD_BYTES, NodeId, Route, Topology, WireError};
+use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
 
 /// The largest frame that a client may send, and so the largest operation.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_RECORD_BYTES;
@@ -51,35 +51,23 @@ impl Door {
             };
             let door = Arc::clone(&self);
             tokio::spawn(async move {
-                match door.admit(socket, from).await {
-                    Ok(Some((peer, route, stream))) => {
-                        drop(place);
-                        door.listen_to_peer(peer, route, stream).await;
-                    }
-                    Ok(None) => {}
-                    Err(error) => report(&from, &error),
+                if let Err(error) = door.admit(socket, from).await {
+                    report(&from, &error);
                 }
+                drop(place);
             });
         }
     }
 
-    /// Passes a connection on to where it belongs, or returns it if it is a peer's.
-    async fn admit(
-        &self,
-        socket: TcpStream,
-        from: SocketAddr,
-    ) -> Result<Option<(NodeId, Route, Stream)>, WireError> {
+    /// Passes a connection on to where it belongs.
+    async fn admit(&self, socket: TcpStream, from: SocketAddr) -> Result<(), WireError> {
         let mut first = [0];
         let peeked = tokio::time::timeout(SILENCE_TIME, socket.peek(&mut first)).await;
         if peeked.map_err(|_| WireError::Stalled)?? == 0 {
-            return Ok(None);
+            return Ok(());
         }
         if first[0] != MAGIC[0] {
-            return self
-                .foreign
-                .try_send(socket.into_std()?)
-                .map(|()| None)
-                .map_err(|_| WireError::Magic);
+            return self.foreign.try_send(socket.into_std()?).map_err(|_| WireError::Magic);
         }
         let mut stream = Stream::tcp(socket)?;
         let greeted =
@@ -94,14 +82,16 @@ impl Door {
         let greeting = self.greeting(&hello);
         stream.greet(&greeting).await?;
         match (greeting, hello.from) {
-            (Greeting::Welcome, Some((peer, route))) => return Ok(Some((peer, route, stream))),
+            (Greeting::Welcome, Some((peer, route))) => {
+                drop(self.arrivals.send(Arrival::Peer(peer, route, stream)).await)
+            }
             (Greeting::Welcome, None) => {
                 drop(self.arrivals.send(Arrival::Client(stream, from.to_string())).await)
             }
             (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
             (Greeting::Introduction { .. }, _) => {}
         }
-        Ok(None)
+        Ok(())
     }
 
     fn greeting(&self, hello: &Hello) -> Greeting {
@@ -112,21 +102,6 @@ impl Door {
             Some((name, id)) => Greeting::Refused(format!(
                 "it is node {node} of cluster {cluster:?}, not node {id} of cluster {name:?}"
             )),
-        }
-    }
-
-    async fn listen_to_peer(&self, peer: NodeId, route: Route, mut stream: Stream) {
-        let error = loop {
-            match stream.input.frame(MAX_NODE_FRAME_BYTES, None).await {
-                Ok(envelopes) => {
-                    drop(self.arrivals.send(Arrival::Envelopes(peer, envelopes)).await)
-                }
-                Err(error) => break error,
-            }
-        };
-        report(&format_args!("node {peer}"), &error);
-        if route == Route::Live {
-            drop(self.arrivals.send(Arrival::PeerLost(peer)).await);
         }
     }
 

@@ -17,7 +17,9 @@ use super::link::{Link, Stream};
 use super::peers::Peers;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
-use crate::{ConnectionId, Envelope, Node, NodeId, Now, Output, Question, ShardId, TICK, Topology};
+use crate::{
+    ConnectionId, Envelope, Node, NodeId, Now, Output, Question, Route, ShardId, TICK, Topology,
+};
 
 /// Frames that may wait for the loop.
 const ARRIVALS: usize = 256;
@@ -46,6 +48,7 @@ pub(super) enum Arrival {
     Requests(ConnectionId, Vec<Request>),
     OwnerReply(ConnectionId, RequestId, Option<Bytes>),
     Disconnected(ConnectionId),
+    Peer(NodeId, Route, Stream),
     Envelopes(NodeId, Vec<Envelope>),
     PeerLost(NodeId),
 }
@@ -101,7 +104,7 @@ impl Driver {
         });
         Ok(Self {
             node,
-            peers: Peers::new(wiring.identity.clone()),
+            peers: Peers::new(wiring.identity.clone(), door.arrivals.clone()),
             wiring,
             door,
             arrivals,
@@ -164,6 +167,7 @@ impl Driver {
                 self.respond(connection, &Response::Reply(id, Reply::Owner(reply)));
             }
             Arrival::Disconnected(connection) => self.disconnect(connection),
+            Arrival::Peer(peer, route, stream) => self.peers.adopt(peer, route, stream),
             Arrival::Envelopes(peer, envelopes) => {
                 self.peers.heard(peer);
                 envelopes

@@ -1,80 +1,126 @@
 //! A node's connections to its peers. Raft copes with loss, so when a peer is away or not reading,
 //! its messages are dropped rather than queued.
+//!
+//! Whoever has something to say first dials, and both then use that connection. TCP's
+//! acknowledgements ride on Raft's, where two one-way connections would send them separately.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::link::{ConnectError, Hello, Link, Stream};
+use tokio::sync::mpsc;
+
+use super::door::report;
+use super::driver::Arrival;
+use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use crate::store::Identity;
 use crate::{Envelope, NodeId, Route, Topology};
 
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The pause after a failed attempt to connect.
 const REDIAL_TIME: Duration = Duration::from_millis(40);
+/// A peer that dials within this many ticks of our dialling did so without knowing of it.
+const CROSSING_TICKS: u64 = 30;
 /// A peer that we write to but do not hear from is dialled afresh after this many ticks. A
 /// connection that has been through a partition can take TCP far longer to get going again.
-const DEAF_TICKS: u32 = 150;
+const DEAF_TICKS: u64 = 150;
 
 pub(super) struct Peers {
     identity: Identity,
-    links: BTreeMap<(NodeId, Route), Link>,
-    /// For how long each peer has been silent since we first wrote to it unanswered.
-    unanswered_ticks: BTreeMap<NodeId, u32>,
+    arrivals: mpsc::Sender<Arrival>,
+    /// Each link, with the tick at which we dialled it if it was we who did.
+    links: BTreeMap<(NodeId, Route), (Link, Option<u64>)>,
+    /// When we first wrote to each peer that has been silent since.
+    unanswered: BTreeMap<NodeId, u64>,
+    ticks: u64,
 }
 
 impl Peers {
-    pub fn new(identity: Identity) -> Self {
-        Self { identity, links: BTreeMap::new(), unanswered_ticks: BTreeMap::new() }
+    pub fn new(identity: Identity, arrivals: mpsc::Sender<Arrival>) -> Self {
+        Self { identity, arrivals, links: BTreeMap::new(), unanswered: BTreeMap::new(), ticks: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
-        if self.links.get(&(to, route)).is_none_or(Link::is_closed) {
+        if self.links.get(&(to, route)).is_none_or(|(link, _)| link.is_closed()) {
             let Some(address) = topology.nodes.get(&to).cloned() else { return };
-            let Identity { cluster, node } = self.identity.clone();
-            let hello = Hello { to: Some((cluster, to)), from: Some((node, route)) };
-            self.links.insert((to, route), dial(address, hello));
+            self.links.insert((to, route), (self.dial(to, route, address), Some(self.ticks)));
         }
-        let link = self.links.get_mut(&(to, route)).expect("just dialled");
+        let (link, _) = self.links.get_mut(&(to, route)).expect("just dialled");
         if link.backlog_bytes() < MAX_BACKLOG_BYTES {
             link.push(envelope);
         }
-        self.unanswered_ticks.entry(to).or_default();
+        self.unanswered.entry(to).or_insert(self.ticks);
+    }
+
+    /// Takes a connection that a peer has dialled. A peer dials only when it has none, so ours is
+    /// dead, unless the two crossed. Then the lower node's is kept.
+    pub fn adopt(&mut self, peer: NodeId, route: Route, stream: Stream) {
+        let has_crossed = self.links.get(&(peer, route)).is_some_and(|(link, dialled)| {
+            !link.is_closed() && dialled.is_some_and(|tick| self.ticks < tick + CROSSING_TICKS)
+        });
+        if !(has_crossed && self.identity.node < peer) {
+            let arrivals = self.arrivals.clone();
+            let link = Link::spawn(|backlog| converse(peer, route, stream, backlog, arrivals));
+            self.links.insert((peer, route), (link, None));
+        }
     }
 
     pub fn flush(&mut self) {
-        self.links.values_mut().for_each(Link::flush);
+        self.links.values_mut().for_each(|(link, _)| link.flush());
     }
 
     pub fn heard(&mut self, peer: NodeId) {
-        self.unanswered_ticks.remove(&peer);
+        self.unanswered.remove(&peer);
     }
 
     pub fn handle_tick(&mut self) {
-        self.unanswered_ticks.values_mut().for_each(|ticks| *ticks += 1);
-        for (deaf, _) in self.unanswered_ticks.extract_if(.., |_, ticks| *ticks >= DEAF_TICKS) {
+        self.ticks += 1;
+        let is_deaf = |_: &NodeId, since: &mut u64| self.ticks >= *since + DEAF_TICKS;
+        for (deaf, _) in self.unanswered.extract_if(.., is_deaf) {
             self.links.retain(|&(peer, _), _| peer != deaf);
         }
     }
-}
 
-fn dial(address: String, hello: Hello) -> Link {
-    Link::spawn(|backlog| async move {
-        match Stream::dial(&address, &hello).await {
-            Ok((Stream { mut input, output }, _)) => {
-                // A peer sends nothing this way, so the read ends only when the connection does.
-                tokio::select! {
-                    _ = backlog.drain_into(output) => {}
-                    _ = input.frame::<()>(0, None) => {}
+    fn dial(&self, peer: NodeId, route: Route, address: String) -> Link {
+        let (Identity { cluster, node }, arrivals) = (self.identity.clone(), self.arrivals.clone());
+        let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)) };
+        Link::spawn(|backlog| async move {
+            match Stream::dial(&address, &hello).await {
+                Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
+                Err(error @ ConnectError::Refused(..)) => {
+                    tracing::warn!(%error, "cannot reach a peer");
+                    tokio::time::sleep(25 * REDIAL_TIME).await;
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "cannot reach a peer");
+                    tokio::time::sleep(REDIAL_TIME).await;
                 }
             }
-            Err(error @ ConnectError::Refused(..)) => {
-                tracing::warn!(%error, "cannot reach a peer");
-                tokio::time::sleep(25 * REDIAL_TIME).await;
-            }
-            Err(error) => {
-                tracing::debug!(%error, "cannot reach a peer");
-                tokio::time::sleep(REDIAL_TIME).await;
+        })
+    }
+}
+
+async fn converse(
+    peer: NodeId,
+    route: Route,
+    Stream { mut input, output }: Stream,
+    backlog: Backlog,
+    arrivals: mpsc::Sender<Arrival>,
+) {
+    let listen = async {
+        loop {
+            match input.frame(MAX_NODE_FRAME_BYTES, None).await {
+                Ok(envelopes) => drop(arrivals.send(Arrival::Envelopes(peer, envelopes)).await),
+                Err(error) => return error,
             }
         }
-    })
+    };
+    let error = tokio::select! {
+        biased;
+        error = backlog.drain_into(output) => error,
+        error = listen => error,
+    };
+    report(&format_args!("node {peer}"), &error);
+    if route == Route::Live {
+        drop(arrivals.send(Arrival::PeerLost(peer)).await);
+    }
 }
