@@ -70,6 +70,19 @@ pub(crate) fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, Mi
     Ok(value)
 }
 
+/// As [`take`], and quicker for the few bytes of a key.
+#[inline]
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], Misfit> {
+    match **input {
+        [length @ ..0x80, ref rest @ ..] => {
+            let (bytes, rest) = rest.split_at_checked(length.into()).ok_or(Misfit)?;
+            *input = rest;
+            Ok(bytes)
+        }
+        _ => take(input),
+    }
+}
+
 /// Reads a value that this job's own code wrote. Failing fails the task.
 #[inline]
 pub(crate) fn recall<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {

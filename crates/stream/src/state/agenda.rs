@@ -1,7 +1,6 @@
 //! Entries that fall due in event time: timers, and windows that are still open.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
 
 use super::Store;
@@ -13,18 +12,25 @@ use crate::{Data, Time};
 pub(crate) struct Agenda<K, V> {
     slots: Slots<V>,
     /// Every occupied slot. Not logged: it is rebuilt from the keys.
-    due: BinaryHeap<Reverse<(Time, u32)>>,
+    due: BTreeMap<Time, VecDeque<u32>>,
+    len: usize,
     key: Vec<u8>,
     keys: PhantomData<K>,
 }
 
 impl<K: Data, V: Data + Default> Agenda<K, V> {
     pub fn new() -> Self {
-        Self { slots: Slots::new(), due: BinaryHeap::new(), key: Vec::new(), keys: PhantomData }
+        Self {
+            slots: Slots::new(),
+            due: BTreeMap::new(),
+            len: 0,
+            key: Vec::new(),
+            keys: PhantomData,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.due.len()
+        self.len
     }
 
     #[inline]
@@ -33,7 +39,8 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
         put(&mut self.key, &(due, key));
         let slot = self.slots.find(&self.key).unwrap_or_else(|| {
             let slot = self.slots.insert(&self.key, V::default());
-            self.due.push(Reverse((due, slot)));
+            self.due.entry(due).or_default().push_back(slot);
+            self.len += 1;
             slot
         });
         self.slots.value_mut(slot)
@@ -41,12 +48,17 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
 
     /// The earliest due time that `watermark` has reached.
     pub fn due_by(&self, watermark: Time) -> Option<Time> {
-        self.due.peek().map(|&Reverse((due, _))| due).filter(|&due| due <= watermark)
+        self.due.keys().next().copied().filter(|&due| due <= watermark)
     }
 
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
-        let Reverse((_, slot)) = self.due.pop().expect("an entry is due");
+        let mut first = self.due.first_entry().expect("an entry is due");
+        let slot = first.get_mut().pop_front().expect("no time is kept without entries");
+        if first.get().is_empty() {
+            first.remove();
+        }
+        self.len -= 1;
         let (_, key): (Time, K) = recall(self.slots.key(slot));
         (key, self.slots.remove(slot))
     }
@@ -67,8 +79,10 @@ impl<K, V: Data> Store for Agenda<K, V> {
 
     fn resume(&mut self) {
         self.slots.resume();
-        let item = |slot| Reverse((recall(self.slots.key(slot)), slot));
-        self.due = self.slots.occupied().map(item).collect();
+        for slot in self.slots.occupied() {
+            self.due.entry(recall(self.slots.key(slot))).or_default().push_back(slot);
+            self.len += 1;
+        }
     }
 
     fn live_bytes(&self) -> u64 {

@@ -21,7 +21,7 @@ use serde::Serialize;
 
 use super::Store;
 use super::index::{Index, hash};
-use crate::encoding::{Misfit, put, put_bytes, recall, take};
+use crate::encoding::{Misfit, put, put_bytes, recall, take, take_bytes};
 use crate::{Data, Time};
 
 /// A handle is a chunk's number above this many bits of offset.
@@ -92,7 +92,7 @@ impl<'a> Entry<'a> {
     #[inline]
     fn take(input: &mut &'a [u8]) -> Result<Self, Misfit> {
         let start = *input;
-        let (key, value, expiry) = take(input)?;
+        let (key, value, expiry) = (take_bytes(input)?, take_bytes(input)?, take(input)?);
         Ok(Self { key, value, expiry, bytes: &start[..start.len() - input.len()] })
     }
 }
@@ -106,8 +106,14 @@ fn entries(chunk: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
     })
 }
 
+#[inline]
 fn bytes_at(chunks: &[Chunk], handle: u32) -> &[u8] {
     &chunks[(handle >> OFFSET_BITS) as usize].bytes[handle as usize % CHUNK_BYTES..]
+}
+
+#[inline]
+fn key_at(chunks: &[Chunk], handle: u32) -> &[u8] {
+    take_bytes(&mut bytes_at(chunks, handle)).expect("a handle points at an entry")
 }
 
 fn entry_at(chunks: &[Chunk], handle: u32) -> Entry<'_> {
@@ -172,7 +178,7 @@ impl Arena {
 
     #[inline]
     fn find(&self, hash: u64, key: &[u8]) -> Option<u32> {
-        self.index.find(hash, |handle| recall::<&[u8]>(bytes_at(&self.chunks, handle)) == key)
+        self.index.find(hash, |handle| key_at(&self.chunks, handle) == key)
     }
 
     fn is_current(&self, id: ChunkId) -> bool {
@@ -208,7 +214,7 @@ impl Arena {
         chunk.bytes.extend_from_slice(entry.bytes);
         chunk.indexed += 1;
         self.live_bytes += entry.bytes.len() as u64;
-        self.index.insert(key_hash, handle, |it| hash(recall(bytes_at(&self.chunks, it))));
+        self.index.insert(key_hash, handle, |it| hash(key_at(&self.chunks, it)));
     }
 
     fn chunk_with_room(&mut self, bytes: usize, place: u64) -> u32 {

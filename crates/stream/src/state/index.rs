@@ -81,8 +81,9 @@ impl Index {
         } else {
             self.split(at, hash);
         }
-        for handle in full {
-            let hash = hash_of(handle);
+        // Hashing reads each key from wherever it lies. In a loop of its own, the misses overlap.
+        let hashed: Vec<_> = full.into_iter().map(|handle| (hash_of(handle), handle)).collect();
+        for (hash, handle) in hashed {
             let part = self.part(hash);
             self.parts[part].table.insert_unique(hash, handle, |&it| hash_of(it));
         }

@@ -1,9 +1,9 @@
 //! One duty of a worker, from its start to its end.
 //!
 //! ```text
-//! Waiting ──► Following ──► Fencing ──► Restoring ──► Running ──► Replaced
-//!    ▲  └──────────────────────▲
-//!    └── any failure, with backoff
+//! Waiting ──► Following ──► Fencing ──► Restoring ──► Running
+//!  ▲    └──── no standby ─────▲                          │
+//!  └──────────── after a failure or a refusal ───────────┘
 //! ```
 //!
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
@@ -33,6 +33,9 @@ use crate::{Definition, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// A replaced task is usually told so by the controller. In case a stray fence of its own did it,
+/// it tries again after this long, which the log refuses if there is a later claim.
+const REPLACED_PAUSE: Duration = Duration::from_secs(2);
 /// A task that runs this long has got over its last failure.
 const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 
@@ -53,8 +56,6 @@ enum State {
     /// With the last marker before the fence.
     Restoring(Replay, Option<Position>),
     Running(Live, Duration),
-    /// A later claim has the task, and the controller's word of it is on its way.
-    Replaced,
 }
 
 /// Where the changelog ended when a standby began, which it must reach to count as caught up.
@@ -131,7 +132,7 @@ impl Runner {
     }
 
     fn take_state(&mut self) -> State {
-        std::mem::replace(&mut self.state, State::Replaced)
+        std::mem::replace(&mut self.state, State::Waiting(Duration::ZERO))
     }
 
     fn discard(&mut self, link: &mut Link<'_>) {
@@ -144,7 +145,7 @@ impl Runner {
             | State::Fencing(mut replay)
             | State::Restoring(mut replay, _) => replay.close(link),
             State::Running(live, _) => live.close(link),
-            State::Waiting(_) | State::Replaced => {}
+            State::Waiting(_) => {}
         }
     }
 
@@ -165,6 +166,8 @@ impl Runner {
             (Event::Ended { refusal: Refusal::Replaced, .. }, _) => {
                 tracing::info!(task = ?link.task, "replaced by a later instance");
                 self.stop(link);
+                (self.state, self.report.phase) =
+                    (State::Waiting(now + REPLACED_PAUSE), Phase::Restoring);
             }
             (Event::Ended { refusal, .. }, _) => {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
@@ -203,7 +206,6 @@ impl Runner {
                 replay.has_backlog().then_some(now)
             }
             State::Running(..) => self.task.as_ref().and_then(Task::due),
-            State::Replaced => None,
         }
     }
 
@@ -246,7 +248,7 @@ impl Runner {
             State::Running(live, _) => {
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
             }
-            State::Waiting(_) | State::Replaced => unreachable!("it has no task then"),
+            State::Waiting(_) => unreachable!("it has no task then"),
         }
         Ok(())
     }
