@@ -66,6 +66,14 @@ impl Stage {
         roles.zip(&*processes).filter_map(|(role, process)| Some((role, (*process)?))).collect()
     }
 
+    /// The size of the log nodes' files.
+    pub fn disk_bytes(&self) -> u64 {
+        let folders =
+            self.members(Role::Log).into_iter().map(|it| fs::read_dir(&self.node(it).dir));
+        let files = folders.flatten().flatten().flatten();
+        files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+    }
+
     /// Restarts the processes that ended by themselves, and returns their names.
     pub fn revive_the_fallen(&self) -> Result<Vec<String>> {
         let (mut processes, mut fallen) = (self.processes.lock(), Vec::new());

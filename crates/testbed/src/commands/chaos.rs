@@ -6,13 +6,16 @@ use std::thread::{self, available_parallelism};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use indicatif::HumanBytes;
 
 use super::setup::{Setup, fresh_seed, group};
 use crate::chaos::{Schedule, Stage, Step};
-use crate::cluster::Status;
+use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess};
 use crate::oracle::Rule;
 use crate::trial::{Plan, Report, Trial};
+
+const MINUTE: Duration = Duration::from_secs(60);
 
 /// Runs billing while processes, network and disks fail, and checks every promise.
 #[derive(Debug, clap::Args)]
@@ -121,8 +124,13 @@ impl Run<'_> {
         thread::scope(|scope| {
             let follow = |track| scope.spawn(move || self.or_object(self.follow(track)));
             let tracks: Vec<_> = schedule.tracks.iter().map(|track| follow(track)).collect();
+            let mut weigh_at = MINUTE;
             while self.trial.is_sending() || !tracks.iter().all(|track| track.is_finished()) {
                 self.or_object(self.tend());
+                if self.trial.now() > weigh_at {
+                    weigh_at += MINUTE;
+                    self.weigh();
+                }
                 thread::sleep(Duration::from_millis(200));
             }
         });
@@ -181,6 +189,19 @@ impl Run<'_> {
         let fallen = self.stage.revive_the_fallen()?;
         ensure!(fallen.is_empty(), "{} ended without being killed", fallen.join(" and "));
         Ok(())
+    }
+
+    /// Prints what the cluster takes up, which a long run should show levelling off.
+    fn weigh(&self) {
+        let resident = |wanted| {
+            let living = self.stage.living().into_iter().filter(|&(role, _)| role == wanted);
+            HumanBytes(living.filter_map(|(_, it)| it.usage()).map(|it| it.resident_bytes).sum())
+        };
+        let (log, workers) = (resident(Role::Log), resident(Role::Worker));
+        let (now, disk) = (self.trial.now().as_secs_f64(), HumanBytes(self.stage.disk_bytes()));
+        println!(
+            "{now:7.2} s  (the log has {disk} on disk and {log} in memory; workers {workers})"
+        );
     }
 
     fn or_object<T>(&self, outcome: Result<T>) -> Option<T> {
