@@ -119,6 +119,8 @@ pub struct TaskStatus {
     pub name: String,
     /// Its home.
     pub shard: ShardId,
+    /// The partitions that it has, of the streams that its stage reads or writes.
+    pub partitions: Vec<u32>,
     /// The worker that should run it.
     pub worker: Option<WorkerId>,
     /// What that worker says. All zeros, and `waiting`, if it has said nothing lately.
@@ -279,6 +281,7 @@ impl Survey {
                 job: job.plan.name.clone(),
                 name: plan.name.clone(),
                 shard: plan.home,
+                partitions: plan.partitions.clone(),
                 worker,
                 report: worker.and_then(|it| self.report(it, task)).cloned().unwrap_or(waiting),
                 standbys_ready: standbys.iter().copied().filter(ready).collect(),

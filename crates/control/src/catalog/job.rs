@@ -91,6 +91,8 @@ pub struct TaskPlan {
     pub home: ShardId,
     /// Its expected load, beside other tasks'. At least one.
     pub weight: u32,
+    /// The partitions that it has, of the streams that its stage reads or writes.
+    pub partitions: Vec<u32>,
 }
 
 /// An accepted [`Plan`].

@@ -36,7 +36,12 @@ pub fn millis(millis: u64) -> Duration {
 }
 
 pub fn plan(tasks: u32, standbys: u32) -> Plan {
-    let task = |index| TaskPlan { name: format!("task-{index}"), home: ShardId(1), weight: 1 };
+    let task = |index| TaskPlan {
+        name: format!("task-{index}"),
+        home: ShardId(1),
+        weight: 1,
+        partitions: vec![],
+    };
     let stream =
         |name: &str, access| StreamUse { name: name.into(), access, homes: vec![ShardId(1)] };
     Plan {

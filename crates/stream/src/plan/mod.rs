@@ -97,8 +97,9 @@ impl Definition {
             let default = if number == 0 { "read".into() } else { format!("stage{number}") };
             let name = graph.stage_names.get(number).unwrap_or(&default);
             tasks.extend((0..count).map(|task| {
-                let home = homes[stage.partitions_of(task)[0] as usize];
-                TaskPlan { name: format!("{name}-{task}"), home, weight: 1 }
+                let partitions = stage.partitions_of(task);
+                let home = homes[partitions[0] as usize];
+                TaskPlan { name: format!("{name}-{task}"), home, weight: 1, partitions }
             }));
             stages.push(stage);
         }

@@ -51,7 +51,12 @@ pub async fn status_when(admin: &Admin, what: &str, wanted: impl Fn(&Status) -> 
 
 /// A job that reads the stream `in`, whose one partition is on shard 1.
 pub fn plan(tasks: u32) -> Plan {
-    let task = |index| TaskPlan { name: format!("task-{index}"), home: ShardId(1), weight: 1 };
+    let task = |index| TaskPlan {
+        name: format!("task-{index}"),
+        home: ShardId(1),
+        weight: 1,
+        partitions: vec![],
+    };
     Plan {
         name: "count".into(),
         kind: "count".into(),
