@@ -19,4 +19,5 @@ mod load;
 mod oracle;
 mod raw;
 mod stream;
+mod tally;
 mod trial;

@@ -77,6 +77,8 @@ pub struct Task {
     pub worker: Option<u64>,
     /// Its home.
     pub shard: u64,
+    /// The partitions that it has, of the streams that its stage reads or writes.
+    pub partitions: Vec<u32>,
     /// Grows with each takeover. It is 0 while that worker has not said.
     pub instance: u64,
     /// How many markers that instance has saved.

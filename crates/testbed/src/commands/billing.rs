@@ -84,7 +84,7 @@ impl BenchBilling {
             mess: self.mess,
         };
         if !has_job {
-            self.setup.start_job(&cli, &load)?;
+            self.setup.start_billing(&cli, &load)?;
         }
         // A cluster that is not Tagline's has no status, and one elsewhere has no pids of use.
         let is_measurable =
@@ -99,7 +99,7 @@ impl BenchBilling {
             audits: self.audit,
             load: load.clone(),
         };
-        let trial = Trial::start(cli.address(), plan)?;
+        let mut trial = Trial::start(cli.address(), plan)?;
         status.iter().for_each(|status| watch(&trial, status));
         self.watch.iter().for_each(|(name, process)| trial.watch(name, *process));
         follow(&trial, load.duration);

@@ -84,8 +84,9 @@ impl Chaos {
         );
 
         let stage = Stage::start(tagline, layout)?;
-        setup.start_job(stage.cli(), &load)?;
-        let trial = Trial::start(stage.cli().address(), Plan { audits: true, ..Plan::new(load) })?;
+        setup.start_billing(stage.cli(), &load)?;
+        let mut trial =
+            Trial::start(stage.cli().address(), Plan { audits: true, ..Plan::new(load) })?;
         let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
         let healed = run.play(&schedule);
         let faults = run.faults.into_inner();

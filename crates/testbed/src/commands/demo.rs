@@ -46,7 +46,7 @@ impl Demo {
         let setup = Setup::small();
         println!("Starting {} log nodes and {} workers...", setup.log_nodes, setup.workers);
         let cluster = LocalCluster::start(tagline, &setup.layout())?;
-        setup.start_job(cluster.cli(), &load)?;
+        setup.start_billing(cluster.cli(), &load)?;
         println!(
             "`billing` runs as {} tasks. Kafka clients reach it at {}.",
             setup.tasks,
@@ -56,7 +56,7 @@ impl Demo {
             "Sending bids, impressions, clicks and budgets; some late, repeated or garbled.\n"
         );
 
-        let trial = Trial::start(cluster.address(), Plan::new(load.clone()))?;
+        let mut trial = Trial::start(cluster.address(), Plan::new(load.clone()))?;
         show(&trial, cluster.cli(), load.duration)?;
         println!("\nWaiting for the last window to close...\n");
         let report = trial.finish();

@@ -76,16 +76,18 @@ impl Setup {
     }
 
     /// Starts the billing job, and returns once its tasks run.
-    pub fn start_job(&self, cli: &Cli, load: &Load) -> Result<()> {
+    pub fn start_billing(&self, cli: &Cli, load: &Load) -> Result<()> {
+        let params = [("attribution", load.attribution), ("lateness", load.lateness)];
+        self.start(cli, "billing", &params.map(|(name, it)| format!("{name}={}ms", it.as_millis())))
+    }
+
+    /// The same for any kind of job.
+    pub fn start(&self, cli: &Cli, kind: &str, params: &[String]) -> Result<()> {
+        let (Self { tasks, standbys, .. }, retention) = (self, self.input_retention.as_millis());
         let mut line = format!(
-            "job start billing --tasks {} --standbys {} --input-retention {}ms \
-             --param attribution={}ms --param lateness={}ms",
-            self.tasks,
-            self.standbys,
-            self.input_retention.as_millis(),
-            load.attribution.as_millis(),
-            load.lateness.as_millis(),
+            "job start {kind} --tasks {tasks} --standbys {standbys} --input-retention {retention}ms"
         );
+        line.extend(params.iter().map(|param| format!(" --param {param}")));
         line.extend(self.partitions.map(|count| format!(" --partitions {count}")));
         cli.run(&line.split(' ').collect::<Vec<_>>()).map(drop)
     }

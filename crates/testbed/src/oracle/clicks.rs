@@ -46,6 +46,7 @@ pub(super) struct Charged {
     /// When the later of the click and its impression was due.
     pub due: Duration,
     pub followed_impression: bool,
+    pub partition: u32,
     /// The highest that the click or its impression met. Windows below it may have been closed.
     pub watermark: i64,
 }
@@ -84,6 +85,7 @@ impl Clicks {
         Ok(Charged {
             due: open.due.max(impression.due),
             followed_impression: impression.due <= open.due,
+            partition: open.partition,
             watermark: met.map_or(open.watermark, |met| open.watermark.max(*met)),
         })
     }

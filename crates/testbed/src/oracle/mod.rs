@@ -25,7 +25,7 @@ use serde::Serialize;
 use self::clicks::Clicks;
 use self::ledger::Ledgers;
 use self::rows::{Charge, Cutoff, Reject, Spend, Unbilled, parse};
-pub(crate) use self::timings::{Latencies, Summary, Timings};
+pub(crate) use self::timings::{Latencies, Struck, Summary, Timings};
 use self::watermarks::Watermarks;
 use self::windows::{Counts, Windows};
 use crate::load::{Advertiser, Advertisers, Event, Script};
@@ -133,6 +133,8 @@ pub(crate) struct Oracle {
     is_closed: bool,
     pub rows: Rows,
     pub timings: Timings,
+    /// Once this is set, bystanders are timed apart.
+    pub struck: Option<Struck>,
     pub findings: Findings,
 }
 
@@ -151,6 +153,7 @@ impl Oracle {
             is_closed: false,
             rows: Rows::default(),
             timings: Timings::default(),
+            struck: None,
             findings: Findings::default(),
         }
     }
@@ -195,9 +198,9 @@ impl Oracle {
     }
 
     /// Judges the next record of an output partition, which a consumer held `at` that time.
-    pub fn read(&mut self, at: Duration, stream: Stream, key: &[u8], value: &[u8]) {
+    pub fn read(&mut self, at: Duration, stream: Stream, partition: u32, key: &[u8], value: &[u8]) {
         let verdict = match stream {
-            Stream::Charges => self.charge(at, key, value),
+            Stream::Charges => self.charge(at, partition, key, value),
             Stream::Cutoffs => self.cutoff(at, key, value),
             Stream::Spend => self.spend(at, key, value),
             Stream::Unbilled => self.unbilled(key, value),
@@ -251,7 +254,13 @@ impl Oracle {
             .map(|(it, (total, cutoffs))| (self.advertisers.name(it), total, cutoffs))
     }
 
-    fn charge(&mut self, at: Duration, key: &[u8], value: &[u8]) -> Result<(), Violation> {
+    fn charge(
+        &mut self,
+        at: Duration,
+        partition: u32,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), Violation> {
         self.rows.charges += 1;
         let row: Charge = parse(value)?;
         let advertiser = self.advertiser(key, &row.advertiser)?;
@@ -263,6 +272,9 @@ impl Oracle {
         self.windows.count(advertiser, row.ts, Counts::charge(row.amount), click.watermark);
         if click.followed_impression {
             self.timings.charges.record(click.due, at);
+            if self.struck.as_ref().is_some_and(|it| it.spares(click.partition, partition)) {
+                self.timings.bystanders.record(click.due, at);
+            }
         }
         entered
     }

@@ -167,7 +167,7 @@ fn judge(mut script: Script, mut rows: Vec<Row>) -> Oracle {
         }
         let key = if row.stream == Stream::Unbilled { "impression_id" } else { "advertiser" };
         let key = row.value[key].as_str().unwrap_or_default().as_bytes();
-        oracle.read(script.due(row.beat), row.stream, key, row.value.to_string().as_bytes());
+        oracle.read(script.due(row.beat), row.stream, 0, key, row.value.to_string().as_bytes());
     }
     oracle.close();
     oracle

@@ -2,6 +2,7 @@
 //!
 //! So an outage shows in the seconds whose clicks it delayed, with all of them counted.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,9 +12,23 @@ use serde::Serialize;
 #[derive(Default)]
 pub(crate) struct Timings {
     pub charges: Latencies,
+    /// The charges that passed through nothing [`Struck`].
+    pub bystanders: Latencies,
     pub cutoffs: Latencies,
     /// From the event that closed a row's window.
     pub spend: Latencies,
+}
+
+/// The partitions whose tasks or shards a crash has struck.
+pub(crate) struct Struck {
+    pub clicks: BTreeSet<u32>,
+    pub charges: BTreeSet<u32>,
+}
+
+impl Struck {
+    pub(super) fn spares(&self, click_partition: u32, charge_partition: u32) -> bool {
+        !self.clicks.contains(&click_partition) && !self.charges.contains(&charge_partition)
+    }
 }
 
 /// A histogram of microseconds, exact to 1%, for each second of the run.

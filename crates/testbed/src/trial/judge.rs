@@ -35,7 +35,7 @@ pub(super) fn run(shared: &Shared, inbox: &Receiver<(Stream, Delivery)>) {
         for record in &delivery.records {
             let [key, value] =
                 [&record.key, &record.value].map(|it| it.as_deref().unwrap_or_default());
-            oracle.read(at, stream, key, value);
+            oracle.read(at, stream, delivery.partition, key, value);
         }
         if shared.plan.audits {
             shared.history.lock().note(stream, &delivery);

@@ -188,7 +188,7 @@ impl Trial {
     }
 
     /// Waits for the rest of the input to be sent and for all its outputs, and gives the verdict.
-    pub fn finish(mut self) -> Report {
+    pub fn finish(&mut self) -> Report {
         for sender in std::mem::take(&mut self.senders) {
             if let Err(error) = sender.join().expect("senders do not panic") {
                 self.oracle().findings.add(Rule::Durability, format!("{error:#}"));
