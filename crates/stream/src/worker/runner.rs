@@ -154,13 +154,14 @@ impl Runner {
             (Event::Saved { numbers, first, .. }, State::Running(..)) => {
                 let task = self.task.as_mut().expect("a running task is in memory");
                 (0..numbers.end - numbers.start).for_each(|it| task.saved(first.stamp.plus(it)));
+                self.report.markers += numbers.end - numbers.start;
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 // A standby has only the last moments to fetch, and the leader has them first.
                 let source = replay.applied().map_or(Source::Follower, |_| Source::Leader);
                 replay.read(link, Some(fence.last.unwrap_or_default().stamp), source);
-                self.report.instance = fence.instance;
+                (self.report.instance, self.report.markers) = (fence.instance, 0);
                 self.state = State::Restoring(replay, fence.last);
             }
             (Event::Ended { refusal: Refusal::Replaced, .. }, _) => {
