@@ -218,9 +218,11 @@ impl Trial {
         let (mut rows, mut heard_at) = (0, self.now());
         while !self.oracle().is_settled() {
             let now_rows = self.oracle().rows.sum();
+            // After a wrong answer, the accounts may never balance.
+            let patience = if self.oracle().findings.count == 0 { PATIENCE } else { GRACE };
             if now_rows > rows {
                 (rows, heard_at) = (now_rows, self.now());
-            } else if self.now() > heard_at + PATIENCE {
+            } else if self.now() > heard_at + patience {
                 return false;
             }
             thread::sleep(Duration::from_millis(100));

@@ -1,0 +1,67 @@
+//! Billing from end to end on real processes, with every output judged by the oracle.
+
+use std::process::{Command, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+use tagline_testbed::cluster::{Layout, LocalCluster};
+
+const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
+const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
+                          --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25";
+
+fn words(line: &str) -> Vec<&str> {
+    line.split_whitespace().collect()
+}
+
+/// The report of a run, and whether it exited with success.
+fn report(command: &mut Command) -> (Value, bool) {
+    let output = command.stderr(Stdio::inherit()).output().unwrap();
+    (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
+}
+
+fn cluster_running(job: &str) -> LocalCluster {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    cluster.cli().run(&words(job)).unwrap();
+    cluster
+}
+
+#[test]
+fn the_benchmark_starts_a_cluster_and_finds_every_kind_of_output_right() {
+    let mut command = Command::new(TAGLINE);
+    command.env_remove("TAGLINE_CLUSTER").args(words(MESSY_LOAD));
+    let (report, success) = report(command.args(words("--workers 2 --tasks 6 --audit")));
+
+    assert!(success, "{:#}", report["violations"]);
+    assert!(report["rows"].as_object().unwrap().values().all(|count| count.as_u64() > Some(0)));
+    assert!(report["audited"].as_u64() > Some(0));
+    assert!(["per_second", "p50_ms", "p99_ms"].iter().all(|it| report[it].as_f64() > Some(0.0)));
+}
+
+#[test]
+fn the_benchmark_fails_a_job_that_keeps_other_rules() {
+    let cluster =
+        cluster_running("job start billing --param attribution=1m --param lateness=500ms");
+    let (report, success) =
+        report(cluster.cli().command().args(words(MESSY_LOAD)).args(["--seed", "1"]));
+
+    assert!(!success);
+    assert_eq!(report["violations"]["examples"][0]["rule"], "outcome");
+}
+
+#[test]
+fn one_process_judges_all_that_two_others_send() {
+    let job = "job start billing --partitions 3 --param attribution=1s --param lateness=500ms";
+    let cluster = cluster_running(job);
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
+    let share = |index| {
+        let mut command = cluster.cli().command();
+        command.args(words(&format!("{MESSY_LOAD} --seed 2 --start-at {start} --share {index}/2")));
+        command
+    };
+    let senders = [1, 2].map(|index| share(index).spawn().unwrap());
+    let (report, success) = report(&mut share(0));
+
+    assert!(senders.map(|mut sender| sender.wait().unwrap().success()) == [true; 2]);
+    assert!(success, "{:#}", report["violations"]);
+}
