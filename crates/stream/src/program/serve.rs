@@ -18,6 +18,9 @@ use crate::{Definition, Worker};
 /// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
 const REPORTS: usize = 1024;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A thread to which nothing has happened for so long wakes only once in [`QUIET_STRIDE`] ticks.
+const QUIET: Duration = Duration::from_millis(500);
+const QUIET_STRIDE: u32 = 5;
 
 type Reports = mpsc::Sender<(TaskId, TaskReport)>;
 
@@ -120,12 +123,17 @@ async fn drive(
         }
     };
     let start = Instant::now();
+    let mut quiet_at = Duration::ZERO;
     while let Ok(has_changed) = duties.has_changed() {
+        let now = start.elapsed();
+        if has_changed || session.has_events() {
+            quiet_at = now + QUIET;
+        }
+        transport.set_stride(if now < quiet_at { 1 } else { QUIET_STRIDE });
         if has_changed {
             let duties = duties.borrow_and_update().clone();
             worker.assign(&mut session, &duties);
         }
-        let now = start.elapsed();
         while let Some(event) = session.poll_event() {
             worker.handle_event(now, &mut session, &event);
         }
@@ -137,7 +145,11 @@ async fn drive(
         }
         match is_busy {
             true => transport.exchange_now(&mut session).await,
-            false => transport.exchange(&mut session).await,
+            false => tokio::select! {
+                biased;
+                () = transport.exchange(&mut session) => {}
+                Ok(()) = duties.changed() => duties.mark_changed(),
+            },
         }
     }
 }
