@@ -1,5 +1,6 @@
 //! The control plane and the command line, on real processes.
 
+mod job_commands;
 mod jobs;
 mod nodes;
 mod raw_log;

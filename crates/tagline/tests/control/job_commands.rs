@@ -1,0 +1,47 @@
+use tagline_control::Phase;
+use tagline_control::status::Status;
+use tagline_testbed::cluster::{Layout, LocalCluster, Process};
+
+use crate::rig::{TAGLINE, connect, status_when};
+
+fn all_run(status: &Status) -> bool {
+    status.tasks.len() == 6 && status.tasks.iter().all(|task| task.report.phase == Phase::Running)
+}
+
+#[tokio::test]
+async fn a_paused_workers_tasks_are_taken_over_and_it_gets_a_share_again_when_it_wakes() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let admin = connect(&cluster).await;
+    cluster.cli().run(&["job", "start", "billing", "--tasks", "6", "--standbys", "1"]).unwrap();
+    let before = status_when(&admin, "the job runs", all_run).await;
+    let id = before.tasks[0].worker;
+    let worker = before.nodes.iter().find(|node| Some(node.id) == id.map(|it| it.0)).unwrap();
+    let share = |status: &Status| status.tasks.iter().filter(|task| task.worker == id).count();
+
+    Process::new(worker.pid).pause().unwrap();
+    let after = status_when(&admin, "it is replaced", |it| all_run(it) && share(it) == 0).await;
+    assert!(after.tasks[0].report.instance > before.tasks[0].report.instance);
+
+    Process::new(worker.pid).resume().unwrap();
+    status_when(&admin, "it has its share", |it| all_run(it) && share(it) == 3).await;
+}
+
+#[test]
+fn a_stopped_job_resumes_as_it_was_and_must_be_removed_to_change() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    let refusal = |line| run(line).unwrap_err().to_string();
+    assert!(refusal("job start billing --param speed=9").contains("no parameter speed"));
+    run("job start billing --tasks 6 --param lateness=1s").unwrap();
+    assert!(refusal("stream delete clicks").contains("in use by job billing"));
+
+    run("job stop billing").unwrap();
+    assert!(run("job list").unwrap().contains("stopped"));
+    assert!(refusal("job start billing --param lateness=2s").contains("job remove billing"));
+    run("job start billing").unwrap();
+    assert!(run("job show billing").unwrap().contains("lateness=1s"));
+
+    run("job remove billing").unwrap();
+    assert!(refusal("job show billing").contains("no job named billing"));
+    run("job start billing --param lateness=2s").unwrap();
+}
