@@ -11,6 +11,8 @@ pub struct Node {
     pub address: String,
     /// The `HOST:PORT` that Kafka clients are told.
     pub kafka_address: String,
+    /// Its machine's name, to tell which workers are beside it.
+    pub host: String,
     /// Processes on one rack are expected to fail together.
     pub rack: String,
     /// Its process id.
@@ -48,7 +50,7 @@ pub struct Worker {
     pub name: String,
     /// Drawn at random when the process starts.
     pub incarnation: u64,
-    /// Where it runs, for people to read: nobody connects to a worker.
+    /// Its machine's name. There is no port, since nobody connects to a worker.
     pub address: String,
     /// Processes on one rack are expected to fail together.
     pub rack: String,

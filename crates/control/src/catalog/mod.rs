@@ -35,11 +35,13 @@ pub struct Settings {
     pub default_partitions: u32,
     /// How long a log node must be silent before its replicas are rebuilt on other nodes.
     pub heal_after_ms: u64,
+    /// Whether tasks are drawn to workers on the machine that should lead their home shard.
+    pub colocate: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { auto_create: false, default_partitions: 1, heal_after_ms: 30_000 }
+        Self { auto_create: false, default_partitions: 1, heal_after_ms: 30_000, colocate: true }
     }
 }
 

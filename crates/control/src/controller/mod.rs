@@ -8,6 +8,7 @@ mod duties;
 mod healing;
 mod liveness;
 mod placement;
+mod pool;
 mod scribe;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -111,7 +112,10 @@ impl Controller {
                 self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));
             })
         };
-        if matches!(edit, Edit::StartJob { .. } | Edit::StopJob(_) | Edit::RemoveJob(_)) {
+        if matches!(
+            edit,
+            Edit::StartJob { .. } | Edit::StopJob(_) | Edit::RemoveJob(_) | Edit::Configure(_)
+        ) {
             self.place_at = Some(now);
         }
         let version = self.scribe.ahead().version;
@@ -176,8 +180,10 @@ impl Controller {
         if self.place_at.is_some_and(|at| at <= now) {
             self.place(now);
         }
-        let step = self.healer.handle_tick(now, self.scribe.ahead());
-        self.scribe.stage(step);
+        if let Some(step) = self.healer.handle_tick(now, self.scribe.ahead()) {
+            self.scribe.stage([step]);
+            self.place_at = Some(now);
+        }
     }
 
     /// Notes that the oldest unsaved [`Draft`] has been saved.

@@ -4,19 +4,25 @@
 //! else waits until workers have stopped coming and going: standbys are replaced, on other racks,
 //! and load is evened out. A task is only moved to a worker that already follows its state, and
 //! only if that narrows the gap between the two, so a balanced cluster stays as it is.
+//!
+//! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
+//! workers there may carry up to half as much again as the mean.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tagline_log::ShardId;
+
 use super::liveness::{Liveness, Standing};
+use super::pool::Pool;
 use crate::{Catalog, Change, Job, TaskId, WorkerId};
 
 /// When workers start together, the first must not get everything.
 const GATHER: Duration = Duration::from_millis(200);
 /// A move goes ahead after this long even if its target has not caught up.
 const WARM_UP_LIMIT: Duration = Duration::from_secs(60);
-/// How many tasks of a job may be warming up on other workers at once.
+/// How many tasks may be warming up on other workers at once.
 const MOVES_AT_ONCE: usize = 64;
 
 /// What placing needs to know.
@@ -39,11 +45,47 @@ pub(crate) struct Placer {
 /// A task and its workers, as they will be.
 struct Seat {
     task: TaskId,
+    home: ShardId,
     weight: u64,
     worker: Option<WorkerId>,
     /// Whether it needs a new claim.
     moved: bool,
     standbys: Vec<WorkerId>,
+}
+
+/// For each shard, the workers on its preferred leader's machine, and the most that they may carry.
+struct Nearness {
+    workers: BTreeMap<ShardId, Vec<WorkerId>>,
+    cap: u64,
+}
+
+impl Nearness {
+    /// Nobody is near anything if all of `candidates` are on one machine.
+    fn new(catalog: &Catalog, candidates: &[WorkerId], total_weight: u64) -> Self {
+        let mut hosts: BTreeMap<&str, Vec<WorkerId>> = BTreeMap::new();
+        candidates
+            .iter()
+            .for_each(|&id| hosts.entry(&catalog.workers[&id].address).or_default().push(id));
+        let shards = catalog.shards.iter().filter(|_| catalog.settings.colocate && hosts.len() > 1);
+        let workers = shards.filter_map(|(&shard, place)| {
+            let leader = catalog.nodes.get(place.replicas.first()?)?;
+            Some((shard, hosts.get(leader.host.as_str())?.clone()))
+        });
+        let count = candidates.len().max(1) as u64;
+        let cap = (total_weight * 3 / 2 / count).max(total_weight.div_ceil(count));
+        Self { workers: workers.collect(), cap }
+    }
+
+    fn is_near(&self, seat: &Seat, worker: WorkerId) -> bool {
+        self.workers.get(&seat.home).is_some_and(|near| near.contains(&worker))
+    }
+
+    /// The least loaded worker near the task's home, if it has room for the task.
+    fn best(&self, seat: &Seat, pool: &Pool) -> Option<WorkerId> {
+        let lightest =
+            self.workers.get(&seat.home)?.iter().copied().min_by_key(|&it| pool.load(it));
+        lightest.filter(|&it| pool.load(it) + seat.weight <= self.cap)
+    }
 }
 
 impl Scene<'_> {
@@ -85,6 +127,7 @@ impl Scene<'_> {
             let standbys = now.iter().flat_map(|it| &it.standbys).copied();
             Seat {
                 task,
+                home: plan.home,
                 weight: plan.weight.max(1).into(),
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
@@ -116,14 +159,16 @@ impl Placer {
                 *loads.entry(bound_for).or_default() += seat.weight;
             }
         }
+        let total_weight = jobs.iter().flat_map(|(_, seats)| seats).map(|seat| seat.weight).sum();
         for (job, seats) in &mut jobs {
             let candidates = scene.candidates(job);
+            let near = Nearness::new(scene.catalog, &candidates, total_weight);
             let mut pool = Pool::new(&candidates, &mut loads);
             let starting = seats.iter().all(|it| !scene.catalog.assignments.contains_key(&it.task));
-            self.seat_orphans(scene, seats, &mut pool);
+            self.seat_orphans(scene, seats, &near, &mut pool);
             self.finish_moves(scene, seats);
             if scene.calm {
-                self.start_moves(scene, seats, &mut pool);
+                self.start_moves(scene, seats, &near, &mut pool);
             }
             if scene.calm || starting {
                 self.choose_standbys(scene, seats, &candidates, job.plan.standbys as usize);
@@ -133,14 +178,26 @@ impl Placer {
         seats.filter_map(|seat| seat.into_change(scene.catalog)).collect()
     }
 
-    fn seat_orphans(&mut self, scene: &Scene, seats: &mut [Seat], pool: &mut Pool) {
-        for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
-            self.moves.remove(&seat.task);
-            let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
-            let standby = standbys.min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)));
-            if let Some(worker) = standby.or_else(|| pool.lightest_first().next()) {
-                pool.shift(worker, seat.weight as i64);
-                seat.give_to(worker);
+    fn seat_orphans(
+        &mut self,
+        scene: &Scene,
+        seats: &mut [Seat],
+        near: &Nearness,
+        pool: &mut Pool,
+    ) {
+        // Tasks that have a reason to be somewhere choose first.
+        for anywhere in [false, true] {
+            for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
+                self.moves.remove(&seat.task);
+                let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
+                let chosen = standbys
+                    .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
+                    .or_else(|| near.best(seat, pool))
+                    .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
+                if let Some(worker) = chosen {
+                    pool.shift(worker, seat.weight as i64);
+                    seat.give_to(worker);
+                }
             }
         }
     }
@@ -156,33 +213,55 @@ impl Placer {
         }
     }
 
-    fn start_moves(&mut self, scene: &Scene, seats: &mut [Seat], pool: &mut Pool) {
-        let mut movable: BTreeMap<WorkerId, Vec<&mut Seat>> = BTreeMap::new();
-        let mut under_way = 0;
+    fn start_moves(&mut self, scene: &Scene, seats: &[Seat], near: &Nearness, pool: &mut Pool) {
+        let mut movable: BTreeMap<WorkerId, Vec<&Seat>> = BTreeMap::new();
         for seat in seats {
-            match seat.worker {
-                _ if self.moves.contains_key(&seat.task) => under_way += 1,
-                Some(worker) if !seat.moved => movable.entry(worker).or_default().push(seat),
-                _ => {}
+            let is_still = !seat.moved && !self.moves.contains_key(&seat.task);
+            let Some(from) = seat.worker.filter(|&it| is_still && pool.contains(it)) else {
+                continue;
+            };
+            let is_better = |&to: &WorkerId| {
+                !near.is_near(seat, from) || pool.load(to) + seat.weight < pool.load(from)
+            };
+            match near.best(seat, pool).filter(is_better) {
+                Some(to) if self.has_room() => self.start_move(scene, seat, from, to, pool),
+                _ => movable.entry(from).or_default().push(seat),
             }
         }
-        for _ in under_way..MOVES_AT_ONCE {
+        while self.has_room() {
             let Some(to) = pool.lightest_first().next() else { return };
             let gap = |from| pool.load(from) - pool.load(to);
             let mut givers = pool.lightest_first().rev().take_while(|&from| gap(from) > 1);
             let choice = givers.find_map(|from| {
-                let seats = movable.get(&from)?.iter().enumerate();
-                let helpful = seats.filter(|(_, seat)| seat.weight < gap(from));
-                let (at, _) = helpful.min_by_key(|(_, seat)| !seat.standbys.contains(&to))?;
+                let is_near = |seat| near.is_near(seat, from);
+                let helpful = movable.get(&from)?.iter().enumerate().filter(|&(_, &seat)| {
+                    seat.weight < gap(from) && (!is_near(seat) || pool.load(from) > near.cap)
+                });
+                let (at, _) =
+                    helpful.min_by_key(|&(_, &it)| (is_near(it), !it.standbys.contains(&to)))?;
                 Some((from, at))
             });
             drop(givers);
             let Some((from, at)) = choice else { return };
-            let seat = movable.entry(from).or_default().remove(at);
-            pool.shift(from, -(seat.weight as i64));
-            pool.shift(to, seat.weight as i64);
-            self.moves.insert(seat.task, (to, scene.now));
+            self.start_move(scene, movable.entry(from).or_default().remove(at), from, to, pool);
         }
+    }
+
+    fn has_room(&self) -> bool {
+        self.moves.len() < MOVES_AT_ONCE
+    }
+
+    fn start_move(
+        &mut self,
+        scene: &Scene,
+        seat: &Seat,
+        from: WorkerId,
+        to: WorkerId,
+        pool: &mut Pool,
+    ) {
+        pool.shift(from, -(seat.weight as i64));
+        pool.shift(to, seat.weight as i64);
+        self.moves.insert(seat.task, (to, scene.now));
     }
 
     fn choose_standbys(&self, scene: &Scene, seats: &mut [Seat], all: &[WorkerId], wanted: usize) {
@@ -227,39 +306,5 @@ impl Seat {
         }
         let changed = catalog.assignments.get(&self.task)?.standbys != self.standbys;
         changed.then_some(Change::Standbys(self.task, self.standbys))
-    }
-}
-
-/// Some workers, kept in order of load. Equal loads keep the order in which they were given.
-struct Pool<'a> {
-    loads: &'a mut BTreeMap<WorkerId, u64>,
-    ranks: BTreeMap<WorkerId, usize>,
-    order: BTreeSet<(u64, usize, WorkerId)>,
-}
-
-impl<'a> Pool<'a> {
-    fn new(workers: &[WorkerId], loads: &'a mut BTreeMap<WorkerId, u64>) -> Self {
-        let ranks: BTreeMap<_, _> = workers.iter().copied().zip(0..).collect();
-        let order = ranks.iter().map(|(&id, &rank)| (*loads.entry(id).or_default(), rank, id));
-        Self { order: order.collect(), loads, ranks }
-    }
-
-    fn contains(&self, worker: WorkerId) -> bool {
-        self.ranks.contains_key(&worker)
-    }
-
-    fn load(&self, worker: WorkerId) -> u64 {
-        self.loads[&worker]
-    }
-
-    fn lightest_first(&self) -> impl DoubleEndedIterator<Item = WorkerId> {
-        self.order.iter().map(|&(.., worker)| worker)
-    }
-
-    fn shift(&mut self, worker: WorkerId, by: i64) {
-        let (rank, load) = (self.ranks[&worker], self.loads.entry(worker).or_default());
-        self.order.remove(&(*load, rank, worker));
-        *load = load.saturating_add_signed(by);
-        self.order.insert((*load, rank, worker));
     }
 }

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
-use tagline_control::{Edit, Plan};
+use tagline_control::{Edit, Plan, Settings};
+use tagline_log::ShardId;
 
 use crate::world::{World, millis, plan};
 
@@ -201,4 +202,57 @@ fn a_thousand_workers_lose_a_tenth_and_settle_on_a_bounded_number_of_beats() {
     let beats = world.beats;
     world.run(millis(2000));
     assert!(world.beats - beats <= 10_000);
+}
+
+/// Eight workers on machines of their own, six of them beside log nodes, and 48 tasks at home on
+/// these shards in turn. Shard `s` is led by node `s + 1`, on the machine of worker `s`.
+fn on_machines(homes: &[u16], colocate: bool) -> World {
+    let mut world = World::new(0);
+    for at in 0..8 {
+        world.add_worker();
+        world.workers[at].worker.address = format!("host-{}", at + 1);
+    }
+    world.edit(Edit::Configure(Settings { colocate, ..Settings::default() })).unwrap();
+    let mut plan = plan(48, 1);
+    plan.tasks.iter_mut().zip(homes.iter().cycle()).for_each(|(it, &home)| it.home = ShardId(home));
+    world.start(plan).unwrap();
+    world.run(millis(1000));
+    world
+}
+
+fn count_at_home(world: &World) -> usize {
+    let tasks = &world.catalog.job("count").unwrap().plan.tasks;
+    let at_home = |at| {
+        let running = world.running(at).into_iter();
+        running.filter(|task| usize::from(tasks[task.index as usize].home.0) % 6 == at).count()
+    };
+    (0..6).map(at_home).sum()
+}
+
+#[test]
+fn tasks_sit_beside_their_leaders_up_to_half_again_the_mean_load() {
+    let mut world = on_machines(&[1, 2], true);
+    assert_eq!(world.loads(), [5, 9, 9, 5, 5, 5, 5, 5]);
+    assert_eq!(count_at_home(&world), 18);
+    let entries = world.log.len();
+    world.run(millis(30_000));
+    assert_eq!(world.log.len(), entries);
+}
+
+#[test]
+fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
+    let mut world = on_machines(&[1, 2, 3, 4, 5, 6], false);
+    assert_eq!(world.loads(), [6; 8]);
+    world.edit(Edit::Configure(Settings::default())).unwrap();
+    world.run(millis(10_000));
+    assert_eq!(count_at_home(&world), 48);
+
+    world.restart(2);
+    world.workers[2].worker.address = "host-3".into();
+    world.run(millis(10_000));
+    assert_eq!(count_at_home(&world), 48);
+
+    world.edit(Edit::Configure(Settings { colocate: false, ..Settings::default() })).unwrap();
+    world.run(millis(10_000));
+    assert_eq!(world.loads(), [6; 8]);
 }

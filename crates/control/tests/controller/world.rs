@@ -61,7 +61,12 @@ impl World {
         let founder = |id: u32| format!("{id}=host:{id}@rack-{}", id % 3).parse().unwrap();
         let founders: Vec<Founder> = (1..=6).map(founder).collect();
         let topology = genesis(&founders, 11, 3).unwrap();
-        let node = |it: Founder| (it.id, Node { rack: it.rack, ..Node::at(&it.address) });
+        let node = |it: Founder| {
+            (
+                it.id,
+                Node { rack: it.rack, host: format!("host-{}", it.id), ..Node::at(&it.address) },
+            )
+        };
         let first = Catalog::founded("test", &topology, Settings::default());
         let mut world = Self {
             now: Duration::ZERO,

@@ -178,6 +178,7 @@ impl Serve {
             kafka_address: self.advertise_kafka.clone().unwrap_or_else(|| address.clone()),
             address,
             rack: self.rack.clone().or(founder.map(|it| it.rack.clone())).unwrap_or_default(),
+            host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir)?.display().to_string(),
         })

@@ -25,6 +25,9 @@ pub struct Changes {
     /// How long a log node must be silent before its replicas are rebuilt elsewhere [at first: 30s]
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     heal_after: Option<Duration>,
+    /// Whether tasks are drawn to the machine that leads their home shard [at first: true]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    colocate: Option<bool>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -40,6 +43,7 @@ impl Changes {
             auto_create: self.auto_create.unwrap_or(old.auto_create),
             default_partitions: self.default_partitions.unwrap_or(old.default_partitions),
             heal_after_ms: self.heal_after.map_or(old.heal_after_ms, |it| it.as_millis() as u64),
+            colocate: self.colocate.unwrap_or(old.colocate),
         };
         if new != old {
             admin.edit(Edit::Configure(new.clone())).await?;
