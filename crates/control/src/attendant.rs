@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_log::protocol::{self as log, Inquiry};
-use tagline_log::{CallId, Event, NodeId, Session, ShardId, Transport};
+use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
@@ -62,13 +62,14 @@ impl Attendant {
     /// Attends on a connection of its own, until `reports` closes. Run it on a thread that nothing
     /// blocks: a worker that is silent for a third of a second is replaced.
     pub async fn attend(
-        addresses: &str,
+        contact: impl Into<Contact>,
         worker: Worker,
         duties: watch::Sender<Duties>,
         mut reports: mpsc::Receiver<(TaskId, TaskReport)>,
     ) {
+        let contact = contact.into();
         let (mut transport, mut session) = loop {
-            match Transport::connect(addresses).await {
+            match Transport::connect(contact.clone()).await {
                 Ok(connected) => break connected,
                 Err(error) => tracing::warn!(%error, "waiting for the cluster"),
             }

@@ -231,6 +231,9 @@ pub enum Refusal {
     /// The shard has as many tags as it can keep track of.
     #[error("the shard has too many tags; spread them over more shards")]
     TooManyTags,
+    /// The client is a visitor, and its pass does not allow this.
+    #[error("this login has no right to that")]
+    Forbidden,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

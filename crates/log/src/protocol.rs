@@ -84,6 +84,8 @@ pub enum End {
     Moved(Option<NodeId>),
     /// Slices that the subscription has not had are gone.
     Trimmed(Tag),
+    /// The client is a visitor, and its pass does not allow this.
+    Forbidden,
 }
 
 /// A question to one node rather than to a shard.

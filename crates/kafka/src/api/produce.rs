@@ -191,7 +191,7 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
         Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
-        Failure::Refused(Refusal::TooManyTags) => PolicyViolation,
+        Failure::Refused(Refusal::TooManyTags | Refusal::Forbidden) => PolicyViolation,
     };
     Complaint::new(code, failure)
 }

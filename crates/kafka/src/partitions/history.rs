@@ -98,5 +98,5 @@ async fn scan<T>(
         Ok(None)
     };
     let read = tokio::time::timeout(PATIENCE, reading).await.map_err(|_| NotLeaderOrFollower)?;
-    read.map_err(|ReadError::Trimmed(_)| OffsetOutOfRange)
+    read.map_err(|_: ReadError| OffsetOutOfRange)
 }

@@ -13,7 +13,7 @@ use super::task::{Errand, Receipt, Task};
 use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec};
 use crate::protocol::{Inquiry, Reply};
 use crate::{
-    Answer, Command, ConnectError, Failure, Fence, Item, MAX_RECORD_BYTES, Mark, NodeId,
+    Answer, Command, ConnectError, Contact, Failure, Fence, Item, MAX_RECORD_BYTES, Mark, NodeId,
     NodeStatus, Operation, Position, Published, Query, Record, RecordError, Refusal, Seek, ShardId,
     Slice, Stamp, Tag, TagInfo, Topology, Transport,
 };
@@ -51,8 +51,8 @@ pub struct Client {
 
 impl Client {
     /// Connects through any node's `HOST:PORT`, or the first that answers of several with commas.
-    pub async fn connect(addresses: &str) -> Result<Self, ConnectError> {
-        let (transport, session) = Transport::connect(addresses).await?;
+    pub async fn connect(contact: impl Into<Contact>) -> Result<Self, ConnectError> {
+        let (transport, session) = Transport::connect(contact).await?;
         Ok(Self::spawn(transport, session))
     }
 

@@ -83,6 +83,9 @@ pub enum ReadError {
     /// A read never skips.
     #[error("slices of tag {0} were trimmed before they were read")]
     Trimmed(Tag),
+    /// The client is a visitor, and its pass does not allow this.
+    #[error("this login has no right to read that")]
+    Forbidden,
 }
 
 pub(super) struct Merge {

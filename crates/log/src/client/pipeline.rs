@@ -165,7 +165,10 @@ impl Pipeline {
             Refusal::NotLeader(_) | Refusal::Busy | Refusal::OutOfOrder => false,
             // Only the shard's state can say what became of a doubtful run, so wait for room.
             Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,
-            Refusal::Replaced | Refusal::ForeignTag(_) | Refusal::TooManyTags => true,
+            Refusal::Replaced
+            | Refusal::ForeignTag(_)
+            | Refusal::TooManyTags
+            | Refusal::Forbidden => true,
         }
     }
 

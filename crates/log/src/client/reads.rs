@@ -79,6 +79,10 @@ impl Session {
                 merge.failure = Some(ReadError::Trimmed(tag));
                 false
             }
+            End::Forbidden => {
+                merge.failure = Some(ReadError::Forbidden);
+                false
+            }
         };
         self.resubscribe(read, shard, at_once);
         self.review(read);

@@ -1,6 +1,7 @@
 //! A node's one port: telling clients, peers and other protocols apart, and reading what they send.
 //! Whatever is wrong with a connection closes that connection, with a logged reason.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,11 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::driver::Arrival;
 use super::frame::MAGIC;
-use super::link::{GREETING_TIME, Greeting, Hello, Input, Stream};
+use super::guard::{ADMISSION_TIME, Guard};
+use super::link::{Greeting, Hello, Input, Stream};
+use super::strangers::{Stranger, Strangers};
+use super::{Foreign, Pass, Screened, Socket};
+use crate::protocol::Request;
 use crate::store::Identity;
 use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
 
@@ -18,16 +23,14 @@ use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_RECORD_BYTES;
 /// What all clients together may have in large frames that are still arriving.
 const ARRIVING_BYTES: usize = 256 << 20;
-const MAX_HELLO_BYTES: usize = 1024;
-/// How many connections may be open that have not yet said what they are.
-const MAX_STRANGERS: usize = 8192;
 /// Some clients of other protocols connect long before they speak.
 const SILENCE_TIME: Duration = Duration::from_secs(600);
 
 pub(super) struct Door {
     pub identity: Identity,
     pub topology: watch::Receiver<Topology>,
-    pub foreign: mpsc::Sender<std::net::TcpStream>,
+    pub foreign: mpsc::Sender<Foreign>,
+    pub guard: Option<Guard>,
     pub arrivals: mpsc::Sender<Arrival>,
     pub budget: Semaphore,
 }
@@ -38,9 +41,8 @@ impl Door {
     }
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let strangers = Arc::new(Semaphore::new(MAX_STRANGERS));
+        let strangers = Strangers::new(self.guard.is_some());
         loop {
-            let place = Arc::clone(&strangers).acquire_owned().await.expect("never closed");
             let (socket, from) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -49,44 +51,64 @@ impl Door {
                     continue;
                 }
             };
+            let Some(stranger) = strangers.seat(from.ip()).await else {
+                tracing::debug!(%from, "closed a connection: its host has too many not let in");
+                continue;
+            };
             let door = Arc::clone(&self);
             tokio::spawn(async move {
-                if let Err(error) = door.admit(socket, from).await {
+                if let Err(error) = door.admit(socket, from, stranger).await {
                     report(&from, &error);
                 }
-                drop(place);
             });
         }
     }
 
     /// Passes a connection on to where it belongs.
-    async fn admit(&self, socket: TcpStream, from: SocketAddr) -> Result<(), WireError> {
+    async fn admit(
+        &self,
+        socket: TcpStream,
+        from: SocketAddr,
+        stranger: Stranger,
+    ) -> Result<(), WireError> {
+        socket.set_nodelay(true)?;
         let mut first = [0];
-        let peeked = tokio::time::timeout(SILENCE_TIME, socket.peek(&mut first)).await;
+        let patience = if self.guard.is_some() { ADMISSION_TIME } else { SILENCE_TIME };
+        let peeked = tokio::time::timeout(patience, socket.peek(&mut first)).await;
         if peeked.map_err(|_| WireError::Stalled)?? == 0 {
             return Ok(());
         }
-        if first[0] != MAGIC[0] {
-            return self.foreign.try_send(socket.into_std()?).map_err(|_| WireError::Magic);
+        let (socket, first_byte, is_member) = match &self.guard {
+            Some(guard) => guard.unwrap(socket, first[0]).await?,
+            None => (Socket::plain(socket), first[0], true),
+        };
+        if first_byte != MAGIC[0] {
+            let foreign = Foreign { socket: socket.let_loose()?, first_byte, from, stranger };
+            return self.foreign.try_send(foreign).map_err(|_| WireError::Magic);
         }
-        let mut stream = Stream::tcp(socket)?;
-        let greeted =
-            tokio::time::timeout(GREETING_TIME, stream.be_greeted::<Hello>(MAX_HELLO_BYTES)).await;
-        let hello = match greeted.unwrap_or(Err(WireError::Stalled)) {
+        let mut stream = Stream::accepted(socket)?;
+        let hello = match stream.be_hailed().await {
             // Our preamble lets the other side say which versions met.
             Err(error @ WireError::Version(_)) => {
                 return stream.greet(&Greeting::Welcome).await.and(Err(error));
             }
             other => other?,
         };
-        let greeting = self.greeting(&hello);
+        let vetted = match &self.guard {
+            Some(guard) if !is_member => guard.vet(&hello, from).await.map(Some),
+            _ => Ok(None),
+        };
+        let (greeting, pass) = match vetted {
+            Ok(pass) => (self.greeting(&hello), pass),
+            Err(reason) => (Greeting::Refused(reason), None),
+        };
         stream.greet(&greeting).await?;
         match (greeting, hello.from) {
             (Greeting::Welcome, Some((peer, route))) => {
                 drop(self.arrivals.send(Arrival::Peer(peer, route, stream)).await)
             }
             (Greeting::Welcome, None) => {
-                drop(self.arrivals.send(Arrival::Client(stream, from.to_string())).await)
+                drop(self.arrivals.send(Arrival::Client(stream, from.to_string(), pass)).await)
             }
             (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
             (Greeting::Introduction { .. }, _) => {}
@@ -106,13 +128,42 @@ impl Door {
     }
 
     /// Reads a client's requests until that fails.
-    pub async fn listen_to_client(&self, connection: ConnectionId, mut input: Input) -> WireError {
+    pub async fn listen_to_client(
+        &self,
+        connection: ConnectionId,
+        mut input: Input,
+        pass: Option<Pass>,
+    ) -> WireError {
+        if let Some(Pass { screen, revoked }) = pass {
+            return tokio::select! {
+                biased;
+                () = revoked => WireError::Revoked,
+                Err(error) = self.listen_to_visitor(connection, input, screen) => error,
+            };
+        }
         loop {
             match input.frame(MAX_REQUEST_BYTES, Some(&self.budget)).await {
                 Ok(requests) => {
                     drop(self.arrivals.send(Arrival::Requests(connection, requests)).await)
                 }
                 Err(error) => return error,
+            }
+        }
+    }
+
+    async fn listen_to_visitor(
+        &self,
+        connection: ConnectionId,
+        mut input: Input,
+        mut screen: impl FnMut(Request) -> Screened,
+    ) -> Result<Infallible, WireError> {
+        loop {
+            for request in input.frame(MAX_REQUEST_BYTES, Some(&self.budget)).await? {
+                let arrival = match screen(request) {
+                    Screened::Passed(request) => Arrival::Requests(connection, vec![request]),
+                    Screened::Answered(response) => Arrival::OwnerResponse(connection, response),
+                };
+                drop(self.arrivals.send(arrival).await);
             }
         }
     }

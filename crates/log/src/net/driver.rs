@@ -12,13 +12,15 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::door::{Door, report};
+use super::guard::Guard;
 use super::lanes::Lanes;
 use super::link::{Link, Stream};
 use super::peers::Peers;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
-    ConnectionId, Envelope, Node, NodeId, Now, Output, Question, Route, ShardId, TICK, Topology,
+    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Question, Route,
+    ShardId, TICK, Topology,
 };
 
 /// Frames that may wait for the loop.
@@ -38,15 +40,18 @@ pub(super) struct Wiring {
     pub offers: watch::Receiver<Topology>,
     pub topology: watch::Sender<Topology>,
     pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
-    pub foreign: mpsc::Sender<std::net::TcpStream>,
+    pub foreign: mpsc::Sender<Foreign>,
+    pub guard: Option<Guard>,
+    pub credentials: Credentials,
     pub questions: mpsc::Sender<Question>,
 }
 
 pub(super) enum Arrival {
-    /// A greeted client, and where it comes from.
-    Client(Stream, String),
+    /// A greeted client, where it comes from, and its pass if it is a visitor.
+    Client(Stream, String, Option<Pass>),
     Requests(ConnectionId, Vec<Request>),
-    OwnerReply(ConnectionId, RequestId, Option<Bytes>),
+    /// What the node's owner says to a client.
+    OwnerResponse(ConnectionId, Response),
     Disconnected(ConnectionId),
     Peer(NodeId, Route, Stream),
     Envelopes(NodeId, Vec<Envelope>),
@@ -93,18 +98,23 @@ impl Driver {
             identity: wiring.identity.clone(),
             topology: wiring.topology.subscribe(),
             foreign: wiring.foreign.clone(),
+            guard: wiring.guard.clone(),
             arrivals: arrivals_in.clone(),
             budget: Door::budget(),
         });
         tokio::spawn(Arc::clone(&door).accept(listener));
         tokio::spawn(async move {
             while let Some(stream) = local.recv().await {
-                drop(arrivals_in.send(Arrival::Client(stream, "this process".into())).await);
+                drop(arrivals_in.send(Arrival::Client(stream, "this process".into(), None)).await);
             }
         });
         Ok(Self {
             node,
-            peers: Peers::new(wiring.identity.clone(), door.arrivals.clone()),
+            peers: Peers::new(
+                wiring.identity.clone(),
+                wiring.credentials.clone(),
+                door.arrivals.clone(),
+            ),
             wiring,
             door,
             arrivals,
@@ -152,7 +162,7 @@ impl Driver {
 
     fn handle(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Client(stream, from) => self.welcome(stream, from),
+            Arrival::Client(stream, from, pass) => self.welcome(stream, from, pass),
             Arrival::Requests(connection, requests) => {
                 let Some(client) = self.clients.get(&connection) else { return };
                 let outcome = requests
@@ -163,9 +173,7 @@ impl Driver {
                     self.disconnect(connection);
                 }
             }
-            Arrival::OwnerReply(connection, id, reply) => {
-                self.respond(connection, &Response::Reply(id, Reply::Owner(reply)));
-            }
+            Arrival::OwnerResponse(connection, response) => self.respond(connection, &response),
             Arrival::Disconnected(connection) => self.disconnect(connection),
             Arrival::Peer(peer, route, stream) => self.peers.adopt(peer, route, stream),
             Arrival::Envelopes(peer, envelopes) => {
@@ -184,7 +192,7 @@ impl Driver {
         self.peers.handle_tick();
     }
 
-    fn welcome(&mut self, Stream { input, output }: Stream, from: String) {
+    fn welcome(&mut self, Stream { input, output }: Stream, from: String, pass: Option<Pass>) {
         if self.clients.len() >= MAX_CLIENTS {
             return tracing::warn!(from, reason = "too many clients", "closed a connection");
         }
@@ -195,7 +203,7 @@ impl Driver {
             let error = tokio::select! {
                 biased;
                 error = backlog.drain_into(output) => error,
-                error = door.listen_to_client(connection, input) => error,
+                error = door.listen_to_client(connection, input, pass) => error,
             };
             report(&name, &error);
             drop(door.arrivals.send(Arrival::Disconnected(connection)).await);
@@ -265,7 +273,8 @@ impl Driver {
         }
         let arrivals = self.door.arrivals.clone();
         client.questions.spawn(async move {
-            drop(arrivals.send(Arrival::OwnerReply(connection, id, answer.await.ok())).await);
+            let response = Response::Reply(id, Reply::Owner(answer.await.ok()));
+            drop(arrivals.send(Arrival::OwnerResponse(connection, response)).await);
         });
     }
 

@@ -54,6 +54,15 @@ pub enum WireError {
     /// The other side stopped halfway.
     #[error("the other side is too slow")]
     Stalled,
+    /// The node is secured, and the other side did not begin with TLS.
+    #[error("the other side speaks plain text, and this node only TLS")]
+    PlainText,
+    /// The two sides do not trust each other's certificates, or one of them has no TLS.
+    #[error("the TLS handshake failed: {0}")]
+    Handshake(io::Error),
+    /// The node's owner has taken a visitor's pass back.
+    #[error("its pass was revoked")]
+    Revoked,
 }
 
 pub(super) fn preamble() -> Vec<u8> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -12,23 +13,27 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::frame::{Decoder, Encoder, WireError, preamble};
-use crate::{NodeId, Route, Topology};
+use super::socket::{Layers, Socket};
+use crate::{Credentials, NodeId, Route, Topology};
 
 /// The largest frame that a node sends: a shard's state, or a window and a record of slices.
 pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
 /// How long connecting and greeting may take.
-pub(super) const GREETING_TIME: Duration = Duration::from_secs(5);
+const GREETING_TIME: Duration = Duration::from_secs(5);
+const MAX_HELLO_BYTES: usize = 1024;
 
 pub(super) type Input = Decoder<Box<dyn AsyncRead + Send + Unpin>>;
 pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 
 /// The first message of whoever connects.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
     pub to: Option<(String, NodeId)>,
     /// Set if it is a node that will send peer messages.
     pub from: Option<(NodeId, Route)>,
+    /// Set if it is a visitor to a secured cluster.
+    pub login: Option<Bytes>,
 }
 
 /// A node's answer to a [`Hello`].
@@ -61,28 +66,44 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn tcp(socket: TcpStream) -> Result<Self, WireError> {
-        socket.set_nodelay(true)?;
+    fn tcp(socket: TcpStream) -> Self {
         let (input, output) = socket.into_split();
-        Ok(Self { input: Decoder::new(Box::new(input)), output: Box::new(output) })
+        Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
+    }
+
+    fn split(both: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        let (input, output) = tokio::io::split(both);
+        Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
+    }
+
+    pub fn accepted(Socket(layers): Socket) -> Result<Self, WireError> {
+        Ok(match layers {
+            Layers::Plain(wire) => Self::tcp(wire.into_tcp()?),
+            Layers::Tls(stream) => Self::split(stream),
+        })
     }
 
     /// The two ends of a connection within one process.
     pub fn pair() -> (Self, Self) {
         const CAPACITY: usize = 4 << 20;
-        let end = |end: tokio::io::DuplexStream| {
-            let (input, output) = tokio::io::split(end);
-            Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
-        };
         let (near, far) = tokio::io::duplex(CAPACITY);
-        (end(near), end(far))
+        (Self::split(near), Self::split(far))
     }
 
     /// Connects to a node and greets it.
-    pub async fn dial(address: &str, hello: &Hello) -> Result<(Self, Greeting), ConnectError> {
+    pub async fn dial(
+        address: &str,
+        hello: &Hello,
+        credentials: &Credentials,
+    ) -> Result<(Self, Greeting), ConnectError> {
         let dial = async {
-            let mut stream = Self::tcp(TcpStream::connect(address).await?)?;
-            stream.greet(hello).await?;
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            let mut stream = match credentials.secure(socket) {
+                Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
+                Err(socket) => Self::tcp(socket),
+            };
+            stream.greet(&Hello { login: credentials.login.clone(), ..hello.clone() }).await?;
             let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
             Ok((stream, greeting))
         };
@@ -96,13 +117,17 @@ impl Stream {
     pub async fn greet(&mut self, message: &impl Serialize) -> Result<(), WireError> {
         let mut encoder = Encoder::default();
         encoder.push(message);
-        Ok(self.output.write_all(&[preamble(), encoder.take()].concat()).await?)
+        self.output.write_all(&[preamble(), encoder.take()].concat()).await?;
+        Ok(self.output.flush().await?)
     }
 
-    pub async fn be_greeted<M: DeserializeOwned>(
-        &mut self,
-        max_bytes: usize,
-    ) -> Result<M, WireError> {
+    /// Reads the first message of whoever connected.
+    pub async fn be_hailed(&mut self) -> Result<Hello, WireError> {
+        let hello = tokio::time::timeout(GREETING_TIME, self.be_greeted(MAX_HELLO_BYTES));
+        hello.await.unwrap_or(Err(WireError::Stalled))
+    }
+
+    async fn be_greeted<M: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<M, WireError> {
         self.input.preamble().await?;
         self.input.frame(max_bytes, None).await?.pop().ok_or(WireError::Malformed)
     }
@@ -170,7 +195,7 @@ impl Backlog {
     /// Writes until the connection fails.
     pub async fn drain_into(mut self, mut output: Output) -> WireError {
         while let Some(chunk) = self.chunks.recv().await {
-            if let Err(error) = output.write_all(&chunk).await {
+            if let Err(error) = output.write_all(&chunk).await.and(output.flush().await) {
                 return error.into();
             }
             self.bytes.fetch_sub(chunk.len(), Relaxed);

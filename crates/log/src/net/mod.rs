@@ -3,14 +3,24 @@
 mod door;
 mod driver;
 mod frame;
+mod guard;
 mod lanes;
 mod link;
 mod peers;
 mod server;
+mod socket;
+mod strangers;
+mod tls;
 mod transport;
+mod visitor;
 
 pub use door::MAX_REQUEST_BYTES;
 pub use frame::WireError;
+pub use guard::ADMISSION_TIME;
 pub use link::ConnectError;
 pub use server::{Question, Server, ServerConfig};
+pub use socket::Socket;
+pub use strangers::{MAX_STRANGERS_PER_HOST, Stranger};
+pub use tls::*;
 pub use transport::{Transport, discover};
+pub use visitor::*;

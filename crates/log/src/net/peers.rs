@@ -13,7 +13,7 @@ use super::door::report;
 use super::driver::Arrival;
 use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use crate::store::Identity;
-use crate::{Envelope, NodeId, Route, Topology};
+use crate::{Credentials, Envelope, NodeId, Route, Topology, WireError};
 
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The pause after a failed attempt to connect.
@@ -26,6 +26,7 @@ const DEAF_TICKS: u64 = 150;
 
 pub(super) struct Peers {
     identity: Identity,
+    credentials: Credentials,
     arrivals: mpsc::Sender<Arrival>,
     /// Each link, with the tick at which we dialled it if it was we who did.
     links: BTreeMap<(NodeId, Route), (Link, Option<u64>)>,
@@ -35,8 +36,19 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn new(identity: Identity, arrivals: mpsc::Sender<Arrival>) -> Self {
-        Self { identity, arrivals, links: BTreeMap::new(), unanswered: BTreeMap::new(), ticks: 0 }
+    pub fn new(
+        identity: Identity,
+        credentials: Credentials,
+        arrivals: mpsc::Sender<Arrival>,
+    ) -> Self {
+        Self {
+            identity,
+            credentials,
+            arrivals,
+            links: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            ticks: 0,
+        }
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
@@ -82,11 +94,15 @@ impl Peers {
 
     fn dial(&self, peer: NodeId, route: Route, address: String) -> Link {
         let (Identity { cluster, node }, arrivals) = (self.identity.clone(), self.arrivals.clone());
-        let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)) };
+        let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)), login: None };
+        let credentials = self.credentials.clone();
         Link::spawn(|backlog| async move {
-            match Stream::dial(&address, &hello).await {
+            match Stream::dial(&address, &hello, &credentials).await {
                 Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
-                Err(error @ ConnectError::Refused(..)) => {
+                Err(
+                    error @ (ConnectError::Refused(..)
+                    | ConnectError::Unreachable(_, WireError::Handshake(_))),
+                ) => {
                     tracing::warn!(%error, "cannot reach a peer");
                     tokio::time::sleep(25 * REDIAL_TIME).await;
                 }

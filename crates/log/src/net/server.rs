@@ -1,7 +1,7 @@
 //! A running log node, as its owner sees it.
 
 use std::collections::BTreeMap;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -10,11 +10,12 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::driver::{Driver, Wiring, now};
+use super::guard::Guard;
 use super::transport::Shortcut;
 use crate::store::FileDisk;
 use crate::{
-    Client, ConnectionId, Node, NodeConfig, NodeId, Session, ShardId, StartError, Topology,
-    Transport,
+    Client, ConnectionId, Credentials, Foreign, Membership, Node, NodeConfig, NodeId, Session,
+    ShardId, StartError, Topology, Transport, Visitor,
 };
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -27,6 +28,8 @@ pub struct ServerConfig {
     pub dir: PathBuf,
     /// Where peers and clients connect, whatever protocol they speak.
     pub listener: TcpListener,
+    /// If given, the node speaks only TLS, and trusts only other members.
+    pub membership: Option<Membership>,
     /// The rest.
     pub node: NodeConfig,
 }
@@ -51,7 +54,9 @@ pub struct Server {
     topology: watch::Receiver<Topology>,
     leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     failure: watch::Receiver<Option<String>>,
-    foreign: Option<mpsc::Receiver<TcpStream>>,
+    credentials: Credentials,
+    foreign: Option<mpsc::Receiver<Foreign>>,
+    visitors: Option<mpsc::Receiver<Visitor>>,
     questions: Option<mpsc::Receiver<Question>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
@@ -59,7 +64,7 @@ pub struct Server {
 impl Server {
     /// Recovers the node from its folder, which blocks, and starts it.
     pub fn start(
-        ServerConfig { dir, listener, node: config }: ServerConfig,
+        ServerConfig { dir, listener, membership, node: config }: ServerConfig,
     ) -> Result<Self, StartError> {
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
@@ -74,6 +79,9 @@ impl Server {
         let (foreign_in, foreign) = mpsc::channel(OWNER_QUEUE);
         let (questions_in, questions) = mpsc::channel(OWNER_QUEUE);
         let (stop, stopped) = oneshot::channel();
+        let (visitors_in, visitors) = mpsc::channel(OWNER_QUEUE);
+        let credentials = membership.as_ref().map(Membership::credentials).unwrap_or_default();
+        let guard = membership.map(|it| Guard::start(it, visitors_in)).transpose()?;
         let wiring = Wiring {
             identity: identity.clone(),
             started,
@@ -81,6 +89,8 @@ impl Server {
             topology: topology_in,
             leading: leading_in,
             foreign: foreign_in,
+            guard,
+            credentials: credentials.clone(),
             questions: questions_in,
         };
 
@@ -107,7 +117,9 @@ impl Server {
             topology,
             leading,
             failure,
+            credentials,
             foreign: Some(foreign),
+            visitors: Some(visitors),
             questions: Some(questions),
             running: Some((stop, thread)),
         })
@@ -122,6 +134,7 @@ impl Server {
     pub fn session(&self) -> (Transport, Session) {
         let (mut transport, session) =
             Transport::new(self.cluster.clone(), self.topology.borrow().clone());
+        transport.credentials = self.credentials.clone();
         transport.set_shortcut(self.shortcut.clone());
         (transport, session)
     }
@@ -147,9 +160,14 @@ impl Server {
         self.leading.clone()
     }
 
-    /// Connections that speak another protocol, non-blocking and with nothing read. Given once.
-    pub fn take_foreign_connections(&mut self) -> Option<mpsc::Receiver<TcpStream>> {
+    /// Connections that speak another protocol. Given once.
+    pub fn take_foreign_connections(&mut self) -> Option<mpsc::Receiver<Foreign>> {
         self.foreign.take()
+    }
+
+    /// Clients of a secured node that are not members. Given once.
+    pub fn take_visitors(&mut self) -> Option<mpsc::Receiver<Visitor>> {
+        self.visitors.take()
     }
 
     /// What clients [`ask`](Client::ask). Given once.

@@ -7,7 +7,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use super::link::{Backlog, ConnectError, Greeting, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use crate::protocol::Response;
-use crate::{NodeId, Session, TICK, Topology, Transmit, WireError};
+use crate::{Contact, Credentials, NodeId, Session, TICK, Topology, Transmit, WireError};
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
 const INBOX_FRAMES: usize = 256;
@@ -15,6 +15,7 @@ const INBOX_FRAMES: usize = 256;
 /// Carries one [`Session`]'s messages, over one connection to each node that it uses.
 pub struct Transport {
     cluster: String,
+    pub(super) credentials: Credentials,
     shortcut: Option<Shortcut>,
     /// Each link with its serial number, which tells its news from that of an earlier link.
     links: BTreeMap<NodeId, (u64, Link)>,
@@ -42,17 +43,27 @@ struct News {
 impl Transport {
     /// Learns the cluster's shape from any node's `HOST:PORT`, or from the first that answers of
     /// several with commas between.
-    pub async fn connect(addresses: &str) -> Result<(Self, Session), ConnectError> {
-        let (cluster, topology) = discover(addresses).await?;
-        Ok(Self::new(cluster, topology))
+    pub async fn connect(contact: impl Into<Contact>) -> Result<(Self, Session), ConnectError> {
+        let contact = contact.into();
+        let (cluster, topology) = discover(contact.clone()).await?;
+        let (transport, session) = Self::new(cluster, topology);
+        Ok((Self { credentials: contact.credentials, ..transport }, session))
     }
 
-    /// For a cluster whose name and shape are known already. Needs a tokio runtime.
+    /// For an unsecured cluster whose name and shape are known already. Needs a tokio runtime.
     pub fn new(cluster: String, topology: Topology) -> (Self, Session) {
         let (ticks, stride) = (timer(1), 1);
         let (links, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
-        let transport =
-            Self { cluster, shortcut: None, links, last_serial: 0, inbox, ticks, stride };
+        let transport = Self {
+            cluster,
+            credentials: Credentials::default(),
+            shortcut: None,
+            links,
+            last_serial: 0,
+            inbox,
+            ticks,
+            stride,
+        };
         (transport, Session::new(topology, rand::random()))
     }
 
@@ -143,7 +154,8 @@ impl Transport {
     fn open(&mut self, node: NodeId, address: Option<String>) {
         self.last_serial += 1;
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
-        let hello = Hello { to: Some((self.cluster.clone(), node)), from: None };
+        let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
+        let credentials = self.credentials.clone();
         let shortcut = self.shortcut.clone().filter(|shortcut| shortcut.node == node);
         let link = Link::spawn(|backlog| async move {
             let stream = match (shortcut, address) {
@@ -151,7 +163,7 @@ impl Transport {
                     let (near, far) = Stream::pair();
                     shortcut.door.send(far).ok().map(|()| near)
                 }
-                (None, Some(address)) => match Stream::dial(&address, &hello).await {
+                (None, Some(address)) => match Stream::dial(&address, &hello, &credentials).await {
                     Ok((stream, _)) => Some(stream),
                     Err(error) => {
                         tracing::debug!(%node, %error, "cannot connect");
@@ -200,11 +212,13 @@ async fn carry(
 
 /// The name and shape of the cluster, from the first to answer of some `HOST:PORT`s with commas
 /// between.
-pub async fn discover(addresses: &str) -> Result<(String, Topology), ConnectError> {
+pub async fn discover(contact: impl Into<Contact>) -> Result<(String, Topology), ConnectError> {
+    let Contact { addresses, credentials } = contact.into();
     let mut attempts = tokio::task::JoinSet::new();
     for address in addresses.split(',').map(|address| address.trim().to_owned()) {
+        let credentials = credentials.clone();
         attempts.spawn(async move {
-            match Stream::dial(&address, &Hello::default()).await?.1 {
+            match Stream::dial(&address, &Hello::default(), &credentials).await?.1 {
                 Greeting::Introduction { cluster, topology } => Ok((cluster, topology)),
                 _ => Err(ConnectError::Unreachable(address, WireError::Malformed)),
             }

@@ -63,6 +63,7 @@ impl Live {
                     *reading = subscribe(link, task, reading.feed, false);
                 }
                 Err(ReadError::Trimmed(tag)) => return Err(Fault::Lost(tag)),
+                Err(ReadError::Forbidden) => unreachable!("a worker is a member"),
             }
         }
         Ok(())

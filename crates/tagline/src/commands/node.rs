@@ -1,7 +1,7 @@
 //! `tagline node`: one log node, with its agent.
 
 use std::collections::BTreeMap;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tagline_control::{Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, g
 use tagline_kafka::{Door, Host};
 use tagline_log::protocol::Inquiry;
 use tagline_log::store::{Identity, StoreConfig};
-use tagline_log::{NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning, discover};
+use tagline_log::{Foreign, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning, discover};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -116,7 +116,8 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let identity = Identity { cluster: cluster.clone(), node: id };
     let config = NodeConfig { identity, topology, store: args.store(), tuning: Tuning::default() };
-    let mut server = Server::start(ServerConfig { dir: args.dir, listener, node: config })?;
+    let mut server =
+        Server::start(ServerConfig { dir: args.dir, listener, membership: None, node: config })?;
     tracing::info!(%id, cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
@@ -142,15 +143,10 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     Err(error)
 }
 
-async fn serve_kafka(host: Host, mut connections: mpsc::Receiver<TcpStream>) {
+async fn serve_kafka(host: Host, mut connections: mpsc::Receiver<Foreign>) {
     let door = Door::open(host);
-    while let Some(stream) = connections.recv().await {
-        // Each step fails only if the client has gone already.
-        if let (Ok(peer), Ok(())) = (stream.peer_addr(), stream.set_nodelay(true))
-            && let Ok(stream) = tokio::net::TcpStream::from_std(stream)
-        {
-            tokio::spawn(door.clone().serve(stream, peer.ip()));
-        }
+    while let Some(Foreign { socket, from, .. }) = connections.recv().await {
+        tokio::spawn(door.clone().serve(socket, from.ip()));
     }
 }
 

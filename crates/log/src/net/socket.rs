@@ -1,0 +1,135 @@
+//! An accepted connection, plain or encrypted, that can move to the runtime that will serve it.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
+
+use super::Membership;
+
+/// A connection that reads and writes plain text, whatever is on the wire. Flush it after writing.
+pub struct Socket(pub(super) Layers);
+
+pub(super) enum Layers {
+    Plain(Wire),
+    Tls(Box<TlsStream<Wire>>),
+}
+
+/// A TCP connection that belongs to whichever runtime first uses it after it was let loose.
+pub(super) struct Wire {
+    bound: Option<TcpStream>,
+    loose: Option<std::net::TcpStream>,
+}
+
+impl Socket {
+    pub(super) fn plain(socket: TcpStream) -> Self {
+        Self(Layers::Plain(Wire { bound: Some(socket), loose: None }))
+    }
+
+    /// Shakes hands, and waits for the first byte inside, which it leaves unread. Also says whether
+    /// the client is a member. The socket ends up loose.
+    pub(super) async fn secure(
+        socket: std::net::TcpStream,
+        membership: &Membership,
+    ) -> io::Result<(Self, u8, bool)> {
+        let wire = Wire { bound: None, loose: Some(socket) };
+        let (mut stream, is_member) = membership.accept(wire).await?;
+        let first = *stream.fill_buf().await?.first().ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok((Self(Layers::Tls(Box::new(stream))).let_loose()?, first, is_member))
+    }
+
+    /// Takes it out of the current runtime.
+    pub(super) fn let_loose(mut self) -> io::Result<Self> {
+        let wire = match &mut self.0 {
+            Layers::Plain(wire) => wire,
+            Layers::Tls(stream) => stream.get_mut().0,
+        };
+        if let Some(bound) = wire.bound.take() {
+            wire.loose = Some(bound.into_std()?);
+        }
+        Ok(self)
+    }
+}
+
+impl Wire {
+    fn bind(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(loose) = self.loose.take() {
+            self.bound = Some(TcpStream::from_std(loose)?);
+        }
+        self.bound.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    pub fn into_tcp(mut self) -> io::Result<TcpStream> {
+        self.bind()?;
+        Ok(self.bound.expect("just bound"))
+    }
+}
+
+/// Implements reading and writing for `$outer` by calling `$via!` with each method.
+macro_rules! forward_io {
+    ($outer:ty, $via:ident) => {
+        impl AsyncRead for $outer {
+            fn poll_read(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+                buffer: &mut ReadBuf<'_>,
+            ) -> Poll<io::Result<()>> {
+                $via!(self.poll_read(context, buffer))
+            }
+        }
+
+        impl AsyncWrite for $outer {
+            fn poll_write(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+                bytes: &[u8],
+            ) -> Poll<io::Result<usize>> {
+                $via!(self.poll_write(context, bytes))
+            }
+
+            fn poll_write_vectored(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+                slices: &[io::IoSlice<'_>],
+            ) -> Poll<io::Result<usize>> {
+                $via!(self.poll_write_vectored(context, slices))
+            }
+
+            fn is_write_vectored(&self) -> bool {
+                true
+            }
+
+            fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+                $via!(self.poll_flush(context))
+            }
+
+            fn poll_shutdown(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+            ) -> Poll<io::Result<()>> {
+                $via!(self.poll_shutdown(context))
+            }
+        }
+    };
+}
+
+macro_rules! via_tcp {
+    ($wire:ident.$method:ident $arguments:tt) => {
+        $wire.get_mut().bind()?.$method $arguments
+    };
+}
+
+macro_rules! via_layers {
+    ($socket:ident.$method:ident $arguments:tt) => {
+        match &mut $socket.get_mut().0 {
+            Layers::Plain(wire) => Pin::new(wire).$method $arguments,
+            Layers::Tls(stream) => Pin::new(stream).$method $arguments,
+        }
+    };
+}
+
+forward_io!(Wire, via_tcp);
+forward_io!(Socket, via_layers);
