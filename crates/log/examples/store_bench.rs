@@ -17,6 +17,9 @@ use rand::{RngExt, SeedableRng};
 use tagline_log::store::*;
 use tagline_log::{Mark, NodeId, ShardId, Stamp, TICK, Tag};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SHARD: ShardId = ShardId(1);
 /// What a record adds to its one slice.
 const HEADER_BYTES: usize = 20;
@@ -142,7 +145,7 @@ impl Node {
         let mut marks: Vec<_> =
             flows.iter().map(|it| vec![Mark::default(); it.tags as usize]).collect();
         let (mut latencies, mut slices, mut indexing) = (Vec::new(), 0, Duration::ZERO);
-        let (mut next_trim, mut peak_bytes) = (Duration::ZERO, 0);
+        let (mut next_trim, mut peak_bytes, mut applied) = (Duration::ZERO, 0, Vec::new());
         while self.started.elapsed() < time {
             let now = self.started.elapsed();
             for (kind, flow) in flows.iter().enumerate() {
@@ -170,13 +173,17 @@ impl Node {
                     *mark = Mark { stamp, count: 1, logged_ms: now.as_millis() as u64, ..*mark };
                     let end = (slice + 1) * (HEADER_BYTES + flow.slice_bytes);
                     let tag = Tag::local(SHARD, kind as u32, index);
-                    self.store.index(SHARD, self.applied, end - flow.slice_bytes..end, tag, *mark);
+                    applied.push((end - flow.slice_bytes..end, tag, *mark));
                     mark.offset += 1;
                     mark.bytes_before += flow.slice_bytes as u64;
                 }
+                let started = Instant::now();
+                for (within, tag, mark) in applied.drain(..) {
+                    self.store.index(SHARD, self.applied, within, tag, mark);
+                }
+                indexing += started.elapsed();
                 slices += flow.slices_per_entry as u32;
             }
-            indexing += synced_at.elapsed();
             if now >= next_trim {
                 next_trim += Duration::from_secs(1);
                 peak_bytes = peak_bytes.max(self.store.usage().disk_bytes);

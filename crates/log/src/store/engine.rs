@@ -12,7 +12,7 @@ use super::folder::Folder;
 use super::frame::Head;
 use super::item::Item;
 use super::job::{Outcome, Setback, Work};
-use super::page::{Pages, Place};
+use super::page::Pages;
 use super::reads::Reads;
 use super::replay::{self, Opened};
 use super::shard::{Gap, Shards};
@@ -188,11 +188,9 @@ impl Store {
         mark: Mark,
     ) {
         let shard = self.shards.admit(shard);
-        let entry = shard.log.entry(entry_index).expect("an indexed entry is in the log").place();
-        assert!(within.end <= entry.len as usize, "a slice is within its entry");
-        let offset = entry.offset + within.start as u32;
-        let item = Item { mark, place: Place { offset, len: within.len() as u32, ..entry } };
-        if shard.tails.entry(tag).or_default().index(item, self.config.block_slices) {
+        let entry = shard.log.entry(entry_index).expect("an indexed entry is in the log");
+        let tail = shard.tails.entry(tag).or_default();
+        if tail.index(Item { mark, place: entry.part(within) }, self.config.block_slices) {
             self.shards.items += 1;
         }
     }

@@ -3,6 +3,7 @@
 //! The same code applies a frame when it is queued and when it is replayed.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -31,7 +32,13 @@ pub(super) struct StoredEntry {
 
 impl StoredEntry {
     pub fn place(&self) -> Place {
-        Place::at(FileName::Segment, self.address, self.len)
+        self.part(0..self.len as usize)
+    }
+
+    #[inline]
+    pub fn part(&self, within: Range<usize>) -> Place {
+        assert!(within.end <= self.len as usize, "a slice is within its entry");
+        Place::at(FileName::Segment, self.address + within.start as u64, within.len() as u32)
     }
 }
 

@@ -27,6 +27,8 @@ pub(super) struct Tail {
     /// The run that is growing.
     open: Vec<Item>,
     open_is_imported: bool,
+    /// A guess at how long it will get, to save growing it step by step.
+    usual_len: u16,
     runs: Vec<Run>,
     /// How many of the first `runs` belong to the cut that is under way.
     cut_runs: usize,
@@ -34,7 +36,7 @@ pub(super) struct Tail {
 
 impl Tail {
     /// Adds a slice of an entry, and says whether it was new.
-    #[inline]
+    #[inline(always)]
     pub fn index(&mut self, item: Item, run_len: usize) -> bool {
         let is_new = item.stamp() > self.passed;
         if is_new {
@@ -52,11 +54,14 @@ impl Tail {
         self.push(item, true, run_len);
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, item: Item, is_imported: bool, run_len: usize) {
         if self.open.len() >= run_len || self.open_is_imported != is_imported {
             self.close();
             self.open_is_imported = is_imported;
+        }
+        if self.open.is_empty() {
+            self.open.reserve_exact(self.usual_len.into());
         }
         self.held = self.held.max(item.stamp());
         self.open.push(item);
@@ -64,6 +69,7 @@ impl Tail {
 
     fn close(&mut self) {
         if !self.open.is_empty() {
+            self.usual_len = self.open.len().next_power_of_two().try_into().unwrap_or(u16::MAX);
             let items = Arc::new(std::mem::take(&mut self.open));
             self.runs.push(Run { items, is_imported: self.open_is_imported });
         }
