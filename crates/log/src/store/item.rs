@@ -1,9 +1,10 @@
 //! The index's entry for one slice, and how a run of them is packed.
 //!
 //! An item is stored as eight differences from what the item before it predicts: a byte that says
-//! which are not zero, then those as varints. So a slice usually costs six to ten bytes.
+//! which are not zero, then those as varints. So a slice usually costs six to ten bytes,
+//! in memory as on disk.
 
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 
 use super::FileName;
 use super::page::Place;
@@ -48,37 +49,54 @@ fn predict(previous: Fields) -> Fields {
     [stamp, offset.wrapping_add(count), 1, logged_ms, peak_ms, past(bytes_before), past(address), 0]
 }
 
-/// Appends items whose bytes are all in segments, or all in tables.
-pub(super) fn encode<'a>(items: impl IntoIterator<Item = &'a Item>, output: &mut Vec<u8>) {
-    let mut expected = Fields::default();
-    for item in items {
-        let (fields, mask_at) = (item.fields(), output.len());
-        output.put_u8(0);
-        for (bit, (field, expected)) in fields.into_iter().zip(expected).enumerate() {
-            let mut difference = field.wrapping_sub(expected);
-            output[mask_at] |= u8::from(difference != 0) << bit;
+/// Packs items whose bytes are all in segments, or all in tables.
+#[derive(Default)]
+pub(super) struct Packer {
+    expected: Fields,
+}
+
+impl Packer {
+    #[inline]
+    pub fn push(&mut self, item: &Item, output: &mut Vec<u8>) {
+        let (fields, mask_at, mut mask) = (item.fields(), output.len(), 0);
+        output.push(0);
+        for (bit, (field, expected)) in fields.iter().zip(&self.expected).enumerate() {
+            let mut difference = field.wrapping_sub(*expected);
+            mask |= u8::from(difference != 0) << bit;
             while difference != 0 {
                 output.push(difference as u8 & 0x7F | u8::from(difference > 0x7F) << 7);
                 difference >>= 7;
             }
         }
-        expected = predict(fields);
+        output[mask_at] = mask;
+        self.expected = predict(fields);
+    }
+
+    /// The stamp of the last item, and the address at which its bytes end.
+    pub fn last(&self) -> (Stamp, u64) {
+        let [stamp, .., end_address, _] = self.expected;
+        (Stamp(stamp), end_address)
     }
 }
 
-/// The inverse of [`encode`].
-pub(super) fn decode(kind: fn(u32) -> FileName, mut input: &[u8]) -> Option<Vec<Item>> {
-    let (mut items, mut fields) = (Vec::with_capacity(input.len() / 4), Fields::default());
-    while let Ok(mask) = input.try_get_u8() {
-        for (bit, field) in fields.iter_mut().enumerate() {
-            if mask >> bit & 1 == 1 {
-                *field = field.wrapping_add(take_varint(&mut input)?);
-            }
+pub(super) fn pack(items: impl IntoIterator<Item = Item>, output: &mut Vec<u8>) {
+    let mut packer = Packer::default();
+    items.into_iter().for_each(|item| packer.push(&item, output));
+}
+
+/// The inverse of [`pack`].
+pub(super) fn unpack(kind: fn(u32) -> FileName, mut input: &[u8]) -> impl Iterator<Item = Item> {
+    let mut expected = Fields::default();
+    std::iter::from_fn(move || {
+        let (mut mask, mut fields) = (input.try_get_u8().ok()?, expected);
+        while mask != 0 {
+            let field = &mut fields[mask.trailing_zeros() as usize];
+            *field = field.wrapping_add(take_varint(&mut input)?);
+            mask &= mask - 1;
         }
-        items.push(Item::from_fields(kind, fields));
-        fields = predict(fields);
-    }
-    Some(items)
+        expected = predict(fields);
+        Some(Item::from_fields(kind, fields))
+    })
 }
 
 fn take_varint(input: &mut &[u8]) -> Option<u64> {
@@ -91,12 +109,6 @@ fn take_varint(input: &mut &[u8]) -> Option<u64> {
         }
     }
     None
-}
-
-/// The part of a run in stamp order that lies above `after` and at or below `through`.
-pub(super) fn between(items: &[Item], after: Stamp, through: Stamp) -> &[Item] {
-    let items = &items[items.partition_point(|item| item.stamp() <= after)..];
-    &items[..items.partition_point(|item| item.stamp() <= through)]
 }
 
 /// Whether reading this run where it lies would mostly read other tags' bytes.

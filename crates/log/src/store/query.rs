@@ -5,17 +5,18 @@
 //! read, and sources may overlap freely.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::item::Item;
+use super::item::{self, Item};
 use super::job::Setback;
 use super::page::{Pages, Place};
 use super::shard::Tenancy;
 use super::table::{Block, Section, Table};
+use super::tail::Run;
 use super::{FileName, Page};
 use crate::{Mark, Seek, ShardId, Slice, Stamp, Tag};
 
@@ -23,7 +24,7 @@ use crate::{Mark, Seek, ShardId, Slice, Stamp, Tag};
 pub(super) struct Snapshot {
     pub tenancy: Tenancy,
     /// Runs from memory, each with its tag and the stamp to start after.
-    pub runs: Vec<(Tag, Stamp, Arc<Vec<Item>>)>,
+    pub runs: Vec<(Tag, Stamp, Run)>,
     /// The tags to look for in tables, in order, each with the stamp to start after.
     pub filed: Vec<(Tag, Stamp)>,
     pub tables: Arc<Vec<Arc<Table>>>,
@@ -108,12 +109,13 @@ impl Snapshot {
     }
 }
 
-enum Source {
+enum Source<'a> {
     Section(Place),
     /// With its file, and the stamp to start after.
     Block(Block, FileName, Stamp),
-    /// With the index of the next item.
-    Run(Arc<Vec<Item>>, usize),
+    /// With the stamp to start after.
+    Run(&'a Run, Stamp),
+    Items(VecDeque<Item>),
 }
 
 /// A snapshot's items in order of stamp and tag, repeats included.
@@ -124,7 +126,7 @@ struct Merge<'a> {
     through: Stamp,
     /// Items that do not meet this are passed over.
     seek: Option<Seek>,
-    sources: Vec<Source>,
+    sources: Vec<Source<'a>>,
     /// For each source with anything left: the least that it could yield, and its index.
     heap: BinaryHeap<Reverse<(Stamp, Tag, usize)>>,
 }
@@ -134,8 +136,8 @@ impl<'a> Merge<'a> {
         let (sources, heap) = Default::default();
         let mut merge =
             Self { snapshot, pages, after, through: snapshot.through, seek, sources, heap };
-        for (tag, after, items) in &snapshot.runs {
-            merge.add_run(*tag, *after, items.clone());
+        for (tag, start, run) in snapshot.runs.iter().filter(|(.., run)| run.last > after) {
+            merge.add(run.first, *tag, Source::Run(run, *start));
         }
         for (table, section) in snapshot.sections().filter(|(_, section)| section.last > after) {
             merge.add(
@@ -147,7 +149,7 @@ impl<'a> Merge<'a> {
         merge
     }
 
-    fn add(&mut self, stamp: Stamp, tag: Tag, source: Source) {
+    fn add(&mut self, stamp: Stamp, tag: Tag, source: Source<'a>) {
         if stamp <= self.through {
             self.heap.push(Reverse((stamp, tag, self.sources.len())));
             self.sources.push(source);
@@ -158,10 +160,10 @@ impl<'a> Merge<'a> {
         mark.stamp > after.max(self.after) && self.seek.is_none_or(|seek| seek.is_met_by(mark))
     }
 
-    fn add_run(&mut self, tag: Tag, after: Stamp, items: Arc<Vec<Item>>) {
-        let next = items.partition_point(|item| !self.is_wanted(&item.mark, after));
-        if let Some(stamp) = items.get(next).map(Item::stamp) {
-            self.add(stamp, tag, Source::Run(items, next));
+    fn add_items(&mut self, tag: Tag, after: Stamp, items: impl Iterator<Item = Item>) {
+        let items: VecDeque<_> = items.skip_while(|it| !self.is_wanted(&it.mark, after)).collect();
+        if let Some(first) = items.front() {
+            self.add(first.stamp(), tag, Source::Items(items));
         }
     }
 
@@ -169,9 +171,8 @@ impl<'a> Merge<'a> {
         self.heap.peek().is_none_or(|top| top.0.0 > self.through)
     }
 
-    fn load<T>(&self, place: Place, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T, QueryError> {
-        let bytes = self.pages.fetch(&[place])?.pop().flatten();
-        bytes.as_deref().and_then(decode).ok_or(QueryError::Damaged(place.file))
+    fn load(&self, place: Place) -> Result<Bytes, QueryError> {
+        self.pages.fetch(&[place])?.pop().flatten().ok_or(QueryError::Damaged(place.file))
     }
 
     fn next(&mut self) -> Result<Option<(Tag, Item)>, QueryError> {
@@ -179,19 +180,23 @@ impl<'a> Merge<'a> {
             && let Some(Reverse((_, tag, index))) = self.heap.pop()
         {
             match &mut self.sources[index] {
-                Source::Run(items, next) => {
-                    let item = items[*next];
-                    *next += 1;
-                    self.heap.extend(items.get(*next).map(|it| Reverse((it.stamp(), tag, index))));
-                    return Ok(Some((tag, item)));
+                Source::Items(items) => {
+                    let item = items.pop_front();
+                    match items.front() {
+                        Some(next) => self.heap.push(Reverse((next.stamp(), tag, index))),
+                        None => items.shrink_to_fit(),
+                    }
+                    return Ok(item.map(|item| (tag, item)));
                 }
+                &mut Source::Run(run, after) => self.add_items(tag, after, run.items()),
                 &mut Source::Block(block, file, after) => {
-                    let items = self.load(block.place_in(file), |bytes| block.decode(bytes))?;
-                    self.add_run(tag, after, Arc::new(items));
+                    let packed = self.load(block.place_in(file))?;
+                    self.add_items(tag, after, item::unpack(block.kind(), &packed));
                 }
                 &mut Source::Section(place) => {
                     let filed = &self.snapshot.filed;
-                    for block in self.load(place, Section::decode)? {
+                    let blocks = Section::decode(&self.load(place)?);
+                    for block in blocks.ok_or(QueryError::Damaged(place.file))? {
                         if let Ok(found) = filed.binary_search_by_key(&block.tag, |it| it.0)
                             && self.is_wanted(&block.last, filed[found].1)
                         {

@@ -4,7 +4,6 @@
 
 use std::collections::VecDeque;
 
-use super::item;
 use super::job::Setback;
 use super::page::Pages;
 use super::query::{QueryError, Snapshot};
@@ -95,7 +94,10 @@ impl Question {
                 }
             }
             Self::Seek(tag, seek) => {
-                let in_memory = shard.tails.get(&tag).into_iter().flat_map(|tail| tail.firsts());
+                // A run in memory that starts too early rules out all that came before it.
+                let runs =
+                    shard.tails.get(&tag).map(|tail| tail.runs_between(Stamp::ZERO, Stamp::MAX));
+                let in_memory = runs.into_iter().flatten().filter_map(|run| run.items().next());
                 let too_early =
                     in_memory.filter(|it| !seek.is_met_by(&it.mark)).map(|it| it.stamp());
                 let start =
@@ -169,10 +171,8 @@ impl Store {
                 snapshot.filed.push((tag, after));
             }
             for run in tail.runs_between(after, through) {
-                if let Some(last) = item::between(&run, after, through).last() {
-                    needs = needs.max(WriteMark(last.place.end_address()));
-                    snapshot.runs.push((tag, after, run));
-                }
+                needs = needs.max(run.written);
+                snapshot.runs.push((tag, after, run));
             }
         }
         snapshot.filed.sort_unstable();

@@ -3,17 +3,19 @@
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
 //! slices are left out; damaged ones are left out and reported.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::FileName;
 use super::StoreConfig;
-use super::item::{self, Item};
+use super::item;
 use super::job::{Setback, synced};
 use super::page::{Pages, Place};
 use super::shard::{Tenancy, Trims};
 use super::table::{Block, Layout, Section, Table, TableBuilder};
+use super::tail::Run;
 use crate::{Stamp, Tag};
 
 /// How many steps' worth of slices are fetched together. Scattered slices share pages, so the
@@ -48,14 +50,14 @@ struct Piece {
 }
 
 enum Source {
-    Memory(Arc<Vec<Item>>),
+    Memory(Bytes),
     Table(Block, FileName),
 }
 
 pub(super) struct Rewrite {
     pub inputs: Vec<Input>,
     /// Each tag's runs are together.
-    runs: Vec<(Tenancy, Tag, Arc<Vec<Item>>)>,
+    runs: Vec<(Tenancy, Tag, Run)>,
     trims: Trims,
     step_bytes: u64,
     /// What is left to do, last first. Listed by the first step.
@@ -72,7 +74,7 @@ impl Rewrite {
     pub fn new(
         number: u32,
         inputs: Vec<Input>,
-        runs: Vec<(Tenancy, Tag, Arc<Vec<Item>>)>,
+        runs: Vec<(Tenancy, Tag, Run)>,
         trims: Trims,
         config: &StoreConfig,
     ) -> Self {
@@ -166,29 +168,23 @@ impl Rewrite {
 
     /// Rare tags gain most from being moved, and cost least. Tags that are being trimmed can wait.
     fn list_runs(&self, pages: &Pages) -> Vec<Piece> {
-        let (mut pieces, mut rare) = (Vec::new(), Vec::new());
-        for runs in self.runs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
-            let (tenancy, tag, _) = runs[0];
-            let mut total = 0;
-            for (.., items) in runs {
-                let (first, weight) = (items[0].stamp(), items.iter().map(Item::weight).sum());
-                let source = Source::Memory(items.clone());
-                pieces.push(Piece { tenancy, tag, first, weight, moves: false, source });
-                total += weight;
-            }
-            let is_kept = self.trims.of(tenancy, tag) == Stamp::ZERO;
-            if is_kept && runs.iter().any(|run| item::is_scattered(&run.2, pages.page_bytes)) {
-                rare.push((total, tenancy, tag));
+        let weigh = |runs: &[(_, _, Run)]| runs.iter().map(|(.., run)| run.weight).sum::<u64>();
+        let mut by_tag: Vec<_> = self.runs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).collect();
+        by_tag.sort_by_cached_key(|runs| weigh(runs));
+        let (mut pieces, mut budget) = (Vec::new(), weigh(&self.runs) / RARE_SHARE);
+        for runs in by_tag {
+            let (tenancy, tag, ref sample) = runs[0];
+            let trimmed = self.trims.of(tenancy, tag);
+            let moves = trimmed == Stamp::ZERO
+                && weigh(runs) <= budget
+                && item::is_scattered(&Vec::from_iter(sample.items()), pages.page_bytes);
+            budget -= if moves { weigh(runs) } else { 0 };
+            for (.., run) in runs.iter().filter(|(.., run)| run.last > trimmed) {
+                let (first, weight, source) =
+                    (run.first, run.weight, Source::Memory(run.packed.clone()));
+                pieces.push(Piece { tenancy, tag, first, weight, moves, source });
             }
         }
-        rare.sort_unstable();
-        let mut budget = pieces.iter().map(|piece| piece.weight).sum::<u64>() / RARE_SHARE;
-        let afford = |(weight, tenancy, tag)| {
-            budget = budget.checked_sub(weight)?;
-            Some((tenancy, tag))
-        };
-        let chosen: BTreeSet<_> = rare.into_iter().map_while(afford).collect();
-        pieces.iter_mut().for_each(|it| it.moves = chosen.contains(&(it.tenancy, it.tag)));
         pieces
     }
 
@@ -202,31 +198,38 @@ impl Rewrite {
         };
         let chosen: Vec<&Piece> = pieces.iter().rev().take_while(fits).collect();
         let runs = load_runs(pages, &chosen)?;
-        let live = |piece: &Piece, items| {
-            item::between(items, self.trims.of(piece.tenancy, piece.tag), Stamp::MAX)
+        let live = |piece: &Piece, packed| {
+            let kind = if let Source::Table(block, _) = piece.source {
+                block.kind()
+            } else {
+                FileName::Segment
+            };
+            let trimmed = self.trims.of(piece.tenancy, piece.tag);
+            item::unpack(kind, packed).skip_while(move |item| item.stamp() <= trimmed)
         };
-        let runs: Vec<_> = chosen
-            .iter()
-            .zip(&runs)
-            .map(|(it, run)| (*it, run.as_ref().map(|run| live(it, run))))
-            .collect();
-        let moving = runs.iter().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| *items);
+        let runs = || {
+            chosen
+                .iter()
+                .zip(&runs)
+                .map(|(&piece, run)| (piece, run.as_deref().map(|run| live(piece, run))))
+        };
+        let moving = runs().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| items);
         let places: Vec<Place> = moving.flatten().map(|item| item.place).collect();
         let mut fetched = pages.fetch(&places)?.into_iter();
 
-        for (piece @ &Piece { tenancy, tag, .. }, items) in runs {
+        for (piece @ &Piece { tenancy, tag, .. }, items) in runs() {
             let loss = |first: Stamp, through| Loss {
                 tenancy,
                 tags: tag..=tag,
                 after: first.previous(),
                 through,
             };
-            if let (None, Source::Table(block, _)) = (items, &piece.source) {
+            if let (None, Source::Table(block, _)) = (&items, &piece.source) {
                 self.losses.push(loss(block.first, block.last.stamp));
             }
             // One range for each block keeps the number of gaps small.
             let mut lost: Option<Loss> = None;
-            for &item in items.unwrap_or_default() {
+            for item in items.into_iter().flatten() {
                 if !piece.moves {
                     self.builder.push(tenancy, tag, item, None);
                 } else if let Some(data) = fetched.next().flatten() {
@@ -242,16 +245,16 @@ impl Rewrite {
     }
 }
 
-/// Each piece's items, or `None` if its block is damaged.
-fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Arc<Vec<Item>>>>, Setback> {
+/// Each piece's packed items, or `None` if its block is damaged.
+fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Bytes>>, Setback> {
     let place = |piece: &&Piece| match &piece.source {
         Source::Memory(_) => None,
         Source::Table(block, file) => Some(block.place_in(*file)),
     };
     let mut blocks = pages.fetch(&pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
     let load = |piece: &&Piece| match &piece.source {
-        Source::Memory(items) => Some(items.clone()),
-        Source::Table(block, _) => block.decode(&blocks.next().flatten()?).map(Arc::new),
+        Source::Memory(packed) => Some(packed.clone()),
+        Source::Table(..) => blocks.next().flatten(),
     };
     Ok(pieces.iter().map(load).collect())
 }

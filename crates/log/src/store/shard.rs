@@ -233,7 +233,7 @@ impl Shards {
             Head::Indexed { shard, tag, trimmed } => {
                 let shard = self.admit(shard);
                 let tail = shard.tails.entry(tag).or_default();
-                for item in item::decode(FileName::Segment, data).into_iter().flatten() {
+                for item in item::unpack(FileName::Segment, data) {
                     tail.index(item, run_len);
                 }
                 tail.streamed = tail.passed.max(trimmed);

@@ -108,9 +108,9 @@ impl Block {
         Place { file, offset: self.offset, len: self.len }
     }
 
-    pub fn decode(&self, bytes: &[u8]) -> Option<Vec<Item>> {
-        let kind = if self.layout == Layout::Moved { FileName::Table } else { FileName::Segment };
-        item::decode(kind, bytes).filter(|items| !items.is_empty())
+    /// The kind of file that its items point into.
+    pub fn kind(&self) -> fn(u32) -> FileName {
+        if self.layout == Layout::Moved { FileName::Table } else { FileName::Segment }
     }
 
     /// An estimate of the weight above `trimmed`. It is zero only if that is certain.
@@ -188,11 +188,11 @@ impl TableBuilder {
             }
         }
         let (offset, first, weight) = (self.offset(), self.items[0].stamp(), weigh(&self.items));
-        item::encode(&self.items, &mut self.pending);
+        let last = last.mark;
+        item::pack(self.items.drain(..), &mut self.pending);
         let len = self.offset() - offset;
-        self.blocks.push(Block { tag, first, last: last.mark, layout, weight, offset, len });
+        self.blocks.push(Block { tag, first, last, layout, weight, offset, len });
         self.table.weights.add(layout, weight);
-        self.items.clear();
     }
 
     fn end_section(&mut self) {

@@ -1,16 +1,53 @@
 //! One tag's newest items, which are in memory until a cut files them in a table.
 
-use std::sync::Arc;
+use bytes::Bytes;
 
-use super::item::{self, Item};
+use super::item::{self, Item, Packer};
+use super::{FileName, WriteMark};
 use crate::Stamp;
 
-/// Items in stamp order; never empty. Runs may overlap, since imports may.
+/// Packed items in stamp order; never none. Runs may overlap, since imports may.
 #[derive(Clone)]
 pub(super) struct Run {
-    pub items: Arc<Vec<Item>>,
+    pub packed: Bytes,
+    pub first: Stamp,
+    pub last: Stamp,
+    pub weight: u64,
+    /// Its slices can be read once this is synced.
+    pub written: WriteMark,
     /// Whether a replay of the stream finds these items by itself.
-    pub is_imported: bool,
+    is_imported: bool,
+}
+
+impl Run {
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        item::unpack(FileName::Segment, &self.packed)
+    }
+}
+
+/// The run that is growing.
+#[derive(Default)]
+struct OpenRun {
+    packed: Vec<u8>,
+    packer: Packer,
+    first: Stamp,
+    weight: u64,
+    len: u32,
+    is_imported: bool,
+}
+
+impl OpenRun {
+    fn to_run(&self) -> Option<Run> {
+        let (Self { first, weight, is_imported, .. }, (last, end)) = (self, self.packer.last());
+        (self.len > 0).then(|| Run {
+            packed: Bytes::copy_from_slice(&self.packed),
+            first: *first,
+            last,
+            weight: *weight,
+            written: WriteMark(end),
+            is_imported: *is_imported,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -24,11 +61,7 @@ pub(super) struct Tail {
     pub trimmed: Stamp,
     /// No table has a slice above this stamp.
     pub filed: Stamp,
-    /// The run that is growing.
-    open: Vec<Item>,
-    open_is_imported: bool,
-    /// A guess at how long it will get, to save growing it step by step.
-    usual_len: u16,
+    open: OpenRun,
     runs: Vec<Run>,
     /// How many of the first `runs` belong to the cut that is under way.
     cut_runs: usize,
@@ -36,7 +69,7 @@ pub(super) struct Tail {
 
 impl Tail {
     /// Adds a slice of an entry, and says whether it was new.
-    #[inline(always)]
+    #[inline]
     pub fn index(&mut self, item: Item, run_len: usize) -> bool {
         let is_new = item.stamp() > self.passed;
         if is_new {
@@ -48,7 +81,7 @@ impl Tail {
 
     /// Adds a slice that came from a peer.
     pub fn import(&mut self, item: Item, run_len: usize) {
-        if self.open.last().is_some_and(|last| last.stamp() >= item.stamp()) {
+        if self.open.packer.last().0 >= item.stamp() {
             self.close();
         }
         self.push(item, true, run_len);
@@ -56,22 +89,27 @@ impl Tail {
 
     #[inline(always)]
     fn push(&mut self, item: Item, is_imported: bool, run_len: usize) {
-        if self.open.len() >= run_len || self.open_is_imported != is_imported {
+        if self.open.len as usize >= run_len || self.open.is_imported != is_imported {
             self.close();
-            self.open_is_imported = is_imported;
         }
-        if self.open.is_empty() {
-            self.open.reserve_exact(self.usual_len.into());
+        let open = &mut self.open;
+        if open.len == 0 {
+            (open.first, open.is_imported) = (item.stamp(), is_imported);
         }
+        open.packer.push(&item, &mut open.packed);
+        open.len += 1;
+        open.weight += item.weight();
         self.held = self.held.max(item.stamp());
-        self.open.push(item);
     }
 
+    /// Keeps the buffer for the next run, unless the tag has gone quiet.
     fn close(&mut self) {
-        if !self.open.is_empty() {
-            self.usual_len = self.open.len().next_power_of_two().try_into().unwrap_or(u16::MAX);
-            let items = Arc::new(std::mem::take(&mut self.open));
-            self.runs.push(Run { items, is_imported: self.open_is_imported });
+        let run = self.open.to_run();
+        let mut packed = std::mem::take(&mut self.open).packed;
+        if let Some(run) = run {
+            self.runs.push(run);
+            packed.clear();
+            self.open.packed = packed;
         }
     }
 
@@ -80,35 +118,22 @@ impl Tail {
         self.passed = self.passed.max(through);
     }
 
+    /// The runs that may have something above `after` and at or below `through`.
+    pub fn runs_between(&self, after: Stamp, through: Stamp) -> impl Iterator<Item = Run> {
+        let overlaps = move |run: &Run| run.first <= through && run.last > after;
+        let closed = self.runs.iter().filter(move |run| overlaps(run)).cloned();
+        closed.chain(self.open.to_run().filter(overlaps))
+    }
+
     /// What a restart might not recover, packed; or `None` if it is sure to recover everything.
     pub fn unstreamed(&self) -> Option<Vec<u8>> {
         (self.passed > self.streamed).then(|| {
-            let closed = self.runs.iter().filter(|run| !run.is_imported).map(|run| &*run.items);
-            let indexed = closed.chain((!self.open_is_imported).then_some(&self.open));
-            let items = indexed.flat_map(|items| item::between(items, self.streamed, Stamp::MAX));
+            let runs: Vec<Run> = self.runs_between(self.streamed, Stamp::MAX).collect();
+            let indexed = runs.iter().filter(|run| !run.is_imported).flat_map(Run::items);
             let mut packed = Vec::new();
-            item::encode(items, &mut packed);
+            item::pack(indexed.filter(|item| item.stamp() > self.streamed), &mut packed);
             packed
         })
-    }
-
-    /// The first item of each run.
-    pub fn firsts(&self) -> impl Iterator<Item = &Item> {
-        self.runs.iter().map(|run| &run.items[0]).chain(self.open.first())
-    }
-
-    /// The runs that have anything above `after` and at or below `through`.
-    pub fn runs_between(
-        &self,
-        after: Stamp,
-        through: Stamp,
-    ) -> impl Iterator<Item = Arc<Vec<Item>>> {
-        let overlaps = move |items: &&Arc<Vec<Item>>| {
-            items[0].stamp() <= through && items[items.len() - 1].stamp() > after
-        };
-        let open = item::between(&self.open, after, through);
-        let open = (!open.is_empty()).then(|| Arc::new(open.to_vec()));
-        self.runs.iter().map(|run| &run.items).filter(overlaps).cloned().chain(open)
     }
 
     /// Sets aside everything in memory for a cut. It stays readable here meanwhile.
@@ -120,8 +145,8 @@ impl Tail {
 
     /// Forgets what the cut has filed.
     pub fn end_cut(&mut self) {
-        for run in self.runs.drain(..std::mem::take(&mut self.cut_runs)) {
-            self.filed = self.filed.max(run.items[run.items.len() - 1].stamp());
-        }
+        let filed = self.runs.drain(..std::mem::take(&mut self.cut_runs));
+        self.filed = filed.map(|run| run.last).fold(self.filed, Stamp::max);
+        self.runs.shrink_to_fit();
     }
 }

@@ -207,9 +207,7 @@ impl Store {
         let mut runs = Vec::new();
         for shard in self.shards.present.values_mut() {
             for (&tag, tail) in &mut shard.tails {
-                runs.extend(
-                    tail.begin_cut().iter().map(|it| (shard.tenancy, tag, it.items.clone())),
-                );
+                runs.extend(tail.begin_cut().iter().map(|it| (shard.tenancy, tag, it.clone())));
             }
         }
         let filing = (!runs.is_empty()).then(|| {
