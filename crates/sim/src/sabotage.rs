@@ -131,6 +131,10 @@ impl Saboteur {
 struct LyingDisk(MemoryDisk);
 
 impl Disk for LyingDisk {
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
+        self.0.allocate(file, len)
+    }
+
     fn sync(&self, file: FileName) -> io::Result<()> {
         if matches!(file, FileName::Segment(_)) { Ok(()) } else { self.0.sync(file) }
     }

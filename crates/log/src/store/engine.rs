@@ -270,6 +270,11 @@ impl Store {
         let work = (self.stream.poll(self.stream_limit(), &mut self.folder))
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
+            .or_else(|| {
+                self.folder
+                    .poll_blank(&self.config)
+                    .then_some(Work::Blank(self.config.segment_bytes))
+            })
             .or_else(|| self.poll_chore().map(Work::Chore))?;
         Some(Job { pages: self.pages.clone(), work })
     }
@@ -285,6 +290,7 @@ impl Store {
             Outcome::Written(batch, Err(Setback::NoRoom(_))) => self.stream.handle_refused(*batch),
             Outcome::Written(_, Err(Setback::Fatal(error))) => self.fail(&error),
             Outcome::Queried(query, result) => self.handle_query(*query, result),
+            Outcome::Blank(len) => self.folder.handle_blank_made(len),
             Outcome::Chore(chore, result) => self.handle_chore(chore, result),
         }
     }

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::blank::{BLANK, Blank};
 use super::{FileName, Space, StoreConfig};
 
 /// Spares are kept for about this many rounds of writing at the recent rate.
 const SPARE_ROUNDS: f64 = 40.0;
+/// A blank is kept while `demand` is at least this: a segment about every five seconds.
+const BLANK_DEMAND: f64 = 1.5;
 
 pub(super) struct Folder {
     lengths: BTreeMap<FileName, u64>,
@@ -19,6 +22,7 @@ pub(super) struct Folder {
     spare_bytes: u64,
     /// Segments started lately, each counting for less as the rounds go by.
     demand: f64,
+    blank: Blank,
     /// Files to delete.
     doomed: BTreeSet<FileName>,
 }
@@ -27,8 +31,19 @@ impl Folder {
     pub fn new(lengths: BTreeMap<FileName, u64>, free_bytes: u64) -> Self {
         let used_bytes: u64 = lengths.values().sum();
         let capacity_bytes = used_bytes.saturating_add(free_bytes);
-        let (spares, doomed) = Default::default();
-        Self { lengths, used_bytes, capacity_bytes, spares, spare_bytes: 0, demand: 0.0, doomed }
+        let (spares, mut doomed) = (BTreeSet::new(), BTreeSet::new());
+        doomed.extend(lengths.contains_key(&BLANK).then_some(BLANK));
+        let blank = if doomed.is_empty() { Blank::Absent } else { Blank::Busy };
+        Self {
+            lengths,
+            used_bytes,
+            capacity_bytes,
+            spares,
+            spare_bytes: 0,
+            demand: 0.0,
+            blank,
+            doomed,
+        }
     }
 
     pub fn len_of(&self, file: FileName) -> Option<u64> {
@@ -62,7 +77,7 @@ impl Folder {
     /// Notes a new segment, and returns the spare that is to be renamed to it, if there is one.
     pub fn start_segment(&mut self, file: FileName) -> Option<FileName> {
         self.demand += 1.0;
-        let spare = self.take_spare();
+        let spare = self.take_spare().or_else(|| self.take_blank());
         let len = spare.and_then(|spare| self.lengths.remove(&spare));
         self.lengths.insert(file, len.unwrap_or(0));
         spare
@@ -72,9 +87,55 @@ impl Folder {
         self.spares.pop_first().inspect(|spare| self.spare_bytes -= self.lengths[spare])
     }
 
+    fn take_blank(&mut self) -> Option<FileName> {
+        (self.blank == Blank::Ready).then(|| {
+            self.blank = Blank::Busy;
+            BLANK
+        })
+    }
+
+    fn wants_blank(&self, config: &StoreConfig) -> bool {
+        let free_bytes = self.free_bytes(config) + self.len_of(BLANK).unwrap_or(0);
+        let has_room = free_bytes > config.low_space_bytes + 2 * config.segment_bytes;
+        self.demand >= BLANK_DEMAND && has_room
+    }
+
+    /// Whether to make a blank now.
+    pub fn poll_blank(&mut self, config: &StoreConfig) -> bool {
+        let is_due =
+            self.blank == Blank::Absent && self.spares.is_empty() && self.wants_blank(config);
+        if is_due {
+            self.blank = Blank::Busy;
+        }
+        is_due
+    }
+
+    /// The stream can do without a blank, so a failure only puts off the next try.
+    pub fn handle_blank_made(&mut self, len: Option<u64>) {
+        self.blank = Blank::Ready;
+        match len {
+            Some(len) => self.grow(BLANK, len),
+            None => {
+                self.demand = 0.0;
+                self.doom_blank();
+            }
+        }
+    }
+
+    pub fn handle_blank_renamed(&mut self) {
+        self.blank = Blank::Absent;
+    }
+
+    fn doom_blank(&mut self) {
+        let blank = self.take_blank();
+        self.doomed.extend(blank);
+    }
+
     /// Gives up every file that is not needed.
     pub fn release(&mut self, is_needed: impl Fn(FileName) -> bool) {
-        for (&file, &len) in self.lengths.iter().filter(|&(&file, _)| !is_needed(file)) {
+        for (&file, &len) in
+            self.lengths.iter().filter(|&(&file, _)| file != BLANK && !is_needed(file))
+        {
             if !matches!(file, FileName::Segment(_)) {
                 self.doomed.insert(file);
             } else if !self.doomed.contains(&file) && self.spares.insert(file) {
@@ -94,6 +155,9 @@ impl Folder {
 
     pub fn handle_removed(&mut self, file: FileName) {
         self.doomed.remove(&file);
+        if file == BLANK {
+            self.blank = Blank::Absent;
+        }
         self.used_bytes -= self.lengths.remove(&file).unwrap_or(0);
     }
 
@@ -101,6 +165,9 @@ impl Folder {
     pub fn handle_measured(&mut self, disk_free_bytes: u64, config: &StoreConfig) {
         self.capacity_bytes = self.used_bytes.saturating_add(disk_free_bytes);
         self.demand *= 1.0 - 1.0 / SPARE_ROUNDS;
+        if !self.wants_blank(config) {
+            self.doom_blank();
+        }
         // A spare can only become a segment, so tables need room of their own.
         let margin = self.free_bytes(config).saturating_sub(config.low_space_bytes);
         let affordable = margin / config.segment_bytes.max(1);

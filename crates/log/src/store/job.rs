@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustix::io::Errno;
 
 use super::FileName;
+use super::blank;
 use super::manifest::Manifest;
 use super::page::Pages;
 use super::query::QueryError;
@@ -22,7 +23,7 @@ use super::table::{Table, Weights};
 pub enum Lane {
     /// Group commits. There is one at a time.
     Log,
-    /// Reads and seeks. There may be many at a time.
+    /// Reads, seeks, and the warming of a new file. There may be many at a time.
     Read,
     /// Everything else. There is one at a time.
     Background,
@@ -40,12 +41,16 @@ pub struct Done(pub(super) Outcome);
 pub(super) enum Work {
     Write(Box<Batch>),
     Query(Box<Query>),
+    /// Makes a blank of this length.
+    Blank(u64),
     Chore(Chore),
 }
 
 pub(super) enum Outcome {
     Written(Box<Batch>, Result<(), Setback>),
     Queried(Box<Query>, Result<Reply, QueryError>),
+    /// The blank's length, unless it could not be made.
+    Blank(Option<u64>),
     Chore(Chore, Result<(), Setback>),
 }
 
@@ -111,7 +116,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
             Work::Write(_) => Lane::Log,
-            Work::Query(_) => Lane::Read,
+            Work::Query(_) | Work::Blank(_) => Lane::Read,
             Work::Chore(_) => Lane::Background,
         }
     }
@@ -127,6 +132,7 @@ impl Job {
                 let result = query.run(&self.pages);
                 Outcome::Queried(query, result)
             }
+            Work::Blank(len) => Outcome::Blank(blank::make(&self.pages, len).ok().map(|()| len)),
             Work::Chore(mut chore) => {
                 let result = chore.run(&self.pages);
                 Outcome::Chore(chore, result)

@@ -16,6 +16,7 @@
 //! [`Store`] does no I/O after `open`, has no clock, and is deterministic. It hands out [`Job`]s,
 //! which its driver runs on any thread, in any order, and hands back.
 
+mod blank;
 mod config;
 mod disk;
 mod engine;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::blank::BLANK;
 use super::folder::Folder;
 use super::frame::{Head, Label, Standings};
 use super::job::{Setback, synced};
@@ -18,8 +19,8 @@ use super::{FileName, WriteMark};
 /// When the stream has been quiet for this long, an empty batch is written, as proof that the last
 /// real one was synced.
 const WITNESS_DELAY: Duration = Duration::from_millis(50);
-/// A small batch that makes its file longer is followed by this many pages of zeros. Syncing pages
-/// that already exist changes no metadata, and takes a third of the time.
+/// A small batch on pages never written before is followed by this many pages of zeros. Syncing pages
+/// that were written before changes no metadata, which is faster on most file systems.
 const GROWTH_PAGES: u32 = 64;
 
 /// Where a batch starts, or will.
@@ -39,6 +40,7 @@ pub(super) struct Batch {
     payload_bytes: usize,
     /// A file to rename, if this batch starts a segment.
     spare: Option<FileName>,
+    is_named: bool,
     zero_pages: u32,
     buffer: Vec<u8>,
 }
@@ -50,6 +52,8 @@ pub(super) struct Stream {
     next: Boundary,
     open: Option<Batch>,
     closed: VecDeque<Batch>,
+    /// How much of the file being written has been written before, if only with zeros.
+    prewritten_bytes: u64,
     is_writing: bool,
     is_refused: bool,
     /// Set after a full disk, until the next try is due.
@@ -80,6 +84,7 @@ impl Stream {
             next,
             open: None,
             closed: VecDeque::new(),
+            prewritten_bytes: 0,
             is_writing: false,
             is_refused: false,
             is_resting: false,
@@ -177,10 +182,13 @@ impl Stream {
         let mut batch = self.closed.pop_front()?;
         if batch.start.page == 0 && folder.len_of(batch.file()).is_none() {
             batch.spare = folder.start_segment(batch.file());
+            let reused = folder.len_of(batch.file()).filter(|_| batch.spare != Some(BLANK));
+            self.prewritten_bytes = reused.unwrap_or(0);
         }
         let end = batch.end_page(&self.pages);
-        let grows = Some(self.pages.start_of(end)) > folder.len_of(batch.file());
-        if grows && end - batch.start.page <= GROWTH_PAGES / 8 {
+        if self.pages.start_of(end) > self.prewritten_bytes
+            && end - batch.start.page <= GROWTH_PAGES / 8
+        {
             batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
         }
         batch.buffer = std::mem::take(&mut self.buffer);
@@ -190,7 +198,12 @@ impl Stream {
 
     pub fn handle_synced(&mut self, now: Duration, batch: Batch, folder: &mut Folder) {
         let end = batch.end_page(&self.pages);
-        folder.grow(batch.file(), self.pages.start_of(end + batch.zero_pages));
+        self.prewritten_bytes =
+            self.prewritten_bytes.max(self.pages.start_of(end + batch.zero_pages));
+        folder.grow(batch.file(), self.prewritten_bytes);
+        if batch.spare == Some(BLANK) {
+            folder.handle_blank_renamed();
+        }
         self.extents.insert(batch.start.segment, end);
         self.synced_bytes += self.pages.start_of(end - batch.start.page);
         self.syncs += 1;
@@ -209,8 +222,16 @@ impl Stream {
 impl Batch {
     fn new(start: Boundary, standings: Standings) -> Self {
         let (heads, frames, buffer) = Default::default();
-        let mut batch =
-            Self { start, heads, frames, payload_bytes: 0, spare: None, zero_pages: 0, buffer };
+        let mut batch = Self {
+            start,
+            heads,
+            frames,
+            payload_bytes: 0,
+            spare: None,
+            is_named: start.page > 0,
+            zero_pages: 0,
+            buffer,
+        };
         batch.push(&Head::RollCall(standings), Bytes::new());
         batch
     }
@@ -239,12 +260,12 @@ impl Batch {
     /// Writes and syncs the batch. It can be tried again after [`Setback::NoRoom`].
     pub fn write(&mut self, pages: &Pages) -> Result<(), Setback> {
         let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
-        if first == 0 {
+        if !self.is_named {
             match self.spare {
                 Some(spare) => pages.disk.rename(spare, file)?,
                 None => pages.disk.write(file, 0, &[])?,
             }
-            self.spare = None;
+            self.is_named = true;
             // The name is durable before any page is valid under it, so it is never given twice.
             synced(pages.disk.sync_names())?;
         }

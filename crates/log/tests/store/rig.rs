@@ -50,6 +50,9 @@ impl Disk for Metered {
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
         self.disk.write(file, offset, data)
     }
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
+        self.disk.allocate(file, len)
+    }
     fn sync(&self, file: FileName) -> io::Result<()> {
         self.disk.sync(file)
     }

@@ -133,6 +133,15 @@ impl Disk for FileDisk {
         self.file(file, true)?.write_all_at(data, offset)
     }
 
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(
+            &*self.file(file, true)?,
+            rustix::fs::FallocateFlags::empty(),
+            0,
+            len,
+        )?)
+    }
+
     fn sync(&self, file: FileName) -> io::Result<()> {
         let file = self.file(file, false)?;
         file.sync_data().inspect_err(|_| {

@@ -243,6 +243,11 @@ impl Disk for MemoryDisk {
         if part.len() < data.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
+        let end = self.0.lock().now.contents(file).map_or(0, |it| it.cached.len() as u64);
+        self.write(file, end, &vec![0; len.saturating_sub(end) as usize])
+    }
+
     fn sync(&self, file: FileName) -> io::Result<()> {
         let State { now, random, fail_next_sync, .. } = &mut *self.operate()?;
         let contents = now.contents(file)?;

@@ -61,6 +61,9 @@ pub trait Disk: Send + Sync {
     /// Writes all of `data`, creating the file if need be. A failure may have written a part.
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
 
+    /// Makes a file at least this long, with zeros, creating it if need be.
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;
+
     /// Makes the file's contents durable. After a failure, no later success means anything.
     fn sync(&self, file: FileName) -> io::Result<()>;
 
