@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::cuts::Cuts;
 use super::folder::Folder;
 use super::frame::Head;
 use super::item::Item;
@@ -57,6 +58,7 @@ pub struct Store {
     pub(super) shelf: Shelf,
     pub(super) folder: Folder,
     pub(super) reads: Reads,
+    pub(super) cuts: Cuts,
     pub(super) upkeep: Upkeep,
     pub(super) events: VecDeque<Event>,
     /// The time since the first tick.
@@ -82,7 +84,8 @@ impl Store {
             .iter()
             .flat_map(|(&id, it)| it.gaps.iter().map(move |gap| gap.report(id)));
         let mut store = Self {
-            upkeep: Upkeep::new(&manifest, weaker_copy, last_table.unwrap_or(0)),
+            cuts: Cuts::new(&manifest, weaker_copy),
+            upkeep: Upkeep::new(last_table.unwrap_or(0)),
             stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
             shelf: Shelf::default(),
             folder: Folder::new(files, free_bytes),
@@ -105,7 +108,7 @@ impl Store {
     fn write(&mut self, head: Head, data: Bytes) {
         let place = self.stream.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
-        self.upkeep.note_change();
+        self.cuts.note_change();
     }
 
     /// Adds consecutive entries to a shard's log, in place of any at or after the first's index.
@@ -127,7 +130,7 @@ impl Store {
     pub fn set_topology(&mut self, topology: Bytes) {
         self.write(Head::Topology, topology);
         // A roll call does not repeat it, so it should soon be in the manifest's two copies.
-        self.upkeep.hasten_cut();
+        self.cuts.hasten_cut();
     }
 
     /// Covers every write so far.
@@ -144,7 +147,7 @@ impl Store {
     /// slice up to there must have been indexed or imported. Later entries stay.
     pub fn checkpoint(&mut self, shard: ShardId, checkpoint: Checkpoint) {
         self.shards.admit(shard).log.set_checkpoint(checkpoint);
-        self.upkeep.note_change();
+        self.cuts.note_change();
     }
 
     /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
@@ -165,7 +168,7 @@ impl Store {
     /// Forgets everything of a shard. It may be created anew later.
     pub fn remove_shard(&mut self, shard: ShardId) {
         self.write(Head::Remove(shard), Bytes::new());
-        self.upkeep.hasten_cut();
+        self.cuts.hasten_cut();
     }
 
     /// Clears a shard's [`lost_through`](super::RecoveredShard::lost_through).
@@ -209,8 +212,8 @@ impl Store {
     pub fn mended(&mut self, shard: ShardId, tag: Tag, after: Stamp, through: Stamp) {
         if let Some(shard) = self.shards.present.get_mut(&shard) {
             let closed = shard.close_gaps(Gap { tag, after, through });
-            shard.mended.extend(closed.into_iter().map(|gap| (self.upkeep.next_cut(), gap)));
-            self.upkeep.note_change();
+            shard.mended.extend(closed.into_iter().map(|gap| (self.cuts.next_cut(), gap)));
+            self.cuts.note_change();
         }
     }
 
@@ -260,6 +263,7 @@ impl Store {
         self.stream.witness_if_quiet(self.now, || self.shards.standings());
         self.reads.wake(self.stream.synced);
         self.tick_upkeep(elapsed);
+        self.tick_cuts();
     }
 
     /// The next work to do. Call it until there is none, after anything else was called.

@@ -18,6 +18,7 @@
 
 mod blank;
 mod config;
+mod cuts;
 mod disk;
 mod engine;
 mod folder;

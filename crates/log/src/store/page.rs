@@ -41,6 +41,7 @@ impl Place {
     }
 
     /// The inverse of [`Place::address`], given the kind of file.
+    #[inline]
     pub fn at(kind: fn(u32) -> FileName, address: u64, len: u32) -> Self {
         Self { file: kind((address >> 32) as u32), offset: address as u32, len }
     }

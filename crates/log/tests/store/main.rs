@@ -2,7 +2,6 @@
 
 mod damage;
 mod files;
-mod history;
 mod model;
 mod reading;
 mod rig;

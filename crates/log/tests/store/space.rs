@@ -39,6 +39,28 @@ fn large_slices_that_stay_live_are_written_only_once() {
 }
 
 #[test]
+fn slices_that_outlive_their_neighbours_for_a_while_are_moved_about_once() {
+    let config = StoreConfig {
+        segment_bytes: 256 << 10,
+        cut_bytes: 512 << 10,
+        table_bytes: 512 << 10,
+        settle_time: Duration::from_secs(1),
+        ..StoreConfig::default()
+    };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    let record = [(tag(0), 20_000), (tag(1), 2000), (tag(2), 2000), (tag(3), 2000)];
+    for _ in 0..4000 {
+        rig.write(&record);
+        for ((tag, _), life) in record.into_iter().zip([50, 400, 1000, 2000]) {
+            rig.store.trim(SHARD, tag, Stamp(rig.applied.saturating_sub(life)));
+        }
+    }
+    let usage = rig.store.usage();
+    assert!(usage.rewritten_bytes < 4000 * 6000 * 5 / 4, "{usage:?}");
+    assert!(usage.disk_bytes < usage.written_bytes / 4, "{usage:?}");
+}
+
+#[test]
 fn a_trickle_of_writes_does_not_leave_a_file_for_every_cut() {
     let mut rig = Rig::on(&MemoryDisk::new(0));
     for _ in 0..200 {

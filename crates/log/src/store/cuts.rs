@@ -1,0 +1,270 @@
+//! Cuts and manifests: when they are made, and what may be given up once one is saved.
+//!
+//! A cut is announced, so that shards can offer checkpoints; begun at the next tick; filed in a
+//! table once the stream is synced up to it; and saved. Between cuts, the last one is saved again
+//! whenever the tables have changed.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::frame::Witness;
+use super::job::{Chore, Setback};
+use super::manifest::{Cut, Manifest};
+use super::rewrite::Rewrite;
+use super::table::Table;
+use super::{Event, FileName, Identity, Space, Store, WriteMark};
+
+/// The stream waits for a cut once it is this many cuts' worth ahead of the last one saved.
+const MAX_CUTS_BEHIND: u64 = 8;
+/// While there is room, changes to the shelf wait this many rounds for a cut to save them.
+const SAVE_ROUNDS: u32 = 4;
+
+/// How much had been queued and indexed at some moment.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    bytes: u64,
+    items: u64,
+}
+
+/// A cut that is not yet in a manifest.
+struct Cutting {
+    cut: Arc<Cut>,
+    /// What must be synced before it is saved.
+    mark: WriteMark,
+    /// The making of its table, between steps.
+    filing: Option<Box<Rewrite>>,
+    table: Option<Arc<Table>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CutNeed {
+    None,
+    /// Something has changed.
+    Eventually,
+    Soon,
+    /// The shards have been asked for checkpoints.
+    NextTick,
+}
+
+pub(super) struct Cuts {
+    identity: Identity,
+    generation: u64,
+    /// The copy of the manifest to write first.
+    pub weaker_copy: u32,
+    saved_cut: Arc<Cut>,
+    /// Unset until a cut of this opening is saved. Nothing is written before that, so a replay
+    /// never meets a torn batch that has successors.
+    saved_progress: Option<Progress>,
+    /// What the opening found beyond `saved_cut`, until there is a newer cut.
+    witness: Witness,
+    cutting: Option<Cutting>,
+    cut_need: CutNeed,
+    last_cut_at: Duration,
+    last_cut_progress: Progress,
+    /// Whether a manifest with the same cut would differ from the saved one in a way that matters.
+    has_unsaved_changes: bool,
+    saved_at: Duration,
+    is_save_due: bool,
+}
+
+impl Cuts {
+    pub fn new(manifest: &Manifest, weaker_copy: u32) -> Self {
+        Self {
+            identity: manifest.identity.clone(),
+            generation: manifest.generation,
+            weaker_copy,
+            saved_cut: manifest.cut.clone(),
+            saved_progress: None,
+            witness: manifest.witness.clone(),
+            cutting: None,
+            cut_need: CutNeed::None,
+            last_cut_at: Duration::ZERO,
+            last_cut_progress: Progress::default(),
+            has_unsaved_changes: false,
+            saved_at: Duration::ZERO,
+            is_save_due: false,
+        }
+    }
+
+    /// Notes a change that a cut should record before long.
+    pub fn note_change(&mut self) {
+        self.cut_need = self.cut_need.max(CutNeed::Eventually);
+    }
+
+    pub fn hasten_cut(&mut self) {
+        self.cut_need = self.cut_need.max(CutNeed::Soon);
+    }
+
+    /// The number that the next cut to begin will have.
+    pub fn next_cut(&self) -> u64 {
+        self.cutting.as_ref().map_or(&self.saved_cut, |cutting| &cutting.cut).number + 1
+    }
+
+    pub fn note_new_tables(&mut self) {
+        self.has_unsaved_changes = true;
+    }
+
+    /// Takes back a step of filing that is to be tried again.
+    pub fn retry_filing(&mut self, filing: Box<Rewrite>) {
+        self.cutting.as_mut().expect("only a cut is filed").filing = Some(filing);
+    }
+}
+
+impl Store {
+    fn progress(&self) -> Progress {
+        Progress { bytes: self.stream.queued_bytes, items: self.shards.items }
+    }
+
+    /// How many cuts' worth has been written since `then`.
+    fn cuts_since(&self, then: Progress) -> u64 {
+        let (now, config) = (self.progress(), &self.config);
+        let by_bytes = (now.bytes - then.bytes) / config.cut_bytes.max(1);
+        by_bytes.max((now.items - then.items) / config.cut_slices.max(1))
+    }
+
+    /// How far the stream may be written, if it has to wait for a cut.
+    pub(super) fn stream_limit(&self) -> Option<WriteMark> {
+        let is_behind = |saved| self.cuts_since(saved) >= MAX_CUTS_BEHIND;
+        let cutting = self.cuts.cutting.as_ref()?;
+        self.cuts.saved_progress.is_none_or(is_behind).then_some(cutting.mark)
+    }
+
+    pub(super) fn tick_cuts(&mut self) {
+        let (now, is_short) = (self.now, self.space() > Space::Plenty);
+        if self.cuts.cutting.is_some() {
+            return;
+        }
+        let patience = if is_short { self.config.round_interval } else { self.config.cut_interval };
+        let is_due = match self.cuts.cut_need {
+            CutNeed::NextTick => return self.begin_cut(),
+            CutNeed::Soon => true,
+            CutNeed::Eventually => now >= self.cuts.last_cut_at + patience,
+            CutNeed::None => false,
+        };
+        if is_due || self.cuts_since(self.cuts.last_cut_progress) > 0 {
+            self.cuts.cut_need = CutNeed::NextTick;
+            let behind = self.shards.present.iter().filter(|(_, it)| !it.log.entries.is_empty());
+            self.events.extend(behind.map(|(&id, _)| Event::WantsCheckpoint(id)));
+        }
+    }
+
+    /// Makes a cut on this thread, so that what was recovered no longer depends on a replay. If
+    /// the disk is full, only the witness is saved, and the cut is finished in the background.
+    pub(super) fn cut_at_once(&mut self) -> io::Result<()> {
+        self.begin_cut();
+        (self.cuts.is_save_due, self.cuts.has_unsaved_changes) = (true, true);
+        while self.cuts.cutting.is_some()
+            && (!self.upkeep.is_resting || self.cuts.is_save_due)
+            && let Some(mut chore) = self.poll_chore()
+        {
+            match chore.run(&self.pages) {
+                Err(Setback::Fatal(error)) => return Err(error),
+                result => self.handle_chore(chore, result),
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_cut(&mut self) {
+        let cut = Arc::new(Cut::of(&self.shards, self.cuts.next_cut(), self.stream.close()));
+        let mut runs = Vec::new();
+        for shard in self.shards.present.values_mut() {
+            for (&tag, tail) in &mut shard.tails {
+                runs.extend(tail.begin_cut().iter().map(|it| (shard.tenancy, tag, it.clone())));
+            }
+        }
+        let filing = (!runs.is_empty()).then(|| {
+            let (number, trims) = (self.next_table(), self.shards.trims());
+            Box::new(Rewrite::new(number, Vec::new(), runs, trims, &self.config))
+        });
+        self.cuts.cutting = Some(Cutting { cut, mark: self.stream.written, filing, table: None });
+        self.cuts.cut_need = CutNeed::None;
+        (self.cuts.last_cut_at, self.cuts.last_cut_progress) = (self.now, self.progress());
+    }
+
+    /// Once a round. A manifest can be megabytes, and a busy node saves one with each cut anyway.
+    pub(super) fn consider_saving(&mut self) {
+        let due_at = self.cuts.saved_at + SAVE_ROUNDS * self.config.round_interval;
+        self.cuts.is_save_due = self.now >= due_at || self.space() > Space::Plenty;
+    }
+
+    pub(super) fn next_cut_chore(&mut self) -> Option<Chore> {
+        if !self.upkeep.is_resting
+            && let Some(cutting) = &mut self.cuts.cutting
+            && cutting.mark <= self.stream.synced
+        {
+            let (cut, table) = (cutting.cut.clone(), cutting.table.clone());
+            return Some(cutting.filing.take().map_or_else(|| self.save(cut, table), Chore::File));
+        }
+        // A full disk can hold up a cut, but not this, which is what makes room.
+        if std::mem::take(&mut self.cuts.is_save_due) && self.cuts.has_unsaved_changes {
+            return Some(self.save(self.cuts.saved_cut.clone(), None));
+        }
+        None
+    }
+
+    fn save(&mut self, cut: Arc<Cut>, new_table: Option<Arc<Table>>) -> Chore {
+        let mut gaps = Vec::new();
+        for shard in self.shards.all() {
+            let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
+            gaps.extend(shard.gaps.iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)));
+        }
+        let is_new_cut = cut.number > self.cuts.saved_cut.number;
+        self.cuts.generation += 1;
+        let manifest = Box::new(Manifest {
+            generation: self.cuts.generation,
+            identity: self.cuts.identity.clone(),
+            page_bytes: self.pages.page_bytes,
+            extents: self.stream.extents_before(cut.at),
+            witness: if is_new_cut { Witness::default() } else { self.cuts.witness.clone() },
+            cut,
+            tables: self.shelf.tables().iter().cloned().chain(new_table).collect(),
+            trims: self.shards.trims(),
+            gaps,
+        });
+        Chore::Save { manifest, weaker_copy: self.cuts.weaker_copy, len: 0 }
+    }
+
+    pub(super) fn handle_filing(&mut self, filing: Box<Rewrite>) {
+        self.note_step(&filing);
+        let (filing, table) = match filing.is_finished {
+            true => (None, self.finish_table(filing)),
+            false => (Some(filing), None),
+        };
+        let cutting = self.cuts.cutting.as_mut().expect("only a cut is filed");
+        (cutting.filing, cutting.table) = (filing, table);
+    }
+
+    pub(super) fn handle_saved(&mut self, manifest: &Manifest, len: u64) {
+        let (cuts, cut) = (&mut self.cuts, &manifest.cut);
+        let cutting = cuts.cutting.take_if(|cutting| cutting.cut.number == cut.number);
+        if cutting.is_some() {
+            (cuts.saved_cut, cuts.saved_progress) = (cut.clone(), Some(cuts.last_cut_progress));
+            cuts.witness = Witness::default();
+            let leaving = self.shards.leaving.len();
+            self.shards.leaving.retain(|shard| cut.includes(shard.tenancy));
+            self.shards.trims_version += u64::from(self.shards.leaving.len() < leaving);
+            for shard in self.shards.all_mut() {
+                shard.tails.values_mut().for_each(|tail| tail.end_cut());
+                shard.mended.retain(|&(filled_by, _)| filled_by > cut.number);
+            }
+        }
+        self.shelf.replace(self.now, &[], cutting.and_then(|cutting| cutting.table));
+        (cuts.has_unsaved_changes, cuts.saved_at) = (false, self.now);
+
+        let mut needed = manifest.files();
+        let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filing);
+        needed.extend(filing.chain(&self.upkeep.rewrite).map(|rewrite| rewrite.file()));
+        needed.extend(cuts.cutting.iter().flat_map(|it| &it.table).map(|table| table.file()));
+        let is_needed = |file| match file {
+            FileName::Manifest(_) => true,
+            FileName::Segment(number) if number >= cut.at.segment => true,
+            file => needed.contains(&file),
+        };
+        self.folder.release(is_needed);
+        self.stream.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
+        self.upkeep.suspects.retain(|&file| is_needed(file));
+        [0, 1].into_iter().for_each(|copy| self.folder.grow(FileName::Manifest(copy), len));
+    }
+}
