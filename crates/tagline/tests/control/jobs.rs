@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::Parser;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tagline_control::status::Status;
 use tagline_control::{Admin, Phase};
-use tagline_log::{Stamp, Tag};
+use tagline_log::{Seek, Tag};
 use tagline_stream::program::{StartArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Sink, Source};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process};
@@ -108,17 +108,60 @@ async fn a_job_whose_changelog_and_input_were_trimmed_resumes_exactly() {
     let tally = catalog.job("tally").unwrap();
     let input = tally.tag("touches", 0).unwrap();
     for tag in [Tag::local(input.anchor(), tally.first_space, 0), input] {
-        eventually("it is trimmed", async || {
-            let info = job.admin.client().describe(tag.anchor(), vec![tag]).await.ok()?;
-            (info[0].trimmed > Stamp::ZERO && info[0].last?.offset > 1).then_some(())
-        })
-        .await;
+        until_trimmed(&job.admin, tag).await;
     }
     tagline(&job.cluster, "job stop tally");
     job.touch();
     tagline(&job.cluster, "job start tally");
     job.touch();
     job.check().await;
+}
+
+async fn until_trimmed(admin: &Admin, tag: Tag) {
+    eventually("a tag is trimmed", async || {
+        let info = admin.client().describe(tag.anchor(), vec![tag]).await.ok()?;
+        let first = admin.client().seek(tag.anchor(), tag, Seek::Offset(0)).await.ok()?;
+        (info[0].end_offset() > 0 && first.is_none_or(|mark| mark.offset > 0)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn billing_starts_on_input_that_was_trimmed_and_resumes_after_trimming_its_shuffles() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let admin = connect(&cluster).await;
+    let write = |stream, value: Value| tagline(&cluster, &format!("stream write {stream} {value}"));
+    let bid = |ts| json!({"bid_id": "b", "advertiser": "acme", "price": 1, "ts": ts});
+    tagline(&cluster, "stream create bids --partitions 1 --retention 1ms");
+    write("bids", bid(0));
+    until_trimmed(&admin, admin.catalog().await.unwrap().stream("bids").unwrap().tag(0).unwrap())
+        .await;
+
+    for minute in 0..4 {
+        tagline(&cluster, "job start billing --tasks 3");
+        let (id, ts) = (minute.to_string(), minute * 60_000);
+        write("bids", bid(ts));
+        write(
+            "impressions",
+            json!({"impression_id": id, "advertiser": "acme", "cpc": 5, "ts": ts}),
+        );
+        write("clicks", json!({"click_id": id, "impression_id": id, "ts": ts}));
+        for stream in ["bids", "impressions", "clicks"] {
+            write(stream, json!({"heartbeat": true, "ts": ts + 65_000}));
+        }
+        let row = json!({"advertiser": "acme", "window_start": ts, "bids": 1, "impressions": 1, "clicks": 1, "spend": 5});
+        assert_eq!(rows(&cluster, "spend", minute + 1).await[minute..], [row]);
+        if minute == 2 {
+            // The watermarks of the second shuffle, which both ledger tasks read.
+            let job = admin.catalog().await.unwrap().job("billing").unwrap().clone();
+            until_trimmed(&admin, Tag::shared(job.plan.tasks[1].home, job.first_space + 4, 0))
+                .await;
+        }
+        tagline(&cluster, "job stop billing");
+    }
+    let totals: Vec<_> =
+        rows(&cluster, "charges", 4).await.iter().map(|it| it["total"].clone()).collect();
+    assert_eq!(totals, [5, 10, 15, 20]);
 }
 
 static IS_MENDED: AtomicBool = AtomicBool::new(false);
