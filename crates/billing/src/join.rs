@@ -80,11 +80,11 @@ impl Join {
         let expiry = out.time().saturating_add(self.attribution);
         // Rule 6: a click that the watermark has passed stays `no_impression`.
         let matching = out.time().max(self.deadlines.watermark())..=expiry;
-        if let Some(mut clicks) = self.waiting.get_mut(id) {
-            clicks.retain_mut(|click| {
-                !(matching.contains(&click.ts) && charge(id, &mut held, click, out))
-            });
-        }
+        let Some(mut clicks) = self.waiting.get_mut(id) else {
+            return self.held.insert(id, &held, expiry);
+        };
+        clicks.retain_mut(|it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
+        drop(clicks);
         self.held.insert(id, &held, expiry);
         self.release(id, out);
     }
