@@ -199,6 +199,7 @@ impl Replica {
         if !self.is_sound() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
             self.standing.vouch();
+            self.conclude_poll(cx);
             cx.store.forget_loss(self.shard);
         }
     }

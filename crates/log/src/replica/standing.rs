@@ -26,6 +26,8 @@ pub(super) struct Standing {
     poll: Poll,
     /// Whether the first poll is over.
     is_cleared: bool,
+    /// Whether an operator has said not to wait for silent peers.
+    is_vouched: bool,
     /// The best log reported.
     reported: LogEnd,
     /// The newest entry known to have been lost to damage on this disk.
@@ -46,7 +48,8 @@ pub(super) struct Poll {
 impl Standing {
     pub fn new(me: NodeId, lost: Option<LogEnd>) -> Self {
         let poll = Poll { is_open: true, ..Poll::default() };
-        Self { me, poll, is_cleared: false, reported: LogEnd::default(), lost, abstain_through: 0 }
+        let reported = LogEnd::default();
+        Self { me, poll, is_cleared: false, is_vouched: false, reported, lost, abstain_through: 0 }
     }
 
     /// Whether the replica may take part in Raft.
@@ -94,37 +97,33 @@ impl Standing {
     }
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
-    ///
-    /// The voters that it knows of may be long out of date: an empty disk knows only the founders,
-    /// who may all be gone, or back with empty disks themselves. So it covers the wanted replicas
-    /// too, and unless a leader has named the voters, any group that the holders could form.
     pub fn conclude(&mut self, members: &Members, placement: &Placement) -> Option<u64> {
-        let (voters, wanted) = (&self.newest(members).voters, &placement.replicas);
-        if !self.poll.is_open || !self.covers(voters) || !self.covers(wanted) {
+        if !self.poll.is_open {
             return None;
         }
+        let voters = &self.newest(members).voters;
+        let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
-
-        let heard_leader = reports.clone().any(|report| report.is_leader && report.term == term);
-        let doubts = self.doubts(placement.holders());
-        if !heard_leader && doubts > 0 && doubts >= voters.len().min(wanted.len()) / 2 {
-            return None;
-        }
-
-        // A leader that has not answered may still be counting an earlier life's acknowledgement
-        // towards an entry that none of the others had when they answered. So end its term.
-        let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
-        if !(self.is_cleared || is_unanimous || heard_leader || self.poll.least_term > 0) {
-            if self.poll.age_ticks >= LEADER_TICKS {
-                self.poll_again(term + 1);
+        let is_over = self.is_vouched && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
+        if !is_over {
+            let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
+            let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
+            if is_hasty || !self.has_enough(voters, placement, heard_leader) {
+                return None;
             }
-            return None;
+            // A leader that has not answered may still be counting an earlier life's
+            // acknowledgement towards an entry that none of the others had. So end its term.
+            if !(self.is_cleared || is_unanimous || heard_leader || self.poll.least_term > 0) {
+                if self.poll.age_ticks >= LEADER_TICKS {
+                    self.poll_again(term + 1);
+                }
+                return None;
+            }
         }
-        if !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS {
-            return None;
-        }
-        let may_have_voted = !is_unanimous && voters.contains(&self.me);
+        // A silent peer may be a candidate that holds our vote. It cannot be more than one term
+        // ahead of a majority: see `Replica::step`.
+        let may_have_voted = !is_unanimous && !self.is_vouched && voters.contains(&self.me);
         let damaged = 1 + reports.clone().filter(|report| report.has_lost).count();
         let is_outnumbered = 2 * damaged < voters.len();
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
@@ -134,16 +133,24 @@ impl Standing {
         }
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (!std::mem::replace(&mut self.is_cleared, true)).then(|| {
-            // A silent peer may be a candidate that holds our vote. It cannot be more than one
-            // term ahead of a majority: see `Replica::step`.
             self.abstain_through = term + u64::from(may_have_voted);
             term
         })
     }
 
-    /// Takes an operator's word that this disk has forgotten nothing.
+    /// Takes an operator's word that the peers that do not answer have nothing that this disk has
+    /// forgotten. Those that do answer still count: this may be a new replica, with an empty log.
     pub fn vouch(&mut self) {
-        *self = Self { is_cleared: true, poll: Poll::default(), ..Self::new(self.me, None) };
+        (self.is_vouched, self.lost) = (true, None);
+    }
+
+    /// The voters that it knows of may be long out of date: an empty disk knows only the founders,
+    /// who may all be gone, or back with empty disks themselves. So it covers the wanted replicas
+    /// too, and unless a leader has named the voters, any group that the holders could form.
+    fn has_enough(&self, voters: &[NodeId], placement: &Placement, heard_leader: bool) -> bool {
+        let (wanted, doubts) = (&placement.replicas, self.doubts(placement.holders()));
+        let covers_any = doubts == 0 || doubts < voters.len().min(wanted.len()) / 2;
+        self.covers(voters) && self.covers(wanted) && (heard_leader || covers_any)
     }
 
     fn poll_again(&mut self, least_term: u64) {
