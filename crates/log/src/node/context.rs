@@ -82,14 +82,14 @@ impl Context {
         self.peers.get(&node).is_some_and(|peer| self.ticks <= peer.heard_tick + HEARD_TICKS)
     }
 
-    /// The time, by this node's clock unless most of `group` disagree with it. So one bad clock
-    /// can neither hold the log's time back nor drag it ahead.
+    /// The time, by this node's clock unless most of the shard's holders disagree. So one bad
+    /// clock can neither hold the log's time back nor drag it ahead.
     ///
     /// When the clocks that were heard are evenly split, the shard's last logged time decides:
     /// the slower half is right unless it is behind even that.
-    pub fn trusted_time_ns(&self, group: &[NodeId], logged_ms: u64) -> u64 {
+    pub fn trusted_time_ns(&self, shard: ShardId, logged_ms: u64) -> u64 {
         let (own, since_zero) = (self.now.wall_ns, self.now.monotonic.as_nanos() as u64);
-        let peers = group.iter().filter_map(|node| self.peers.get(node));
+        let peers = self.placement(shard).holders().filter_map(|node| self.peers.get(&node));
         let mut clocks: Vec<_> =
             peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();
         clocks.sort_unstable();

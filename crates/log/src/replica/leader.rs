@@ -101,7 +101,7 @@ impl Replica {
             }
             leadership.queued_bytes -= bytes;
 
-            let time_ns = cx.trusted_time_ns(&self.state.members.voters, self.state.logged_ms);
+            let time_ns = cx.trusted_time_ns(self.shard, self.state.logged_ms);
             leadership.promised = leadership.promised.max(Stamp(time_ns));
             leadership.proposed_ceiling = leadership.wanted_ceiling;
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
@@ -147,7 +147,7 @@ impl Replica {
     /// Sees to it that the frontier reaches `stamp`, if this replica leads.
     pub(super) fn promise(&mut self, stamp: Stamp, cx: &Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        let now = Stamp(cx.trusted_time_ns(&self.state.members.voters, self.state.logged_ms));
+        let now = Stamp(cx.trusted_time_ns(self.shard, self.state.logged_ms));
         leadership.promised = leadership.promised.max(stamp).max(now);
         if leadership.promised.plus(CEILING_MARGIN / 2) > leadership.wanted_ceiling {
             leadership.wanted_ceiling = leadership.promised.plus(CEILING_MARGIN);
