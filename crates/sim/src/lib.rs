@@ -3,7 +3,8 @@
 //! A [`World`] runs the same [`Node`](tagline_log::Node) and [`Session`](tagline_log::Session) as
 //! the real driver. [`User`]s write down all that they send and see in a [`History`], and one
 //! checker for each [`Promise`] judges it afterwards. A [`Trial`] adds a random workload and random
-//! faults; a scripted scenario moves the same pieces by hand.
+//! faults; a scripted scenario moves the same pieces by hand. A [`Deployment`] runs a stream job
+//! on top, with the engine's real workers, and judges its output.
 //!
 //! ```
 //! let outcome = tagline_sim::Trial::new(7).run();
@@ -17,6 +18,7 @@ mod history;
 mod nemesis;
 mod operator;
 mod sabotage;
+mod tasks;
 mod trace;
 mod trial;
 mod user;
@@ -28,8 +30,9 @@ pub use check::{Breach, Promise, judge};
 pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHistory};
 pub use operator::Operator;
 pub use sabotage::Bug;
+pub use tasks::{Deployment, Setup, WorkerId, WorkerProcess};
 pub use trace::{Coverage, Verbosity};
-pub use trial::{Outcome, Trial};
+pub use trial::{Outcome, Subject, Trial};
 pub use user::{Outline, User};
 pub use world::{ClientId, Party, Program, Shape, Stop, Weather, World};
 

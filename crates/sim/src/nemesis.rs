@@ -12,11 +12,14 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::store::{DiskSnapshot, OpenError};
 use tagline_log::{NodeId, ShardId, StartError};
 
+use crate::audit::expect;
 use crate::operator::Harm;
-use crate::{Operator, Party, Stop, Weather, World, ms};
+use crate::{Breach, Operator, Party, Stop, Weather, World, ms};
 
 const ROOMY_BYTES: u64 = 1 << 40;
 const HOUR_MS: i64 = 3_600_000;
+/// How long an operator gives the cluster to recover by itself before vouching for any disk.
+const VOUCH_AFTER: Duration = ms(4000);
 
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
@@ -49,7 +52,7 @@ enum Relief {
 }
 
 pub(crate) struct Nemesis {
-    pub operator: Operator,
+    operator: Operator,
     /// The one node whose clock may be far off, or none if all may be.
     pub bad_clock: Option<NodeId>,
     faults: Vec<(Fault, u32)>,
@@ -106,8 +109,26 @@ impl Nemesis {
         self.relieve(world, world.now());
     }
 
+    /// Makes faults rare and the network reliable, so that what runs on the log gets further.
+    pub fn go_easy(&mut self, world: &mut World) {
+        self.mean_gap = ms(3000);
+        world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
+    }
+
+    /// Ends the faults, and waits until the cluster has the shape that it should.
+    pub fn calm_down(&mut self, world: &mut World) -> Result<(), Breach> {
+        let vouch_from = world.now() + VOUCH_AFTER;
+        expect(world, "the cluster to recover", |world| {
+            self.relent(world);
+            if world.now() >= vouch_from {
+                self.operator.vouch_where_needed(world);
+            }
+            self.operator.is_content(world)
+        })
+    }
+
     /// Ends every fault that can end. Bad clocks stay bad.
-    pub fn relent(&mut self, world: &mut World) {
+    fn relent(&mut self, world: &mut World) {
         world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
         self.operator.survivors(world).for_each(|node| world.disk(node).revive());
         self.relieve(world, Duration::MAX);

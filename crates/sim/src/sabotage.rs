@@ -44,6 +44,10 @@ pub enum Bug {
     StaleQuery,
     /// A subscription never gets more credit than it began with.
     LosesCredit,
+    /// A fence names no earlier record, so a task restores nothing.
+    ForgetfulFence,
+    /// Two neighbouring slices of a shared tag are delivered with each other's bytes.
+    SwapsSlices,
 }
 
 pub(crate) struct Saboteur {
@@ -107,6 +111,15 @@ impl Saboteur {
                 if wall_ns.is_multiple_of(7) =>
             {
                 *result = Err(Refusal::DiskFull.into());
+            }
+            (Bug::ForgetfulFence, Response::Answer(_, Ok(Answer::Fenced(it)))) => it.last = None,
+            (Bug::SwapsSlices, Response::Deliver(_, it)) => {
+                if let [a, b, ..] = &mut it.slices[..]
+                    && (a.tag, a.mark.count) == (b.tag, b.mark.count)
+                    && a.tag.is_shared()
+                {
+                    std::mem::swap(&mut a.data, &mut b.data);
+                }
             }
             (Bug::StaleQuery, Response::Answer(_, Ok(Answer::Last(last)))) => *last = None,
             (Bug::HastyFrontier, Response::Deliver(_, it)) if it.frontier > Stamp::ZERO => {

@@ -1,7 +1,6 @@
 //! One seed's run: a cluster under load and faults, then a calm in which all must come right.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,17 +12,26 @@ use crate::nemesis::Nemesis;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    judge, ms,
+    judge, ms, tasks,
 };
 
-/// How long an operator gives the cluster to recover by itself before vouching for any disk.
-const VOUCH_AFTER: Duration = ms(4000);
+/// What a trial puts under load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Subject {
+    /// The log, with clients that use all of it.
+    #[default]
+    Log,
+    /// A stream job on the log.
+    Job,
+}
 
 /// A run that has yet to be made.
 #[derive(Clone, Copy, Debug)]
 pub struct Trial {
     /// Decides everything.
     pub seed: u64,
+    /// What is run.
+    pub subject: Subject,
     /// A bug for the checkers to find.
     pub bug: Option<Bug>,
     /// What to print.
@@ -42,9 +50,9 @@ pub struct Outcome {
 }
 
 impl Trial {
-    /// A quiet run of the product as it is.
+    /// A quiet run of the log as it is.
     pub fn new(seed: u64) -> Self {
-        Self { seed, bug: None, verbosity: Verbosity::Quiet }
+        Self { seed, subject: Subject::Log, bug: None, verbosity: Verbosity::Quiet }
     }
 
     /// Makes the run and judges it.
@@ -56,7 +64,10 @@ impl Trial {
         world.narrate(self.verbosity);
 
         let history = SharedHistory::default();
-        let ending = catch_unwind(AssertUnwindSafe(|| play(&mut world, &history)));
+        let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
+            Subject::Log => play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Job => tasks::play(&mut world),
+        }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let story = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
@@ -65,7 +76,10 @@ impl Trial {
         let history = history.borrow();
         tally(&mut world, &history);
         Outcome {
-            breaches: judge(&history).into_iter().chain(ending.err()).collect(),
+            breaches: judge(&history)
+                .into_iter()
+                .chain(ending.unwrap_or_else(|it| vec![it]))
+                .collect(),
             fingerprint: world.trace.fingerprint(),
             coverage: world.coverage().clone(),
         }
@@ -87,25 +101,13 @@ fn play(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
         }
     }
     clients.iter().for_each(|&client| world.client(client).wind_down());
-    calm_down(world, &mut nemesis)?;
+    nemesis.calm_down(world)?;
     expect(world, "every append and call to be answered", |world| {
         clients.iter().all(|&client| world.client(client).user.is_settled())
     })?;
     audit(world, history)?;
     expect(world, "every reader to reach the end", |world| {
         clients.iter().all(|&client| has_read_all(world.client(client), &history.borrow()))
-    })
-}
-
-/// Ends the faults, and waits until the cluster has the shape that it should.
-fn calm_down(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Breach> {
-    let vouch_from = world.now() + VOUCH_AFTER;
-    expect(world, "the cluster to recover", |world| {
-        nemesis.relent(world);
-        if world.now() >= vouch_from {
-            nemesis.operator.vouch_where_needed(world);
-        }
-        nemesis.operator.is_content(world)
     })
 }
 
@@ -133,5 +135,8 @@ fn tally(world: &mut World, history: &History) {
         ("clients: slices read", history.reads.iter().map(|it| it.slices().count()).sum()),
         ("clients: reads trimmed", history.reads.iter().filter_map(|it| it.failure).count()),
     ];
-    counts.into_iter().for_each(|(mark, count)| coverage.add(mark, count as u64));
+    counts
+        .into_iter()
+        .filter(|it| it.1 > 0)
+        .for_each(|(mark, count)| coverage.add(mark, count as u64));
 }

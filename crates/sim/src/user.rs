@@ -255,7 +255,7 @@ impl Program for User {
         &mut self.session
     }
 
-    fn advance(&mut self, now: Duration, is_tick: bool) {
+    fn advance(&mut self, now: Duration, is_tick: bool) -> bool {
         self.now = now;
         if is_tick {
             std::mem::take(&mut self.retries)
@@ -268,7 +268,7 @@ impl Program for User {
             }
             let is_wanted =
                 |key: &ReadKey| self.reads.get(key).is_none_or(|id| !self.stalled.contains(id));
-            let Some(key) = self.readable.extract_if(.., is_wanted).next() else { return };
+            let Some(key) = self.readable.extract_if(.., is_wanted).next() else { return false };
             self.take(key);
         }
     }

@@ -260,7 +260,7 @@ impl Program for Workload {
         self.user.session()
     }
 
-    fn advance(&mut self, now: Duration, is_tick: bool) {
+    fn advance(&mut self, now: Duration, is_tick: bool) -> bool {
         self.now = now;
         self.user.advance(now, is_tick);
         if is_tick && self.user.open_calls() < MAX_OPEN_CALLS {
@@ -270,5 +270,6 @@ impl Program for Workload {
                 }
             }
         }
+        false
     }
 }

@@ -8,11 +8,14 @@ use std::thread;
 use std::time::Instant;
 
 use clap::Parser;
-use tagline_sim::{Bug, Coverage, Trial, Verbosity};
+use tagline_sim::{Bug, Coverage, Subject, Trial, Verbosity};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
+    /// What to run.
+    #[arg(value_enum, default_value_t)]
+    subject: Subject,
     /// The first seed. A fresh one if left out.
     #[arg(long)]
     seed: Option<u64>,
@@ -44,7 +47,13 @@ fn main() -> ExitCode {
             let turns = std::iter::repeat_with(|| taken.fetch_add(1, Ordering::Relaxed));
             let seeds =
                 turns.take_while(|&nth| nth < args.count).map(|nth| first.wrapping_add(nth));
-            let run = |seed| (seed, Trial { seed, bug: args.bug, verbosity: args.show }.run());
+            let run = |seed| {
+                (
+                    seed,
+                    Trial { seed, subject: args.subject, bug: args.bug, verbosity: args.show }
+                        .run(),
+                )
+            };
             scope.spawn(move || seeds.map(run).try_for_each(|it| results.send(it).ok()));
         }
         for (seed, outcome) in outcomes {
@@ -57,6 +66,7 @@ fn main() -> ExitCode {
     print!("{coverage}");
     println!("{} of {} seeds failed, in {:.1?}", failed.len(), args.count, started.elapsed());
     let Some(seed) = failed.iter().min() else { return ExitCode::SUCCESS };
-    println!("to replay one: cargo run --release -p tagline-sim -- --seed {seed} --show story");
+    let subject = format!("{:?}", args.subject).to_lowercase();
+    println!("replay: cargo run --release -p tagline-sim -- {subject} --seed {seed} --show story");
     ExitCode::FAILURE
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tagline_log::{Published, Slice};
 
 use super::evidence::{lane, record_of};
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 use crate::Fate;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {

@@ -1,6 +1,6 @@
 //! A record is stamped above everything that its sender had read or saved, on any shard.
 
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (&id, position) in &evidence.positions {

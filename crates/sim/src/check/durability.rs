@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::evidence::{lane, record_of};
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 use crate::{Fate, RecordId};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {

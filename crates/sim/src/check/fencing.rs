@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tagline_log::{Fence, Stamp};
 
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 use crate::history::Instance;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tagline_log::{Order, Stamp};
 
 use super::evidence::Skip;
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (id, read) in evidence.reads() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tagline_log::{Answer, Command, Operation};
 
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let (mut holds, mut releases, mut reports) = (Vec::new(), BTreeMap::new(), Vec::new());

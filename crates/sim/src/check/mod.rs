@@ -1,14 +1,5 @@
 //! The checkers, one for each promise. They see the log only as its clients did.
 
-/// Ends a checker with a story, unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $($story:tt)+) => {
-        if !$condition {
-            return Err(format!($($story)+));
-        }
-    };
-}
-
 mod agreement;
 mod atomicity;
 mod causality;
@@ -28,6 +19,16 @@ use std::fmt;
 use evidence::Evidence;
 
 use crate::History;
+
+/// Ends a checker with a story, unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($story:tt)+) => {
+        if !$condition {
+            return Err(format!($($story)+));
+        }
+    };
+}
+pub(crate) use require;
 
 /// Something that must hold whatever the faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +57,12 @@ pub enum Promise {
     Time,
     /// A query reflects all that was acknowledged before it was asked.
     Queries,
+    /// P1: each input event affects a job's output and state exactly once.
+    ExactlyOnce,
+    /// P3: every reader sees the same output, and a key's events in their partition's order.
+    InputOrder,
+    /// P4: nothing that a replaced instance of a task made becomes visible.
+    NoZombies,
     /// Everything gets done once faults stop.
     Progress,
     /// No assertion in the product fails.
@@ -71,7 +78,7 @@ pub struct Breach {
     pub story: String,
 }
 
-type Verdict = Result<(), String>;
+pub(crate) type Verdict = Result<(), String>;
 type Checker = fn(&Evidence) -> Verdict;
 
 const CHECKERS: [(Promise, Checker); 12] = [

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::evidence::sightings;
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let mut given = BTreeSet::new();

@@ -6,7 +6,7 @@ use tagline_log::{Answer, Mark, Operation, Query, Seek, Stamp};
 
 use super::agreement::is_genuine;
 use super::evidence::Lane;
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.history.calls {

@@ -1,6 +1,6 @@
 //! "Refused" is final: nobody ever reads such a record.
 
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 use crate::Fate;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::evidence::sightings;
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.

@@ -3,7 +3,7 @@
 use tagline_log::ReadError;
 
 use super::evidence::Skip;
-use super::{Evidence, Verdict};
+use super::{Evidence, Verdict, require};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for Skip { read, lane, stamp } in evidence.skips() {

@@ -1,6 +1,7 @@
 //! Clients: any program around a [`Session`], with the sockets that the real transport gives it.
 
 use std::any::Any;
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
@@ -16,8 +17,9 @@ pub trait Program: Any {
     /// Its way to the log.
     fn session(&mut self) -> &mut Session;
 
-    /// Does all that the session's input has made possible. `is_tick` is true once every tick.
-    fn advance(&mut self, now: Duration, is_tick: bool);
+    /// Acts on the session's input, and says whether there is more to do at once. `is_tick` is
+    /// true once every tick.
+    fn advance(&mut self, now: Duration, is_tick: bool) -> bool;
 }
 
 /// Names a client that runs a `P`.
@@ -97,7 +99,9 @@ impl World {
         if is_tick {
             program.session().handle_tick();
         }
-        program.advance(self.now, is_tick);
+        if program.advance(self.now, is_tick) {
+            self.wake(Party::Client(id));
+        }
         while let Some(transmit) = program.session().poll_transmit() {
             match transmit {
                 Transmit::HangUp(node) => self.hang_up(id, node),
@@ -118,6 +122,32 @@ impl World {
         }
     }
 }
+
+impl<P> ClientId<P> {
+    pub(crate) fn number(self) -> usize {
+        self.0
+    }
+}
+
+impl<P> Ord for ClientId<P> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.cmp(&other.0)
+    }
+}
+
+impl<P> PartialOrd for ClientId<P> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<P> PartialEq for ClientId<P> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl<P> Eq for ClientId<P> {}
 
 impl<P> Clone for ClientId<P> {
     fn clone(&self) -> Self {

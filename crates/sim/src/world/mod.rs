@@ -6,6 +6,7 @@
 mod clients;
 mod hosts;
 mod network;
+mod wiretap;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -21,6 +22,8 @@ pub use hosts::Stop;
 use hosts::{Host, Input};
 use network::Network;
 pub use network::Weather;
+pub(crate) use wiretap::Fences;
+use wiretap::Wiretap;
 
 use crate::sabotage::Saboteur;
 use crate::trace::Trace;
@@ -79,6 +82,7 @@ pub struct World {
     /// Every topology that was ever announced, oldest first.
     topologies: Vec<Topology>,
     saboteur: Saboteur,
+    wiretap: Wiretap,
 }
 
 impl World {
@@ -104,6 +108,7 @@ impl World {
             waking: BTreeSet::new(),
             topologies: vec![shape.genesis()],
             saboteur: Saboteur::new(bug),
+            wiretap: Wiretap::default(),
         };
         for node in (1..=shape.nodes).map(NodeId) {
             world.hosts.insert(node, Host::new(world.rng.random()));
@@ -224,6 +229,10 @@ impl World {
     /// Every node, running or not.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.shape.nodes).map(NodeId)
+    }
+
+    pub(crate) fn fences(&self) -> &Fences {
+        &self.wiretap.fences
     }
 
     pub(crate) fn mark(&mut self, party: impl Into<Party>, mark: &str, detail: impl fmt::Display) {

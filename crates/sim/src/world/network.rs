@@ -211,7 +211,9 @@ impl World {
     pub(super) fn send_response(&mut self, id: ConnectionId, frame: impl Into<Option<Response>>) {
         let time = self.travel_time();
         let Some(connection) = self.network.connections.get_mut(&id) else { return };
-        if connection.responses.push(self.now + time, frame.into()) {
+        let frame = frame.into();
+        frame.iter().for_each(|it| self.wiretap.hear_response(connection.client, it));
+        if connection.responses.push(self.now + time, frame) {
             self.schedule(time, Event::Responses(id));
         }
         self.gauge(id);
@@ -233,6 +235,7 @@ impl World {
         match frame {
             Some(request) if is_known => {
                 self.trace.message(self.now, Party::Client(client), node.into(), &request);
+                self.wiretap.hear_request(client, &request);
                 if let Some(request) = self.saboteur.tamper_with_request(client, request) {
                     self.tell_node(node, Input::Request(id, request));
                 }

@@ -1,0 +1,111 @@
+//! `tally`: a small job in which any lost, doubled or reordered event shows in the output.
+//!
+//! ```text
+//! payments ─┬─► number, recall ═══► accounts ──► entries          ═══► a shuffle by account
+//!           └─► count ════════════► sum ───────► windows
+//! ```
+//!
+//! It has each kind of state: a table on either side of the shuffle, entries that expire, and
+//! windows that a watermark closes.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Definition, Expiring, Job, Out, Process, Sink, Source, Table, Time};
+
+pub(super) const TALLY: Definition = Definition::new("tally", tally);
+pub(super) const PAYMENTS: &str = "payments";
+pub(super) const ENTRIES: &str = "entries";
+pub(super) const WINDOWS: &str = "windows";
+pub(super) const WINDOW_MS: Time = 250;
+/// How long a payment can be recalled by a later one.
+pub(super) const MEMORY_MS: Time = 400;
+
+thread_local! {
+    /// The worker whose turn it is. The job signs its output with it.
+    pub(super) static AUTHOR: Cell<usize> = const { Cell::new(0) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Payment {
+    pub partition: u32,
+    /// Its place in the partition.
+    pub number: u64,
+    /// None for the last event of a partition, which only moves time on.
+    pub account: Option<u32>,
+    pub amount: u64,
+    /// Never goes back within a partition.
+    pub time: Time,
+    /// The number of a payment of the last [`MEMORY_MS`].
+    pub recalls: u64,
+}
+
+/// What the first stage knew of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Noted {
+    pub payment: Payment,
+    /// How many payments of the partition it had seen before.
+    pub seen: u64,
+    /// The amount of the payment that this one recalls.
+    pub recalled: Option<u64>,
+}
+
+/// A payment, with its account as it was afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub noted: Noted,
+    pub count: u64,
+    pub total: u64,
+    pub author: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Account {
+    count: u64,
+    total: u64,
+    ballast: String,
+}
+
+struct Clerk {
+    seen: Table<u32, u64>,
+    amounts: Expiring<u64, u64>,
+}
+
+impl Process for Clerk {
+    type Key = u32;
+    type In = Payment;
+    type Out = Noted;
+
+    fn on_event(&mut self, partition: &u32, payment: Payment, out: &mut Out<'_, Noted>) {
+        let seen = self.seen.get(partition).map_or(0, |seen| *seen);
+        self.seen.insert(partition, seen + 1);
+        self.amounts.insert(&payment.number, &payment.amount, payment.time + MEMORY_MS);
+        let recalled = self.amounts.get(&payment.recalls).map(|(amount, _)| amount);
+        out.emit(Noted { payment, seen, recalled });
+    }
+}
+
+fn tally(job: &mut Job) {
+    let (is_ahead, ballast_bytes) = (job.param("ahead", false), job.param("ballast", 0));
+    let source = Source::json(PAYMENTS).timed_by(|payment: &Payment| payment.time);
+    let payments = job.read(source).filter(|payment| payment.account.is_some());
+    let (payments, accounts) = payments.branch(|payment| payment.account.unwrap_or_default());
+
+    let by_account = payments
+        .key_by(|payment| payment.partition)
+        .already_partitioned()
+        .process(|state| Clerk { seen: state.table("seen"), amounts: state.expiring("amounts") })
+        .key_by(|noted| noted.payment.account.unwrap_or_default());
+    let post = move |account: &mut Account, noted: Noted, out: &mut Out<'_, Entry>| {
+        let (count, total) = (account.count + 1, account.total + noted.payment.amount);
+        *account = Account { count, total, ballast: "#".repeat(ballast_bytes) };
+        out.emit(Entry { noted, count, total, author: AUTHOR.get() });
+    };
+    let by_account = if is_ahead { by_account.ahead() } else { by_account };
+    let account_of = |entry: &Entry| entry.noted.payment.account.unwrap_or_default();
+    by_account.scan("accounts", post).write(Sink::json(ENTRIES).keyed_by(account_of));
+
+    let windows = accounts.key_by(|&it| it).tumbling(Duration::from_millis(WINDOW_MS as u64));
+    windows.count("counts").write(Sink::json(WINDOWS));
+}

@@ -1,0 +1,185 @@
+//! A stream job on the simulated log, run by the engine's real [`Worker`](tagline_stream::Worker).
+//!
+//! A [`Deployment`] stands in for the controller, and is as careless as a controller may be: it
+//! moves tasks at any moment, and tells the workers late or never.
+
+mod check;
+mod consumer;
+mod job;
+mod producer;
+mod trial;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tagline_control::{
+    Catalog, Change, Duties, Duty, Edit, Job, Phase, Settings, TaskId, TaskReport,
+};
+use tagline_log::{Source, Tag};
+use tagline_stream::JobSpec;
+
+use consumer::Consumer;
+use producer::Producer;
+pub(crate) use trial::play;
+pub use worker::WorkerProcess;
+
+use crate::audit::expect;
+use crate::{Breach, ClientId, Promise, World};
+
+/// Names a worker.
+pub type WorkerId = ClientId<WorkerProcess>;
+
+/// How the job is started.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// Of each stream. At least as many as there are data shards.
+    pub partitions: u32,
+    /// In both stages together. The second gets one for each partition or each data shard.
+    pub tasks: u32,
+    /// Whether the shuffle runs ahead.
+    pub is_ahead: bool,
+    /// Added to each account, so that changelogs grow until they are trimmed.
+    pub ballast_bytes: usize,
+}
+
+/// The job, its producer and consumer, and who should be running its tasks.
+pub struct Deployment {
+    job: Arc<Job>,
+    producer: ClientId<Producer>,
+    consumer: ClientId<Consumer>,
+    /// What each living worker should be doing, which it may not have been told.
+    duties: BTreeMap<WorkerId, BTreeMap<TaskId, Duty>>,
+    last_claim: u64,
+}
+
+impl Deployment {
+    /// Plans the job. It has no workers yet.
+    pub fn new(world: &mut World, setup: Setup) -> Self {
+        let catalog = Catalog::founded("simulated", world.topology(), Settings::default());
+        let params = [
+            ("ahead".into(), setup.is_ahead.to_string()),
+            ("ballast".into(), setup.ballast_bytes.to_string()),
+        ];
+        let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
+        let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
+        let plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
+        let changes = catalog.judge(&Edit::StartJob { plan, input_retention: None });
+        let Some(Change::Job(job)) = changes.expect("the job is new").pop() else {
+            unreachable!("the job comes last");
+        };
+        let producer = world.launch(|it, seed| Producer::new(it, seed, tags(&job, job::PAYMENTS)));
+        let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
+        Self { job, producer, consumer, duties: BTreeMap::new(), last_claim: 0 }
+    }
+
+    /// The job's tasks: first those that read payments, then those that keep accounts.
+    pub fn tasks(&self) -> Vec<TaskId> {
+        self.job.tasks().map(|(task, _)| task).collect()
+    }
+
+    /// Starts a worker with no duties.
+    pub fn hire(&mut self, world: &mut World) -> WorkerId {
+        let worker = world.launch(WorkerProcess::new);
+        world.client(worker).name = worker.number();
+        self.duties.insert(worker, BTreeMap::new());
+        worker
+    }
+
+    /// Kills a worker. Its tasks wait until they are given to another.
+    pub fn kill(&mut self, world: &mut World, worker: WorkerId) {
+        world.kill(worker);
+        self.duties.remove(&worker);
+    }
+
+    /// Decides that `worker` should run `task`, with a new claim. Nobody is told yet.
+    pub fn assign(&mut self, task: TaskId, worker: WorkerId) {
+        self.last_claim += 1;
+        for duties in self.duties.values_mut() {
+            duties.retain(|&other, &mut duty| other != task || duty == Duty::Standby);
+        }
+        let claim = self.last_claim;
+        self.duties_of(worker).insert(task, Duty::Run { claim });
+    }
+
+    /// Decides that `worker` should follow `task`, unless it should run it. Nobody is told yet.
+    pub fn stand_by(&mut self, task: TaskId, worker: WorkerId) {
+        self.duties_of(worker).entry(task).or_insert(Duty::Standby);
+    }
+
+    /// Tells a worker its duties. A paused one acts on them when it wakes, however old they are.
+    pub fn brief(&self, world: &mut World, worker: WorkerId) {
+        let (tasks, jobs) = (self.duties[&worker].clone(), [(self.job.id, self.job.clone())]);
+        world.client(worker).news = Some(Duties { tasks, jobs: jobs.into() });
+    }
+
+    /// What a worker last said of a task.
+    pub fn report(&self, world: &mut World, worker: WorkerId, task: TaskId) -> Option<TaskReport> {
+        world.client(worker).reports.get(&task).cloned()
+    }
+
+    /// Sends a payment to an account, through a partition.
+    pub fn pay(&self, world: &mut World, partition: u32, account: u32) {
+        let now = world.now();
+        world.client(self.producer).pay(now, partition, account);
+    }
+
+    /// Ends the input, which closes every window.
+    pub fn close_input(&self, world: &mut World) {
+        world.client(self.producer).close();
+    }
+
+    /// How many entries and how many windows' rows the consumer has read.
+    pub fn progress(&self, world: &mut World) -> (usize, usize) {
+        let output = &world.client(self.consumer).output;
+        (output.entries.len(), output.windows.len())
+    }
+
+    /// Tells every worker its duties, waits for all output, and judges it.
+    pub fn finish(self, world: &mut World) -> Vec<Breach> {
+        self.close_input(world);
+        self.duties.keys().for_each(|&worker| self.brief(world, worker));
+        let ending = self.drain(world);
+        let input = world.client(self.producer).sent.clone();
+        let output = std::mem::take(&mut world.client(self.consumer).output);
+        let run = check::Run { job: &self.job, input, output, fences: world.fences() };
+        let mut breaches = check::judge(&run);
+        breaches.extend(match ending {
+            Ok(replayed) if replayed == run.output => None,
+            Ok(_) => Some(Breach { promise: Promise::InputOrder, story: "readers differ".into() }),
+            Err(breach) => Some(breach),
+        });
+        breaches
+    }
+
+    /// Waits until the job has done all it should, then reads its output again from followers.
+    fn drain(&self, world: &mut World) -> Result<consumer::Output, Breach> {
+        let payments = world.client(self.producer).sent.iter().map(Vec::len).sum();
+        expect(world, "every payment to be accounted for, and every task to settle", |world| {
+            let is_settled = |(&worker, duties): (_, &BTreeMap<TaskId, Duty>)| {
+                duties.keys().all(|&task| {
+                    let report = self.report(world, worker, task).unwrap_or_default();
+                    matches!(report.phase, Phase::Running | Phase::Following) && report.lag == 0
+                })
+            };
+            self.duties.iter().all(is_settled) && world.client(self.consumer).covers(payments)
+        })?;
+        // Anything that is doubled is on its way by now.
+        world.run_for(crate::ms(700));
+        let again = world.launch(|it, seed| Consumer::new(it, seed, &self.job, Source::Follower));
+        expect(world, "followers to serve the output", |world| {
+            let output = &world.client(again).output;
+            (output.entries.len(), output.windows.len()) == self.progress(world)
+        })?;
+        Ok(std::mem::take(&mut world.client(again).output))
+    }
+
+    fn duties_of(&mut self, worker: WorkerId) -> &mut BTreeMap<TaskId, Duty> {
+        self.duties.get_mut(&worker).expect("the worker lives")
+    }
+}
+
+/// The partitions of one of the job's streams.
+fn tags(job: &Job, stream: &str) -> Vec<Tag> {
+    (0..).map_while(|partition| job.tag(stream, partition)).collect()
+}

@@ -1,0 +1,137 @@
+//! The job's input: an idempotent producer, and retention as eager as it may be.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_batch::BatchBuilder;
+use tagline_log::{
+    Answer, CallId, Command, Event, Item, Query, Serial, Session, Stamp, Tag, Topology,
+};
+use tagline_stream::Time;
+
+use super::job::{MEMORY_MS, Payment};
+use crate::{Program, ms};
+
+const BATCH_PAYMENTS: usize = 700;
+const RETENTION_PERIOD: Duration = ms(300);
+/// Later than any payment.
+const END_OF_TIME: Time = 1_000_000_000;
+
+pub(super) struct Producer {
+    session: Session,
+    /// Each partition's payments.
+    pub sent: Vec<Vec<Payment>>,
+    partitions: Vec<Partition>,
+    publishes: BTreeMap<CallId, usize>,
+    is_closed: bool,
+    next_retention: Duration,
+}
+
+struct Partition {
+    tag: Tag,
+    /// How many events are saved.
+    saved: usize,
+    /// The batch after those. It is sent unchanged until it is saved too.
+    batch: Option<Item>,
+}
+
+impl Producer {
+    pub fn new(topology: Topology, seed: u64, tags: Vec<Tag>) -> Self {
+        Self {
+            session: Session::new(topology, seed),
+            sent: vec![Vec::new(); tags.len()],
+            partitions: tags.iter().map(|&tag| Partition { tag, saved: 0, batch: None }).collect(),
+            publishes: BTreeMap::new(),
+            is_closed: false,
+            next_retention: Duration::ZERO,
+        }
+    }
+
+    pub fn pay(&mut self, now: Duration, partition: u32, account: u32) {
+        let (sent, time) = (&mut self.sent[partition as usize], now.as_millis() as Time);
+        let (number, account) = (sent.len() as u64, Some(account));
+        // The oldest that must still be remembered is the likeliest to have been lost.
+        let recalls = sent.partition_point(|it| it.time + MEMORY_MS < time) as u64;
+        let amount = 1 + (number * 7919 + u64::from(partition)) % 1000;
+        sent.push(Payment { partition, number, account, amount, time, recalls });
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    fn next_batch(&self, partition: usize) -> Option<Item> {
+        let Partition { tag, saved, .. } = self.partitions[partition];
+        let (partition, sent) = (partition as u32, &self.sent[partition]);
+        let last = Payment {
+            partition,
+            number: 0,
+            account: None,
+            amount: 0,
+            time: END_OF_TIME,
+            recalls: 0,
+        };
+        let events = sent.iter().chain(self.is_closed.then_some(&last));
+        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+        for event in events.skip(saved).take(BATCH_PAYMENTS) {
+            batch.push(0, None, Some(&serde_json::to_vec(event).expect("a payment is JSON")));
+        }
+        let (count, serial) = (batch.count(), Serial { source: 1, epoch: 0, first: saved as u32 });
+        (count > 0).then(|| {
+            batch.finish(None, &mut data);
+            Item { tag, count, time_ms: 0, serial: Some(serial), data: data.into() }
+        })
+    }
+
+    fn send(&mut self, partition: usize) {
+        if self.publishes.values().any(|&busy| busy == partition) {
+            return;
+        }
+        let batch = self.partitions[partition].batch.take().or_else(|| self.next_batch(partition));
+        if let Some(item) = &batch {
+            let call = self.session.call(item.tag.anchor(), Command::Publish(vec![item.clone()]));
+            self.publishes.insert(call, partition);
+        }
+        self.partitions[partition].batch = batch;
+    }
+
+    fn handle_answer(&mut self, partition: Option<usize>, answer: Answer) {
+        match (answer, partition) {
+            (Answer::Published(outcomes), Some(partition)) if outcomes[0].is_ok() => {
+                let Partition { saved, batch, .. } = &mut self.partitions[partition];
+                *saved += batch.take().expect("it was being sent").count as usize;
+            }
+            // Once the job has a hold, nothing else keeps its input.
+            (Answer::Tags(infos), _) if !infos[0].holds.is_empty() => {
+                let tag = infos[0].tag;
+                self.session.call(tag.anchor(), Command::Trim(vec![(tag, Stamp::MAX)]));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Program for Producer {
+    fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    fn advance(&mut self, now: Duration, is_tick: bool) -> bool {
+        while let Some(event) = self.session.poll_event() {
+            if let Event::Answered { call, result } = event {
+                let partition = self.publishes.remove(&call);
+                result.into_iter().for_each(|answer| self.handle_answer(partition, answer));
+            }
+        }
+        if is_tick {
+            (0..self.partitions.len()).for_each(|partition| self.send(partition));
+        }
+        if now >= self.next_retention {
+            self.next_retention = now + RETENTION_PERIOD;
+            for &Partition { tag, .. } in &self.partitions {
+                self.session.call(tag.anchor(), Query::Describe(vec![tag]));
+            }
+        }
+        false
+    }
+}

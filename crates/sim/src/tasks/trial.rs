@@ -1,0 +1,146 @@
+//! One seed's run of the job: all the log's faults, and workers that die, freeze, come back as
+//! zombies, and hear of their duties late.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tagline_control::Duty;
+use tagline_log::{Answer, Query, ShardId, Stamp};
+
+use super::{Deployment, Setup, WorkerId};
+use crate::audit::expect;
+use crate::nemesis::Nemesis;
+use crate::{Breach, SharedHistory, User, World, ms};
+
+const WORKERS: usize = 3;
+
+pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+    let mut nemesis = Nemesis::new(world);
+    if world.rng.random() {
+        nemesis.go_easy(world);
+    }
+    let setup = draw_setup(world);
+    let mut manager = Manager::new(world, setup);
+    let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
+
+    let end = ms(world.rng.random_range(3000..7000));
+    while world.now() < end {
+        nemesis.torment(world);
+        manager.meddle(world);
+        // A burst takes a task several turns, so commits fall in the middle of slices.
+        let most = if world.rng.random_bool(0.002) { 1200 } else { 4 };
+        let partition = world.rng.random_range(0..setup.partitions);
+        for _ in 0..world.rng.random_range(0..most) {
+            let account = world.rng.random_range(0..accounts);
+            manager.deployment.pay(world, partition, account);
+        }
+    }
+    let Manager { deployment, frozen, .. } = manager;
+    frozen.into_keys().for_each(|worker| world.resume(worker));
+    nemesis.calm_down(world)?;
+    count_trims(world, &deployment)?;
+    Ok(deployment.finish(world))
+}
+
+fn draw_setup(world: &mut World) -> Setup {
+    let (shards, rng) = (u32::from(world.shape().shards - 1).max(1), &mut world.rng);
+    let partitions = shards + rng.random_range(0..=2);
+    let tasks = [2 * shards, partitions + shards, 2 * partitions][rng.random_range(0..3)];
+    let ballast_bytes = [0, 100, 1500][rng.random_range(0..3)];
+    Setup { partitions, tasks, is_ahead: rng.random(), ballast_bytes }
+}
+
+/// A controller with poor judgement.
+struct Manager {
+    deployment: Deployment,
+    /// How often it does something, as a share of its chances.
+    zeal: f64,
+    /// When each frozen worker wakes. It hears nothing until some time after that.
+    frozen: BTreeMap<WorkerId, Duration>,
+}
+
+impl Manager {
+    fn new(world: &mut World, setup: Setup) -> Self {
+        let mut deployment = Deployment::new(world, setup);
+        let workers = [(); WORKERS].map(|()| deployment.hire(world));
+        for task in deployment.tasks() {
+            deployment.assign(task, workers[world.rng.random_range(0..WORKERS)]);
+        }
+        let zeal = [0.005, 0.02, 0.1][world.rng.random_range(0..3)];
+        Self { deployment, zeal, frozen: BTreeMap::new() }
+    }
+
+    fn meddle(&mut self, world: &mut World) {
+        let now = world.now();
+        self.frozen.extract_if(.., |_, until| *until <= now).for_each(|it| world.resume(it.0));
+        let worker = self.anyone(world);
+        if !self.frozen.contains_key(&worker) && world.rng.random_bool(0.4) {
+            self.deployment.brief(world, worker);
+        }
+        if !world.rng.random_bool(self.zeal) {
+            return;
+        }
+        let task = *self.deployment.tasks().choose(&mut world.rng).expect("a job has tasks");
+        match world.rng.random_range(0..6) {
+            0 => {
+                self.deployment.hire(world);
+                self.relieve(world, worker);
+                self.frozen.remove(&worker);
+                self.deployment.kill(world, worker);
+            }
+            1 => {
+                // It freezes with its latest duties in hand, which are about to be out of date.
+                world.pause(worker);
+                self.deployment.brief(world, worker);
+                self.frozen.insert(worker, now + world.up_to(ms(3000)));
+                self.relieve(world, worker);
+            }
+            2 | 3 => self.deployment.stand_by(task, worker),
+            _ => self.deployment.assign(task, worker),
+        }
+    }
+
+    /// Gives a worker's tasks to others, to their standbys if they have any.
+    fn relieve(&mut self, world: &mut World, worker: WorkerId) {
+        for (task, duty) in std::mem::take(self.deployment.duties_of(worker)) {
+            let others = self.deployment.duties.iter().filter(|(other, _)| **other != worker);
+            let standby = others.clone().find(|(_, duties)| duties.contains_key(&task));
+            let (&heir, _) = standby.or(others.choose(&mut world.rng)).expect("there are others");
+            if duty != Duty::Standby {
+                self.deployment.assign(task, heir);
+            }
+        }
+    }
+
+    fn anyone(&self, world: &mut World) -> WorkerId {
+        *self.deployment.duties.keys().choose(&mut world.rng).expect("there are workers")
+    }
+}
+
+/// Notes in the coverage which of the job's tags were trimmed while it ran.
+fn count_trims(world: &mut World, deployment: &Deployment) -> Result<(), Breach> {
+    let history = SharedHistory::default();
+    let user = world.launch(|topology, seed| User::new(&history, topology, seed));
+    for shard in (0..world.shape().shards).map(ShardId) {
+        world.client(user).call(shard, Query::List);
+    }
+    expect(world, "shards to list their tags", |world| world.client(user).is_settled())?;
+    for call in &history.borrow().calls {
+        let Some((_, Ok(Answer::Tags(infos)))) = &call.answer else { continue };
+        // A changelog is trimmed to just before its first marker at once, which drops nothing.
+        for info in infos.iter().filter(|it| it.trimmed > Stamp::ZERO) {
+            let is_own = deployment.job.spaces().contains(&info.tag.space());
+            match (is_own, info.tag.is_shared()) {
+                (false, _) => world.mark(user, "job: inputs trimmed", info.tag),
+                (true, true) => world.mark(user, "job: shuffles trimmed", info.tag),
+                (true, false) if info.total_bytes > 400 << 10 => {
+                    world.mark(user, "job: changelogs long enough to be renewed", info.tag);
+                }
+                (true, false) => {}
+            }
+        }
+    }
+    Ok(())
+}
