@@ -74,6 +74,8 @@ pub(super) struct Runner {
     writer: Option<WriterKey>,
     backoff: Duration,
     suspect: Option<Origin>,
+    /// Slices that it needed were gone. Only the second time is that a failure.
+    has_met_gap: bool,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -92,6 +94,7 @@ impl Runner {
             writer: None,
             backoff: FIRST_BACKOFF,
             suspect: None,
+            has_met_gap: false,
             ends: BTreeMap::new(),
             report: TaskReport::default(),
             alarm: None,
@@ -193,8 +196,10 @@ impl Runner {
     ) -> Option<Duration> {
         match catch_unwind(AssertUnwindSafe(|| self.advance(now, link, unpacker))) {
             Ok(Ok(())) => {}
-            // A standby that the task has trimmed past is only slow.
-            Ok(Err(Fault::Lost(_))) if self.is_following() => {
+            // A standby that the task has trimmed past is only slow. An instance may have been
+            // replaced without knowing, which fencing again will show.
+            Ok(Err(Fault::Lost(_))) if self.is_following() || !self.has_met_gap => {
+                self.has_met_gap |= !self.is_following();
                 self.discard(link);
                 (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
             }
@@ -305,7 +310,7 @@ impl Runner {
     pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
         let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
         if now >= *since + RECOVERED_AFTER {
-            (self.backoff, self.report.error) = (FIRST_BACKOFF, None);
+            (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
         }
         let pins = task.sweep();
         if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
