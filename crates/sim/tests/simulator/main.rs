@@ -1,4 +1,8 @@
 //! The simulator's tests: a fixed sample of seeds, the planted bugs, and the scripted scenarios.
 
+mod holes;
 mod planted;
+mod returning;
 mod sample;
+mod stage;
+mod tasks;

@@ -1,9 +1,12 @@
 //! Each checker finds a bug that was planted for it.
 
-use tagline_sim::{Bug, Promise, Trial};
+use tagline_sim::{Bug, Promise, Subject, Trial};
 
 fn is_found(bug: Bug, promise: Promise) {
-    let breaches = |seed| Trial { bug: Some(bug), ..Trial::new(seed) }.run().breaches;
+    let is_of_jobs =
+        [Promise::ExactlyOnce, Promise::InputOrder, Promise::NoZombies].contains(&promise);
+    let subject = if is_of_jobs { Subject::Job } else { Subject::Log };
+    let breaches = |seed| Trial { subject, bug: Some(bug), ..Trial::new(seed) }.run().breaches;
     let found = (0..300).flat_map(breaches).find(|breach| breach.promise == promise);
     assert!(found.is_some(), "{bug:?} never broke {promise:?}");
 }
@@ -71,4 +74,19 @@ fn a_stale_answer_misses_an_acknowledged_record() {
 #[test]
 fn lost_credit_leaves_a_reader_waiting() {
     is_found(Bug::LosesCredit, Promise::Progress);
+}
+
+#[test]
+fn a_task_that_restores_nothing_does_its_work_twice() {
+    is_found(Bug::ForgetfulFence, Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_shuffle_that_swaps_slices_reorders_an_account() {
+    is_found(Bug::SwapsSlices, Promise::InputOrder);
+}
+
+#[test]
+fn a_weak_fence_makes_a_zombies_output_visible() {
+    is_found(Bug::WeakFence, Promise::NoZombies);
 }

@@ -1,9 +1,9 @@
 //! A few seeds, as a quick check on every change. `.ci/suites/simulator` runs many more.
 
-use tagline_sim::{Coverage, Trial};
+use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const RARE_BRANCHES: [&str; 15] = [
+const LOG_BRANCHES: [&str; 15] = [
     "catching up from a snapshot",
     "slices are damaged",
     "handing over",
@@ -21,22 +21,43 @@ const RARE_BRANCHES: [&str; 15] = [
     "reads trimmed",
 ];
 
-#[test]
-fn a_fixed_sample_keeps_every_promise_and_reaches_the_rare_branches() {
+const JOB_BRANCHES: [&str; 5] = [
+    "replaced by a later instance",
+    "zombies refused",
+    "inputs trimmed",
+    "shuffles trimmed",
+    "changelogs long enough to be renewed",
+];
+
+fn passes_and_reaches(subject: Subject, seeds: u64, branches: &[&str]) {
     let mut coverage = Coverage::default();
-    for seed in 0..100 {
-        let outcome = Trial::new(seed).run();
-        assert_eq!(outcome.breaches, [], "seed {seed}");
+    for seed in 0..seeds {
+        let outcome = Trial { subject, ..Trial::new(seed) }.run();
+        assert_eq!(outcome.breaches, [], "{subject:?} seed {seed}");
         coverage.merge(&outcome.coverage);
     }
-    for branch in RARE_BRANCHES {
+    for branch in branches {
         assert!(coverage.count(branch) > 0, "no seed got to {branch:?}:\n{coverage}");
     }
 }
 
 #[test]
+fn the_log_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
+    passes_and_reaches(Subject::Log, 100, &LOG_BRANCHES);
+}
+
+#[test]
+fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
+    passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
-    let fingerprints = || Vec::from_iter((0..10).map(|seed| Trial::new(seed).run().fingerprint));
+    let fingerprints = || {
+        let subjects = [Subject::Log, Subject::Job].into_iter().cycle();
+        let run = |(seed, subject)| Trial { subject, ..Trial::new(seed) }.run().fingerprint;
+        Vec::from_iter((0..10).zip(subjects).map(run))
+    };
     // Another thread has other addresses, hash keys and thread-local generators.
     let (here, elsewhere) = (fingerprints(), std::thread::spawn(fingerprints).join().unwrap());
     assert_eq!(here, elsewhere);

@@ -198,7 +198,8 @@ impl Runner {
             Ok(Ok(())) => {}
             // A standby that the task has trimmed past is only slow. An instance may have been
             // replaced without knowing, which fencing again will show.
-            Ok(Err(Fault::Lost(_))) if self.is_following() || !self.has_met_gap => {
+            Ok(Err(Fault::Lost(tag))) if self.is_following() || !self.has_met_gap => {
+                tracing::info!(task = ?link.task, %tag, "trimmed past; starting again");
                 self.has_met_gap |= !self.is_following();
                 self.discard(link);
                 (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
