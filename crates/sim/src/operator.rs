@@ -73,10 +73,13 @@ impl Operator {
     }
 
     /// Vouches for each sound disk that waits only for machines that are gone, as `status` advises.
+    /// A shard that has a leader must do without.
     pub(crate) fn vouch_where_needed(&self, world: &mut World) {
+        let shards = world.topology().shards.keys().copied();
+        let leaderless: Vec<_> = shards.filter(|&shard| world.leader(shard).is_none()).collect();
         let is_stuck = |it: &ReplicaStatus| {
             let are_gone = it.waiting_for.iter().all(|peer| self.destroyed.contains(peer));
-            it.leader.is_none() && !it.waiting_for.is_empty() && are_gone
+            leaderless.contains(&it.shard) && !it.waiting_for.is_empty() && are_gone
         };
         for node in world.nodes().filter(|node| !self.harmed.contains_key(node)) {
             if world.node(node).is_some_and(|it| it.status().replicas.iter().any(is_stuck)) {

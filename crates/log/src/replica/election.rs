@@ -152,7 +152,7 @@ impl Replica {
 
     pub(super) fn send_polls(&self, cx: &mut Context) {
         let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
-        for peer in self.standing.unheard(&self.state.members, cx.placement(self.shard)) {
+        for peer in self.standing.addressees(&self.state.members, cx.placement(self.shard)) {
             self.send(peer, Message::Poll { round, least_term }, cx);
         }
     }

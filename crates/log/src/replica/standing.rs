@@ -68,16 +68,17 @@ impl Standing {
 
     /// The peers that have not answered the open poll.
     pub fn waiting_for(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
-        let mut peers = self.unheard(members, placement);
+        let mut peers = self.addressees(members, placement);
         peers.retain(|&peer| self.is_missing(peer));
         peers
     }
 
-    /// The peers that the open poll should still be sent to.
-    pub fn unheard(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
+    /// The peers that the open poll is sent to, again and again: one that has answered may have
+    /// caught up since, or become the leader.
+    pub fn addressees(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
         let mut peers = self.newest(members).voters.clone();
         peers.extend(placement.holders());
-        peers.retain(|&peer| self.poll.is_open && self.is_doubtful(peer));
+        peers.retain(|&peer| self.poll.is_open && peer != self.me);
         peers.sort_unstable();
         peers.dedup();
         peers
