@@ -241,8 +241,14 @@ pub enum Refusal {
 pub enum Failure {
     /// It did not happen and never will.
     #[error("refused: {0}")]
-    Refused(#[from] Refusal),
+    Refused(Refusal),
     /// It may have happened, or may yet.
     #[error("no answer from the shard: the outcome is unknown")]
     Unknown,
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
 }
