@@ -1,0 +1,39 @@
+# The catalog, and who gets a copy
+
+Nothing here was raced; these are the reasons. The controller's measured cost is in [liveness.md](liveness.md).
+
+## Decisions are logged, not requests
+
+Either every node judges each request as it reads it, or the controller judges and logs the result. The first makes every rule,
+placement too, part of the stored format: change one and old entries replay differently. So the tag holds plain changes that cannot
+fail, and the controller is an ordinary fenced writer: fence, read up to the fence, go on.
+
+It works ahead of what is saved, but says nothing until it is. Even a refusal waits for an empty entry, since only a saved append proves
+that the controller had not been replaced. An edit carries a token, and the last 4,096 are in the catalog, so a retry across a change
+of controller is made once. Without them, a retried "create" would be told that its own stream exists.
+
+A task's claim is the catalog's version at its assignment. A log position would do as well, but is not known until the entry that
+should contain it has been saved.
+
+## Nodes follow it; workers do not
+
+A thousand workers following every assignment is all-to-all traffic by another name. A worker gets only its own duties, when they
+change, and each job's plan once. Log nodes do follow the tag, for the Kafka door and for retention. The maps are persistent, so
+handing each version to readers copies only what changed, and the controller finds the workers to tell by comparing two versions.
+
+A snapshot is one record, written when the changes since the last are half its size. That caps a catalog at 5 MB, beyond which
+creating is refused.
+
+## Placement moves as little as it can
+
+A lost task goes to its standby at once. Everything else waits for two calm seconds, so that new standbys' restores do not compete
+with the recovery. A planned move first makes the target a standby, and happens only if it narrows the gap between the two workers: adding a fifth
+worker to four moves exactly 80 of 400 tasks. One worker's standbys are dealt out in a row, so that its loss is shared by every
+worker on the other racks.
+
+## Retention needs a limit on the whole stream
+
+At about 100 MB/s of input and three copies, Kafka's seven days fill 70 GB in four minutes. Kafka's other limit is for each partition,
+which suits `charges` badly: one advertiser has 15% of it, so an even share of a budget over 400 partitions would cut the most
+important one first. So a stream can also have one budget, divided among its shards, and on each shard the largest partitions give way first.
+Streams that a job creates get 1 GiB for an input and 4 GiB for an output. Other streams keep Kafka's defaults. No limit overtakes a job.
