@@ -34,7 +34,8 @@ up to 100 ms for the report, and `status` itself, which takes 350 ms while a log
 | a worker and the controller's node paused | 1,653, 1,646 ms | 0 |
 | the controller paused for 0.2, 0.5 and 3 s, or killed; all log nodes killed | | 0 |
 
-The last timed row is over a second: an election by timeout comes first, and then the 600 ms that a new controller gives workers to call.
+The last timed row is over a second. It was not broken down, but includes an election by timeout and the 600 ms that a new controller
+gives workers to call.
 
 With 1,000 workers on real sockets whose tasks do nothing (`crowd`: ten processes, 4,000 tasks with standbys, 64 shards; one run),
 the controller's thread used 0.07 cores and its whole node 0.38. The job was placed in 580 ms, and the loss of 100 workers settled in 635 ms.

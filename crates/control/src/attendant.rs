@@ -24,7 +24,8 @@ const STRIDE: u32 = 5;
 /// Errors are cut to this length, so that a beat stays small.
 const MAX_ERROR_BYTES: usize = 1024;
 
-/// See the [module](self) comment.
+/// Keeps one worker known to the controller, and learns its duties. They stay as they were while
+/// there is no controller.
 pub struct Attendant {
     worker: Worker,
     duties: Duties,

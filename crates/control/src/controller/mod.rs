@@ -56,7 +56,7 @@ struct Held {
     jobs: Vec<JobId>,
 }
 
-/// See the [module](self) comment.
+/// Decides everything in the catalog, for one term of the control shard.
 pub struct Controller {
     scribe: Scribe,
     roll: DutyRoll,
