@@ -10,7 +10,7 @@ use tagline_log::{NodeId, ShardId, Tag};
 
 use crate::{
     Access, Catalog, Change, Job, JobId, MAX_PARTITIONS, NAMED_SPACE, Node, Plan, Retention,
-    Settings, Stream, StreamUse, WorkerId,
+    Settings, Stream, StreamUse, UserEdit, WorkerId,
 };
 
 const MAX_NAME_BYTES: usize = 249;
@@ -58,13 +58,25 @@ pub enum Edit {
     Configure(Settings),
     /// Adds a log node, or confirms one that is known at this address.
     AddNode(NodeId, Node),
+    /// Adds, changes or removes the user of this name.
+    User(String, UserEdit),
 }
 
 impl Edit {
+    /// The name of the stream, if the edit concerns just one and nothing else.
+    pub fn stream(&self) -> Option<&str> {
+        match self {
+            Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
+            Self::DeleteStream(name) | Self::SetRetention(name, _) => Some(name),
+            _ => None,
+        }
+    }
+
     /// Whether it can make the catalog much larger.
     pub(crate) fn adds(&self) -> bool {
         use Edit::{CreateStream, GrowStream, NameTags, StartJob};
         matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
+            || matches!(self, Self::User(_, UserEdit::Add(..)))
     }
 }
 
@@ -106,6 +118,12 @@ pub enum Rejection {
     /// The catalog has reached its size limit.
     #[error("the catalog is full; delete streams or jobs that are no longer needed")]
     Full,
+    /// The user is unknown or exists already, or the rights or the password are unsound.
+    #[error("{0}")]
+    InvalidUser(String),
+    /// The user who asked lacks the right.
+    #[error("this user has no right to that; `tagline user list` shows the rights")]
+    Forbidden,
 }
 
 impl Catalog {
@@ -131,6 +149,7 @@ impl Catalog {
                 Change::Settings(settings.clone())
             }
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
+            Edit::User(name, edit) => self.edit_user(name, edit)?,
         };
         Ok(vec![change])
     }
@@ -318,7 +337,7 @@ impl Catalog {
 }
 
 /// Kafka's rule for topics, used for every name.
-fn check_name(name: &str) -> Result<(), Rejection> {
+pub(crate) fn check_name(name: &str) -> Result<(), Rejection> {
     let legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && name != "." && name != "..";
     if fits && name.bytes().all(legal) { Ok(()) } else { Err(Rejection::InvalidName(name.into())) }

@@ -31,6 +31,8 @@ pub enum Request {
     Catalog,
     /// For any node. Gives [`Reply::Sightings`].
     Sightings,
+    /// What a user's [`Request::Catalog`] becomes: see [`Catalog::seen_by`].
+    CatalogFor(String),
 }
 
 /// A node's answer to a [`Request`].

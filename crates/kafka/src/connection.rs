@@ -43,6 +43,14 @@ pub enum Hangup {
     Io(#[from] io::Error),
     #[error("this node cannot reach the rest of the cluster")]
     CutOff,
+    #[error("there are too many connections")]
+    Crowded,
+    #[error("it must first log in, by SASL with SCRAM or PLAIN")]
+    NoLogin,
+    #[error(transparent)]
+    Denied(#[from] tagline_security::Denied),
+    #[error("its user's account has changed")]
+    Revoked,
     #[error("a producer that takes no acknowledgements is using old metadata")]
     Misdirected,
     #[error("a request of {0} bytes is too large, or this is not Kafka's plaintext protocol")]
@@ -63,7 +71,13 @@ impl Hangup {
         use Hangup::*;
         matches!(
             self,
-            TooLarge(_) | TooWide(_) | Unsupported { .. } | Undecodable(_) | Unencodable(_)
+            NoLogin
+                | Denied(_)
+                | TooLarge(_)
+                | TooWide(_)
+                | Unsupported { .. }
+                | Undecodable(_)
+                | Unencodable(_)
         )
     }
 }
@@ -107,12 +121,7 @@ impl Inbox {
     }
 }
 
-pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, caller: &Caller<'_>) -> Hangup {
-    let Err(hangup) = converse(stream, caller).await;
-    hangup
-}
-
-async fn converse(
+pub async fn serve(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     caller: &Caller<'_>,
 ) -> Result<std::convert::Infallible, Hangup> {

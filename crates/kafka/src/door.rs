@@ -1,18 +1,19 @@
 //! One node's door: what all its connections share.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use tagline_control::{Admin, Catalog, Stream};
-use tagline_log::{Client, NodeId, ShardId, Tag};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
+use tagline_security::{Gatekeeper, Login};
 use tokio::sync::{Semaphore, watch};
 
-use crate::api::Caller;
-use crate::connection;
+use crate::api::{Caller, log_in};
+use crate::connection::{self, Hangup};
 use crate::groups::Seats;
 use crate::partitions::Tails;
 use crate::producer_ids::ProducerIds;
@@ -36,6 +37,8 @@ pub struct Host {
     pub catalog: watch::Receiver<Catalog>,
     /// The way to change the catalog.
     pub admin: Admin,
+    /// If there is one, clients must log in, and may do only what their rights allow.
+    pub gatekeeper: Option<Gatekeeper>,
 }
 
 /// Serves Kafka clients on one node.
@@ -63,20 +66,39 @@ impl Door {
     }
 
     /// Serves one client until either side hangs up.
-    pub async fn serve(self: Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin, peer: IpAddr) {
-        let Ok(_place) = self.connections.try_acquire() else {
-            return tracing::warn!(%peer, "turned a Kafka client away: too many connections");
-        };
-        // Without a catalog, every topic would seem not to exist.
-        let ending = if self.await_catalog(1).await {
-            connection::serve(stream, &Caller::new(&self, peer)).await
-        } else {
-            connection::Hangup::CutOff
-        };
-        if ending.blames_client() {
+    pub async fn serve(self: Arc<Self>, client: Foreign) {
+        let peer = client.from.ip();
+        let Err(ending) = self.admit_and_serve(client).await;
+        if matches!(ending, Hangup::Crowded) {
+            tracing::warn!(%peer, "turned a Kafka client away: {ending}");
+        } else if ending.blames_client() {
             tracing::info!(%peer, "hung up on a Kafka client: {ending}");
         } else {
             tracing::debug!(%peer, "a Kafka connection ended: {ending}");
+        }
+    }
+
+    async fn admit_and_serve(&self, client: Foreign) -> Result<Infallible, Hangup> {
+        let Foreign { mut socket, from, stranger, .. } = client;
+        let login = match &self.host.gatekeeper {
+            Some(gatekeeper) => {
+                let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
+                Some(login.await.map_err(|_| Hangup::Idle)??)
+            }
+            None => None,
+        };
+        drop(stranger);
+        let _place = self.connections.try_acquire().map_err(|_| Hangup::Crowded)?;
+        // Without a catalog, every topic would seem not to exist.
+        if !self.await_catalog(1).await {
+            return Err(Hangup::CutOff);
+        }
+        let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
+        let caller = Caller::new(self, from.ip(), login);
+        tokio::select! {
+            biased;
+            Some(()) = revoked => Err(Hangup::Revoked),
+            ending = connection::serve(socket, &caller) => ending,
         }
     }
 
@@ -91,17 +113,17 @@ impl Door {
         tokio::time::timeout(PATIENCE, reached).await.unwrap_or(false)
     }
 
-    pub(crate) fn stream(&self, name: &str) -> Option<Arc<Stream>> {
-        self.host.catalog.borrow().stream(name).cloned()
-    }
-
     pub(crate) fn leads(&self, shard: ShardId) -> bool {
         self.host.leading.borrow().contains_key(&shard)
     }
 }
 
+/// A stream that a client has named, or why it cannot have it.
+pub(crate) type Found = Result<Arc<Stream>, ResponseError>;
+
 /// The tag of a partition as a client numbers it.
-pub(crate) fn tag_of(stream: Option<&Stream>, partition: i32) -> Result<Tag, ResponseError> {
-    let tag = stream.zip(partition.try_into().ok()).and_then(|(stream, index)| stream.tag(index));
+pub(crate) fn tag_of(stream: &Found, partition: i32) -> Result<Tag, ResponseError> {
+    let stream = stream.as_ref().map_err(|error| *error)?;
+    let tag = partition.try_into().ok().and_then(|index| stream.tag(index));
     tag.ok_or(ResponseError::UnknownTopicOrPartition)
 }

@@ -7,46 +7,21 @@ mod tally;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::Context;
-use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tagline_control::Admin;
-use tagline_log::Client;
+use tagline_security::ClusterArg;
+use tagline_stream::program::parse_with_config;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exactly-once stream processing on a replicated, tagged log.
-#[derive(Parser)]
+#[derive(clap::Parser)]
 #[command(name = "tagline", version)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
-}
-
-/// How a command finds its cluster.
-#[derive(Clone, clap::Args)]
-struct ClusterArg {
-    /// Any node's address, or several with commas between
-    #[arg(
-        long,
-        global = true,
-        env = "TAGLINE_CLUSTER",
-        default_value = "127.0.0.1:9092",
-        value_name = "HOST:PORT"
-    )]
-    cluster: String,
-}
-
-impl ClusterArg {
-    async fn connect(&self) -> anyhow::Result<Admin> {
-        let client = tokio::time::timeout(Duration::from_secs(2), Client::connect(&self.cluster));
-        let silent = || format!("{} does not answer; try another node's address", self.cluster);
-        Ok(Admin::new(client.await.ok().with_context(silent)??))
-    }
 }
 
 /// How many cores this process may use, for defaults that suit the machine.
@@ -55,7 +30,7 @@ fn cores() -> usize {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse().command) {
+    match run(parse_with_config::<Cli>().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {

@@ -130,6 +130,10 @@ impl Desk {
                 let catalog = Box::new(self.catalog.borrow().clone());
                 return Some(Reply::Catalog { catalog, controller: is_controller });
             }
+            (Some(Request::CatalogFor(user)), _) => {
+                let catalog = Box::new(self.catalog.borrow().seen_by(&user));
+                return Some(Reply::Catalog { catalog, controller: is_controller });
+            }
             (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
             (Some(Request::Worker(beat)), None)
                 if beat.searching && self.parked.len() < MAX_SIGHTINGS =>

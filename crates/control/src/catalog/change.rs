@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, Placement, ShardId, Tag};
 
 use super::FIRST_SPACE;
-use crate::{Assignment, Catalog, Job, JobId, Node, Settings, Stream, TaskId, Worker, WorkerId};
+use crate::{
+    Account, Assignment, Catalog, Job, JobId, Node, Settings, Stream, TaskId, Worker, WorkerId,
+};
 
 /// How many edits' tokens are remembered.
 const SERVED_TOKENS: usize = 4096;
@@ -41,6 +43,10 @@ pub enum Change {
     Standbys(TaskId, Vec<WorkerId>),
     /// Notes that the edit with this token has been made.
     Served(u64),
+    /// Adds or updates a user.
+    Account(Arc<Account>),
+    /// Removes a user.
+    AccountGone(String),
 }
 
 impl Catalog {
@@ -102,6 +108,8 @@ impl Catalog {
                     assignment.standbys = standbys;
                 }
             }
+            Change::Account(account) => drop(self.accounts.insert(account.name.clone(), account)),
+            Change::AccountGone(name) => drop(self.accounts.remove(&name)),
             Change::Served(token) => {
                 self.served.push_back(token);
                 if self.served.len() > SERVED_TOKENS {

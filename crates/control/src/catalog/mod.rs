@@ -3,6 +3,7 @@
 //! Cloning it costs the same whatever its size, and a change copies only what it touches, so each
 //! version can be handed to any number of readers.
 
+mod account;
 mod change;
 mod job;
 mod member;
@@ -14,6 +15,7 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, Placement, ShardId, Tag, Topology};
 
+pub use account::*;
 pub use change::Change;
 pub use job::*;
 pub use member::*;
@@ -68,6 +70,8 @@ pub struct Catalog {
     pub jobs: OrdMap<JobId, Arc<Job>>,
     /// Who runs each task. A task of a running job is missing until a worker can take it.
     pub assignments: OrdMap<TaskId, Assignment>,
+    /// Users by name.
+    pub accounts: OrdMap<String, Arc<Account>>,
     /// The name of the stream in each space.
     stream_spaces: OrdMap<u32, String>,
     /// The version at which each worker's present incarnation was first listed.
@@ -167,7 +171,8 @@ impl Catalog {
         self.served.contains(&token)
     }
 
-    pub(crate) fn next_space(&self) -> u32 {
+    /// The first space that has not been handed out.
+    pub fn next_space(&self) -> u32 {
         FIRST_SPACE + self.spaces_used
     }
 

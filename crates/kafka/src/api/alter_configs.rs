@@ -6,7 +6,7 @@ use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsRe
 use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest as Request, IncrementalAlterConfigsResponse as Response,
 };
-use tagline_control::{Edit, Rejection};
+use tagline_control::{Edit, Right};
 
 use super::{Call, Complaint, topics};
 
@@ -36,8 +36,7 @@ async fn alter(
         return Err(Complaint::new(InvalidRequest, "only topics have settings"));
     }
     let name = resource.resource_name.to_string();
-    let unknown = || topics::rejected(Rejection::UnknownStream(name.clone()));
-    let mut retention = call.door.stream(&name).ok_or_else(unknown)?.retention;
+    let mut retention = call.caller.stream(Right::Admin, &name)?.retention;
     for config in &resource.configs {
         let value = match config.config_operation {
             SET => config.value.as_deref(),
@@ -46,5 +45,5 @@ async fn alter(
         };
         topics::set(&mut retention, &config.name, value)?;
     }
-    topics::edit(call.door, Edit::SetRetention(name, retention), only_judge).await
+    topics::edit(call.caller, Edit::SetRetention(name, retention), only_judge).await
 }

@@ -15,7 +15,7 @@ pub fn refusal() -> ApiVersionsResponse {
     listing().with_error_code(ResponseError::UnsupportedVersion.code())
 }
 
-fn listing() -> ApiVersionsResponse {
+pub fn listing() -> ApiVersionsResponse {
     let apis = APIS.iter().map(|(key, versions)| {
         ApiVersion::default()
             .with_api_key(*key)

@@ -14,7 +14,7 @@ pub async fn serve(call: &Call<'_>, request: CreatePartitionsRequest) -> CreateP
         } else {
             let (name, partitions) = (topic.name.to_string(), topic.count.max(0) as u32);
             let edit = Edit::GrowStream { name, partitions };
-            topics::edit(call.door, edit, request.validate_only).await
+            topics::edit(call.caller, edit, request.validate_only).await
         };
         let (code, message) = Complaint::of(&grown);
         let result = CreatePartitionsTopicResult::default().with_name(topic.name);

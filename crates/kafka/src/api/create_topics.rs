@@ -11,7 +11,8 @@ use super::{Call, Complaint, topics};
 pub async fn serve(call: &Call<'_>, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
-        let created = async { topics::edit(call.door, edit(&topic)?, request.validate_only).await };
+        let created =
+            async { topics::edit(call.caller, edit(&topic)?, request.validate_only).await };
         let (code, message) = Complaint::of(&created.await);
         let result = CreatableTopicResult::default().with_name(topic.name);
         results.push(result.with_error_code(code).with_error_message(message));

@@ -16,6 +16,6 @@ pub async fn serve(call: &Call<'_>, request: DeleteGroupsRequest) -> DeleteGroup
 }
 
 async fn delete(call: &Call<'_>, name: &str) -> Result<(), ResponseError> {
-    let seat = call.door.seats.of_group(name)?;
+    let seat = call.caller.seat(name)?;
     seat.surely(|coordinator, now| coordinator.delete(now, name)).await?
 }

@@ -7,7 +7,6 @@ use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
 };
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
-use tagline_control::Rejection;
 
 use super::topics::{self, Setting};
 use super::{Call, Complaint};
@@ -49,8 +48,7 @@ fn settings(
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
-    let unknown = || topics::rejected(Rejection::UnknownStream(name.to_string()));
-    let mut settings = topics::settings(call.door.stream(name).ok_or_else(unknown)?.retention);
+    let mut settings = topics::settings(call.caller.visible_stream(name)?.retention);
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
         settings.retain(|setting| keys.iter().any(|key| key == setting.name));
     }

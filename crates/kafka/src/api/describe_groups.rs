@@ -19,7 +19,7 @@ pub async fn serve(call: &Call<'_>, request: DescribeGroupsRequest) -> DescribeG
 }
 
 async fn describe(call: &Call<'_>, name: &str) -> Result<DescribedGroup, ResponseError> {
-    let seat = call.door.seats.of_group(name)?;
+    let seat = call.caller.seat(name)?;
     let Some(group) = seat.surely(|coordinator, _| coordinator.describe(name)).await? else {
         return Ok(DescribedGroup::default().with_group_state("Dead".into()));
     };

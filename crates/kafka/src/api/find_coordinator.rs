@@ -12,7 +12,10 @@ const GROUP: i8 = 0;
 
 pub async fn serve(call: &Call<'_>, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
     let found = match request.key_type {
-        GROUP => find(call.door, &request.key).await.ok_or(CoordinatorNotAvailable.into()),
+        GROUP => match call.caller.check_group(&request.key) {
+            Ok(()) => find(call.door, &request.key).await.ok_or(CoordinatorNotAvailable.into()),
+            Err(error) => Err(error.into()),
+        },
         // With any other error here, librdkafka would keep asking.
         _ => Err(Complaint::new(TransactionalIdAuthorizationFailed, BatchError::Transactional)),
     };

@@ -12,7 +12,7 @@ pub async fn serve(call: &Call<'_>, request: HeartbeatRequest) -> HeartbeatRespo
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id,
     };
-    let result = call.door.seats.of_group(&request.group_id).and_then(|seat| {
+    let result = call.caller.seat(&request.group_id).and_then(|seat| {
         seat.hastily(|coordinator, now| coordinator.heartbeat(now, &request.group_id, who))?
     });
     HeartbeatResponse::default().with_error_code(code_of(&result))

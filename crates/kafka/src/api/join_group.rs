@@ -53,6 +53,6 @@ async fn join(call: &Call<'_>, request: &JoinGroupRequest) -> Result<Admission, 
             protocols: protocols.collect(),
         },
     };
-    let seat = call.door.seats.of_group(&request.group_id)?;
+    let seat = call.caller.seat(&request.group_id)?;
     seat.eventually(|coordinator, now| coordinator.join(now, &request.group_id, join)).await
 }

@@ -26,7 +26,7 @@ async fn leave(
     group: &str,
     members: Vec<MemberIdentity>,
 ) -> Result<Vec<MemberResponse>, ResponseError> {
-    let seat = call.door.seats.of_group(group)?;
+    let seat = call.caller.seat(group)?;
     seat.surely(|coordinator, now| {
         let leave = |it: MemberIdentity| {
             let left =

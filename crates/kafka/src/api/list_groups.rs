@@ -15,7 +15,7 @@ pub async fn serve(call: &Call<'_>, request: ListGroupsRequest) -> ListGroupsRes
     let listed = groups.into_iter().flatten().filter_map(|(name, group)| {
         let is_wanted =
             states.is_empty() || states.iter().any(|it| it.eq_ignore_ascii_case(group.state));
-        is_wanted.then(|| {
+        (is_wanted && call.caller.check_group(&name).is_ok()).then(|| {
             ListedGroup::default()
                 .with_group_id(GroupId(name.into()))
                 .with_protocol_type(group.protocol_type.into())

@@ -27,9 +27,9 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
     let client = &call.door.host.client;
     let mut questions = Vec::new();
     for topic in &request.topics {
-        let stream = call.door.stream(&topic.name);
+        let stream = call.caller.visible_stream(&topic.name);
         for partition in &topic.partitions {
-            let tag = tag_of(stream.as_deref(), partition.partition_index);
+            let tag = tag_of(&stream, partition.partition_index);
             questions.push((tag, partition.timestamp));
         }
     }

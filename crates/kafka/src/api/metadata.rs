@@ -1,36 +1,40 @@
 //! Metadata: the nodes, the topics, and who leads each partition.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
-use tagline_control::{Catalog, Edit, Node, Retention, Stream};
+use tagline_control::{Catalog, Edit, Node, Retention, Right};
 use tagline_log::{NodeId, ShardId};
 
-use super::{Call, Complaint, code_of, topics};
-use crate::Door;
+use super::{Call, Caller, Complaint, code_of, topics};
 use crate::connection::Hangup;
+use crate::door::Found;
 
 pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
-    let door = call.door;
+    let Call { door, caller, .. } = *call;
     // Version 0 cannot say null, so there an empty list means every topic.
     let names: BTreeSet<TopicName> = match request.topics {
         Some(topics) if call.version() > 0 || !topics.is_empty() => {
             topics.into_iter().filter_map(|topic| topic.name).collect()
         }
-        _ => door.catalog().streams.keys().map(|name| TopicName(name.clone().into())).collect(),
+        _ => {
+            let catalog = door.catalog();
+            let visible = catalog.streams.keys().filter(|name| caller.may_see(name));
+            visible.map(|name| TopicName(name.clone().into())).collect()
+        }
     };
     let mut may_create = request.allow_auto_topic_creation && door.catalog().settings.auto_create;
     let mut streams = Vec::new();
     for name in &names {
-        streams.push(match door.stream(name) {
-            Some(stream) => Ok(stream),
-            None if may_create => create(door, name).await,
-            None => Err(UnknownTopicOrPartition),
+        streams.push(match caller.visible_stream(name) {
+            Err(UnknownTopicOrPartition) if may_create && caller.may(Right::Admin, name) => {
+                create(caller, name).await
+            }
+            found => found,
         });
         may_create &= !matches!(streams.last(), Some(Err(LeaderNotAvailable)));
     }
@@ -73,12 +77,12 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         .with_topics(topics.collect()))
 }
 
-async fn create(door: &Door, name: &str) -> Result<Arc<Stream>, ResponseError> {
+async fn create(caller: &Caller<'_>, name: &str) -> Found {
     let retention = Retention::DEFAULT;
     let edit = Edit::CreateStream { name: name.into(), partitions: None, retention };
-    match topics::edit(door, edit, false).await {
+    match topics::edit(caller, edit, false).await {
         Err(Complaint(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
-        _ => door.stream(name).ok_or(LeaderNotAvailable),
+        _ => caller.visible_stream(name).or(Err(LeaderNotAvailable)),
     }
 }
 

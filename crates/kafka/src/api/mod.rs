@@ -23,6 +23,8 @@ mod metadata;
 mod offset_commit;
 mod offset_fetch;
 mod produce;
+mod rights;
+mod sasl;
 mod sync_group;
 mod topics;
 
@@ -39,9 +41,11 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
+use tagline_security::Login;
 use tokio::sync::Notify;
 
 pub use self::produce::MAX_BATCH_BYTES;
+pub use self::sasl::log_in;
 use crate::Door;
 use crate::connection::Hangup;
 
@@ -54,14 +58,16 @@ const MAX_WIDTH: usize = 200_000;
 pub struct Caller<'a> {
     door: &'a Door,
     address: IpAddr,
+    /// None only if the door is not secured.
+    login: Option<Login>,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(door: &'a Door, address: IpAddr) -> Self {
-        Self { door, address, news: Arc::default(), fetch_session: Mutex::default() }
+    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>) -> Self {
+        Self { door, address, login, news: Arc::default(), fetch_session: Mutex::default() }
     }
 }
 
@@ -124,9 +130,8 @@ plain_apis! {
 pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answer<'a>, Hangup> {
     let mut start = frame.get(..8).ok_or_else(|| undecodable("it has no header"))?;
     let (key, version, correlation_id) = (start.get_i16(), start.get_i16(), start.get_i32());
-    let is_served = APIS.iter().any(|(it, versions)| *it == key && versions.contains(&version));
     let api = match ApiKey::try_from(key) {
-        Ok(api) if is_served => api,
+        Ok(api) if is_served(key, version) => api,
         // The client cannot have known better. It is told in a form that all versions can read.
         Ok(ApiKey::ApiVersions) => {
             return Ok(ready(encode(correlation_id, 0, &api_versions::refusal())).boxed());
@@ -139,7 +144,7 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         ApiKey::Produce => {
             let request: ProduceRequest = call.decode(frame)?;
             check_width(request.topic_data.iter().map(|it| 1 + it.partition_data.len()).sum())?;
-            let outcome = produce::start(call.door, request).await;
+            let outcome = produce::start(call.caller, request).await;
             let answer = async move {
                 outcome.await?.map_or(Ok(BytesMut::new()), |response| call.encode(&response))
             };
@@ -151,6 +156,10 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         }
         _ => start_plain(call, frame),
     }
+}
+
+fn is_served(key: i16, version: i16) -> bool {
+    APIS.iter().any(|(it, versions)| *it == key && versions.contains(&version))
 }
 
 impl Call<'_> {

@@ -5,6 +5,7 @@ use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
+use tagline_control::Right;
 
 use super::{Call, code_of};
 use crate::door::tag_of;
@@ -15,11 +16,11 @@ const MAX_METADATA_BYTES: usize = 4096;
 pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
     let (mut offsets, mut checks) = (Vec::new(), Vec::new());
     for topic in &request.topics {
-        let stream = call.door.stream(&topic.name);
+        let stream = call.caller.stream(Right::Read, &topic.name);
         for partition in &topic.partitions {
             let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
             let tag = match metadata.len() {
-                ..=MAX_METADATA_BYTES => tag_of(stream.as_deref(), partition.partition_index),
+                ..=MAX_METADATA_BYTES => tag_of(&stream, partition.partition_index),
                 _ => Err(OffsetMetadataTooLarge),
             };
             if let Ok(tag) = tag {
@@ -56,6 +57,6 @@ async fn commit(
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id_or_member_epoch,
     };
-    let seat = call.door.seats.of_group(&request.group_id)?;
+    let seat = call.caller.seat(&request.group_id)?;
     seat.surely(|coordinator, now| coordinator.commit(now, &request.group_id, who, offsets)).await?
 }

@@ -47,10 +47,12 @@ async fn offsets(
     call: &Call<'_>,
     group: &str,
 ) -> Result<BTreeMap<Partition, Committed>, ResponseError> {
-    let seat = call.door.seats.of_group(group)?;
+    let seat = call.caller.seat(group)?;
     let offsets =
         seat.surely(|coordinator, _| coordinator.ledger().offsets(group).cloned()).await?;
     let (mut offsets, catalog) = (offsets.unwrap_or_default(), call.door.catalog());
-    offsets.retain(|_, committed| !catalog.is_dead_space(committed.space));
+    offsets.retain(|(topic, _), committed| {
+        call.caller.may_see(topic) && !catalog.is_dead_space(committed.space)
+    });
     Ok(offsets)
 }

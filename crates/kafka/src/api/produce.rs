@@ -13,13 +13,13 @@ use kafka_protocol::messages::produce_response::{PartitionProduceResponse, Topic
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use rustc_hash::FxHashSet;
 use tagline_batch::{Batch, BatchError, Unpacker};
-use tagline_control::Stream;
+use tagline_control::Right;
 use tagline_log::{Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
 
-use super::{Complaint, millis};
+use super::{Caller, Complaint, millis};
 use crate::FIRST_SOURCE;
 use crate::connection::Hangup;
-use crate::door::{Door, tag_of};
+use crate::door::{Door, Found, tag_of};
 
 /// The most that one batch may take, as it is sent.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -50,11 +50,11 @@ struct Parcel {
 
 /// Queues the request's batches in the log. What it returns waits for their fates.
 pub async fn start(
-    door: &Door,
+    caller: &Caller<'_>,
     request: ProduceRequest,
 ) -> impl Future<Output = Result<Option<ProduceResponse>, Hangup>> + use<> {
-    let mut response = ProduceResponse::default();
-    let parcels = pack(door, &request, &mut response).await;
+    let (door, mut response) = (caller.door, ProduceResponse::default());
+    let parcels = pack(caller, &request, &mut response).await;
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let client = door.host.client.with_patience(patience);
     let send = |(shard, parcel): (_, Parcel)| {
@@ -87,7 +87,7 @@ pub async fn start(
 
 /// Lays out the response, reports in it what is refused at once, and packs the rest.
 async fn pack(
-    door: &Door,
+    caller: &Caller<'_>,
     request: &ProduceRequest,
     response: &mut ProduceResponse,
 ) -> Vec<(ShardId, Parcel)> {
@@ -95,11 +95,11 @@ async fn pack(
     let mut seen = FxHashSet::default();
     let mut work_bytes = 0;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
-        let stream = door.stream(&topic.name);
+        let stream = caller.stream(Right::Write, &topic.name);
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            let item = destination(door, request, stream.as_deref(), partition.index)
+            let item = destination(caller.door, request, &stream, partition.index)
                 .and_then(|tag| item(tag, partition.records.clone(), &mut work_bytes));
             match item {
                 Ok(item) => {
@@ -131,7 +131,7 @@ async fn pack(
 fn destination(
     door: &Door,
     request: &ProduceRequest,
-    stream: Option<&Stream>,
+    stream: &Found,
     partition: i32,
 ) -> Result<Tag, Complaint> {
     let tag = tag_of(stream, partition)?;
@@ -139,7 +139,7 @@ fn destination(
         Err(InvalidRequiredAcks.into())
     } else if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
         Err(invalid(BatchError::Transactional))
-    } else if stream.is_some_and(|stream| stream.owner.is_some()) {
+    } else if stream.as_ref().is_ok_and(|stream| stream.owner.is_some()) {
         Err(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
     } else if !door.leads(tag.anchor()) {
         Err(NotLeaderOrFollower.into())

@@ -24,6 +24,6 @@ async fn sync(call: &Call<'_>, request: &SyncGroupRequest) -> Result<Bytes, Resp
     let shares =
         shares.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment)));
     let shares = shares.collect();
-    let seat = call.door.seats.of_group(&request.group_id)?;
+    let seat = call.caller.seat(&request.group_id)?;
     seat.eventually(|coordinator, now| coordinator.sync(now, &request.group_id, who, shares)).await
 }

@@ -2,16 +2,19 @@
 //! stream's settings.
 
 use kafka_protocol::ResponseError::*;
-use tagline_control::{AdminError, Edit, Rejection, Retention};
+use tagline_control::{AdminError, Edit, Rejection, Retention, Right};
 
-use super::{Complaint, MAX_BATCH_BYTES};
-use crate::Door;
+use super::{Caller, Complaint, MAX_BATCH_BYTES};
 
 /// The resource type by which requests about configs name a topic.
 pub const TOPIC: i8 = 2;
 
 /// Makes an edit, or only judges it. Once made, it shows in this node's metadata.
-pub async fn edit(door: &Door, edit: Edit, only_judge: bool) -> Result<(), Complaint> {
+pub async fn edit(caller: &Caller<'_>, edit: Edit, only_judge: bool) -> Result<(), Complaint> {
+    if !caller.may(Right::Admin, edit.stream().unwrap_or_default()) {
+        return Err(TopicAuthorizationFailed.into());
+    }
+    let door = caller.door;
     if only_judge {
         return door.catalog().judge(&edit).map(drop).map_err(rejected);
     }

@@ -17,7 +17,7 @@ pub use coordinator::Coordinator;
 pub use group::GroupView;
 pub use ledger::{Change, Committed, Ledger, Partition, Profile, Roster};
 pub use member::{Admission, Identity, Join, Joined, MemberView};
-pub use seat::Seats;
+pub use seat::{Seat, Seats};
 use tagline_control::Catalog;
 use tagline_log::ShardId;
 

@@ -106,9 +106,10 @@ impl Session {
             self.events.push_back(Event::Opened { writer, fence });
         } else {
             self.close_writer(writer);
+            let is_forbidden = result == Err(Refusal::Forbidden.into());
             self.events.push_back(Event::Ended {
                 writer,
-                refusal: Refusal::Replaced,
+                refusal: if is_forbidden { Refusal::Forbidden } else { Refusal::Replaced },
                 unknown: 1..1,
             });
         }

@@ -3,9 +3,9 @@
 //! A member holds a certificate from the cluster's authority that bears [`MEMBER_NAME`]. Both ends
 //! check for that name, and not for an address, so members may be reached through any proxy.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, io};
 
 use bytes::Bytes;
 use rustls::client::WantsClientCert;
@@ -69,7 +69,7 @@ impl Membership {
     }
 
     /// For connecting as a member.
-    pub fn credentials(&self) -> Credentials {
+    pub(super) fn credentials(&self) -> Credentials {
         Credentials { tls: Some(Arc::clone(&self.client)), login: None }
     }
 
@@ -125,15 +125,17 @@ pub struct Contact {
     pub credentials: Credentials,
 }
 
-impl<T: AsRef<str> + ?Sized> From<&T> for Contact {
-    fn from(addresses: &T) -> Self {
-        Self { addresses: addresses.as_ref().into(), credentials: Credentials::default() }
+impl Contact {
+    /// For a member of a secured cluster or, with no membership, anyone in an unsecured one.
+    pub fn of_member(addresses: &str, membership: Option<&Membership>) -> Self {
+        let credentials = membership.map(Membership::credentials).unwrap_or_default();
+        Self { addresses: addresses.into(), credentials }
     }
 }
 
-impl fmt::Display for Contact {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.addresses)
+impl<T: AsRef<str> + ?Sized> From<&T> for Contact {
+    fn from(addresses: &T) -> Self {
+        Self::of_member(addresses.as_ref(), None)
     }
 }
 

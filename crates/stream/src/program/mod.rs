@@ -2,6 +2,7 @@
 //!
 //! The `tagline` program has these two for its own jobs. Any other gets them from [`main`].
 
+mod config;
 mod serve;
 mod start;
 
@@ -9,10 +10,10 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tagline_control::Admin;
-use tagline_log::Client;
+use tagline_security::ClusterArg;
 use tracing_subscriber::EnvFilter;
 
+pub use config::parse_with_config;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;
 
@@ -21,15 +22,8 @@ use crate::Definition;
 /// Runs and starts this program's Tagline jobs. Use `tagline` itself to watch and stop them.
 #[derive(Parser)]
 struct Cli {
-    /// Any node's address, or several with commas between
-    #[arg(
-        long,
-        global = true,
-        env = "TAGLINE_CLUSTER",
-        default_value = "127.0.0.1:9092",
-        value_name = "HOST:PORT"
-    )]
-    cluster: String,
+    #[command(flatten)]
+    cluster: ClusterArg,
     #[command(subcommand)]
     command: Command,
 }
@@ -56,7 +50,7 @@ pub fn main(definitions: &[Definition]) -> ExitCode {
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // The program may have set up logging of its own.
     drop(logger.with_ansi(std::io::stderr().is_terminal()).try_init());
-    match run(Cli::parse(), definitions) {
+    match run(parse_with_config(), definitions) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -68,9 +62,11 @@ pub fn main(definitions: &[Definition]) -> ExitCode {
 fn run(Cli { cluster, command }: Cli, definitions: &[Definition]) -> anyhow::Result<()> {
     runtime()?.block_on(async {
         match command {
-            Command::Worker(args) => args.serve(&cluster, definitions).await,
+            Command::Worker(args) => {
+                args.serve(&cluster.cluster, cluster.membership()?, definitions).await
+            }
             Command::Start(args) => {
-                let admin = Admin::new(Client::connect(&cluster).await?);
+                let admin = cluster.connect().await?;
                 println!("{}", args.start(&admin, definitions).await?);
                 Ok(())
             }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
-use tagline_log::Transport;
+use tagline_log::{Contact, Membership, Transport};
 use tokio::sync::{mpsc, watch};
 
 use crate::{Definition, Worker};
@@ -44,7 +44,13 @@ pub struct WorkerArgs {
 impl WorkerArgs {
     /// Runs whatever tasks of these kinds of job the cluster assigns. Returns only on failure.
     /// Call it on a runtime that nothing else blocks.
-    pub async fn serve(self, cluster: &str, definitions: &[Definition]) -> anyhow::Result<()> {
+    pub async fn serve(
+        self,
+        cluster: &str,
+        membership: Option<Membership>,
+        definitions: &[Definition],
+    ) -> anyhow::Result<()> {
+        let cluster = Contact::of_member(cluster, membership.as_ref());
         self.dir.iter().try_for_each(std::fs::create_dir_all)?;
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let worker = tagline_control::Worker {
@@ -59,7 +65,7 @@ impl WorkerArgs {
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
         let threads = (0..self.threads.map_or_else(cores, usize::from))
-            .map(|number| spawn(number, cluster.into(), definitions.into(), reports.clone()))
+            .map(|number| spawn(number, cluster.clone(), definitions.into(), reports.clone()))
             .collect::<std::io::Result<Vec<_>>>()?;
         tracing::info!(name = worker.name, threads = threads.len(), "worker started");
 
@@ -100,7 +106,7 @@ fn share(duties: &Duties, seats: &mut BTreeMap<TaskId, usize>, threads: usize) -
 
 fn spawn(
     number: usize,
-    cluster: String,
+    cluster: Contact,
     definitions: Vec<Definition>,
     reports: Reports,
 ) -> std::io::Result<watch::Sender<Duties>> {
@@ -111,13 +117,13 @@ fn spawn(
 }
 
 async fn drive(
-    cluster: &str,
+    cluster: &Contact,
     mut worker: Worker,
     mut duties: watch::Receiver<Duties>,
     reports: Reports,
 ) {
     let (mut transport, mut session) = loop {
-        match Transport::connect(cluster).await {
+        match Transport::connect(cluster.clone()).await {
             Ok(connected) => break connected,
             Err(_) => tokio::time::sleep(RECONNECT_PAUSE).await,
         }

@@ -1,5 +1,6 @@
 //! The subcommands, a file each.
 
+mod certs;
 mod job;
 mod log;
 mod node;
@@ -8,6 +9,7 @@ mod status;
 mod stream;
 mod trial;
 mod up;
+mod user;
 mod worker;
 
 use clap::CommandFactory;
@@ -30,6 +32,10 @@ pub enum Command {
     Log(log::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
+    /// Make the certificates that secure a cluster, a folder for each host
+    Certs(certs::Args),
+    /// Manage the users of a secured cluster, and their rights
+    User(user::Args),
     #[command(flatten)]
     Trial(trial::Trial),
     /// Print a script that completes this program's arguments
@@ -53,6 +59,8 @@ impl Command {
             Self::Stream(args) => stream::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Settings(args) => settings::run(args).await,
+            Self::Certs(args) => certs::run(&args),
+            Self::User(args) => user::run(args).await,
             Self::Trial(trial) => trial::run(trial).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -12,7 +12,11 @@ use tagline_control::{Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, g
 use tagline_kafka::{Door, Host};
 use tagline_log::protocol::Inquiry;
 use tagline_log::store::{Identity, StoreConfig};
-use tagline_log::{Foreign, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning, discover};
+use tagline_log::{
+    Contact, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
+    discover,
+};
+use tagline_security::{Gatekeeper, check_exposure};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -45,6 +49,12 @@ struct Serve {
     /// The one port for peers, workers and Kafka clients
     #[arg(long, default_value = "127.0.0.1:9092", value_name = "HOST:PORT")]
     listen: String,
+    /// Secure the node with this folder of certificates, from `tagline certs`
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// Listen beyond this machine although anyone who can connect can then do anything
+    #[arg(long, conflicts_with = "tls")]
+    insecure: bool,
     /// Where others reach it [default: as in --create, or else --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
@@ -107,8 +117,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Serve) -> anyhow::Result<()> {
+    let membership = args.tls.as_deref().map(Membership::load).transpose()?;
+    check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let (id, node) = (NodeId(args.id), args.describe()?);
-    let (cluster, topology) = args.find_cluster().await?;
+    let (cluster, topology) = args.find_cluster(membership.as_ref()).await?;
     if let Some(address) = topology.as_ref().and_then(|it| it.nodes.get(&id)) {
         ensure!(*address == node.address, "node {id} is at {address}, not {}", node.address);
     }
@@ -117,7 +129,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let identity = Identity { cluster: cluster.clone(), node: id };
     let config = NodeConfig { identity, topology, store: args.store(), tuning: Tuning::default() };
     let mut server =
-        Server::start(ServerConfig { dir: args.dir, listener, membership: None, node: config })?;
+        Server::start(ServerConfig { dir: args.dir, listener, membership, node: config })?;
     tracing::info!(%id, cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
@@ -129,9 +141,15 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         server.client()
     };
     let connections = server.take_foreign_connections().expect("a new server has them");
+    let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
     let mut agent = Agent::start(server, &cluster, node.clone());
-    let host = Host { node: id, client, leading, catalog: agent.catalog(), admin: admin.clone() };
+    let gatekeeper = args.tls.is_some().then(|| Gatekeeper::new(agent.catalog()));
+    if let Some(gatekeeper) = gatekeeper.clone() {
+        kafka.spawn(gatekeeper.receive(visitors));
+    }
+    let catalog = agent.catalog();
+    let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
     kafka.spawn(serve_kafka(host, connections));
 
     let error = tokio::select! {
@@ -145,8 +163,8 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
 
 async fn serve_kafka(host: Host, mut connections: mpsc::Receiver<Foreign>) {
     let door = Door::open(host);
-    while let Some(Foreign { socket, from, .. }) = connections.recv().await {
-        tokio::spawn(door.clone().serve(socket, from.ip()));
+    while let Some(client) = connections.recv().await {
+        tokio::spawn(door.clone().serve(client));
     }
 }
 
@@ -196,8 +214,12 @@ impl Serve {
     }
 
     /// The cluster's name, and its shape unless the node must go by what its folder remembers.
-    async fn find_cluster(&self) -> anyhow::Result<(String, Option<Topology>)> {
+    async fn find_cluster(
+        &self,
+        membership: Option<&Membership>,
+    ) -> anyhow::Result<(String, Option<Topology>)> {
         let name = self.name.clone().unwrap_or_else(|| DEFAULT_NAME.into());
+        let discover = |seeds: &str| discover(Contact::of_member(seeds, membership));
         if let Some(seeds) = &self.join {
             let found = timeout(JOIN_PATIENCE, discover(seeds)).await;
             return match (found.context("no answer").and_then(|it| Ok(it?)), &self.name) {

@@ -17,5 +17,5 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    args.worker.serve(&args.cluster.cluster, JOBS).await
+    args.worker.serve(&args.cluster.cluster, args.cluster.membership()?, JOBS).await
 }

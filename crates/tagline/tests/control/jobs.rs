@@ -188,7 +188,7 @@ async fn a_panic_stops_one_task_at_its_record_and_commits_nothing_of_that_step()
     let cluster = cluster(1, &[]);
     let (admin, address) = (connect(&cluster).await, cluster.address().to_owned());
     let worker = Line::<WorkerArgs>::parse_from(["", "--threads", "1"]).args;
-    tokio::spawn(async move { worker.serve(&address, JOBS).await });
+    tokio::spawn(async move { worker.serve(&address, None, JOBS).await });
     let start = Line::<StartArgs>::parse_from(["", "fragile", "--partitions", "2"]).args;
     start.start(&admin, JOBS).await.unwrap();
 

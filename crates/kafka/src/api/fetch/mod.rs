@@ -40,7 +40,7 @@ struct Want {
 
 pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     let earlier = call.caller.fetch_session.lock().take();
-    let mut session = match Session::of(&call.door.catalog(), earlier, &request) {
+    let mut session = match Session::of(call.caller, earlier, &request) {
         Ok(session) => session,
         Err(error) => return FetchResponse::default().with_error_code(error.code()),
     };

@@ -9,10 +9,11 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use rustc_hash::FxHashMap;
-use tagline_control::{Catalog, Stream};
+use tagline_control::Right;
 
 use super::Want;
-use crate::door::tag_of;
+use crate::api::Caller;
+use crate::door::{Found, tag_of};
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
@@ -40,10 +41,11 @@ pub struct Session {
 impl Session {
     /// The session that `request` opens or continues.
     pub(super) fn of(
-        catalog: &Catalog,
+        caller: &Caller<'_>,
         earlier: Option<Self>,
         request: &FetchRequest,
     ) -> Result<Self, ResponseError> {
+        let catalog_version = caller.door.host.catalog.borrow().version;
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
             OPENING if count <= MAX_PARTITIONS => Self { next_epoch: Some(1), ..Self::default() },
@@ -57,14 +59,14 @@ impl Session {
                 }
                 session.next_epoch = Some(epoch.checked_add(1).unwrap_or(1));
                 session.forget(request);
-                session.look_up_again(catalog);
+                session.look_up_again(caller, catalog_version);
                 session
             }
         };
-        session.catalog_version = catalog.version;
+        session.catalog_version = catalog_version;
         for topic in &request.topics {
-            let stream = catalog.stream(&topic.topic).map(AsRef::as_ref);
-            topic.partitions.iter().for_each(|it| session.note(&topic.topic, stream, it));
+            let stream = caller.stream(Right::Read, &topic.topic);
+            topic.partitions.iter().for_each(|it| session.note(&topic.topic, &stream, it));
         }
         Ok(session)
     }
@@ -77,7 +79,7 @@ impl Session {
         if self.is_lasting() { ID } else { 0 }
     }
 
-    fn note(&mut self, topic: &TopicName, stream: Option<&Stream>, asked: &FetchPartition) {
+    fn note(&mut self, topic: &TopicName, stream: &Found, asked: &FetchPartition) {
         let offset = asked.fetch_offset.try_into().unwrap_or(NO_OFFSET);
         let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(MAX_PARTITION_BYTES);
         if self.is_lasting() {
@@ -116,10 +118,10 @@ impl Session {
     }
 
     /// An error lasts for one answer, and a tag for one version of the catalog.
-    fn look_up_again(&mut self, catalog: &Catalog) {
-        let is_current = self.catalog_version == catalog.version;
+    fn look_up_again(&mut self, caller: &Caller<'_>, catalog_version: u64) {
+        let is_current = self.catalog_version == catalog_version;
         for want in self.wants.iter_mut().filter(|want| !is_current || want.tag.is_err()) {
-            want.tag = tag_of(catalog.stream(&want.topic).map(AsRef::as_ref), want.partition);
+            want.tag = tag_of(&caller.stream(Right::Read, &want.topic), want.partition);
         }
     }
 }

@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use futures::future::{join_all, try_join_all};
 use tagline_control::Admin;
 use tagline_control::status::Status;
-use tagline_log::Client;
+use tagline_log::{Client, Contact, Membership};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -66,11 +66,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let nodes = shape.node_commands(&dir, args.disk_quota);
     let workers = shape.worker_commands(&dir, args.worker_threads);
     let program = std::env::current_exe()?;
-    let mut children: Vec<_> =
-        nodes.chain(workers).map(|it| Child::new(&program, &dir, it)).collect();
+    let tls = shape.certify(&dir)?;
+    let child = |(name, mut arguments): (_, Vec<_>)| {
+        arguments.extend(tls.iter().flat_map(|it| ["--tls".into(), it.display().to_string()]));
+        Child::new(&program, &dir, (name, arguments))
+    };
+    let mut children: Vec<_> = nodes.chain(workers).map(child).collect();
+    let membership = tls.as_deref().map(Membership::load).transpose()?;
+    let contact = Contact::of_member(&shape.address(0), membership.as_ref());
+    if let Some(tls) = &tls {
+        eprintln!("secured: export TAGLINE_TLS={}, then see `tagline user add`", tls.display());
+    }
 
     let outcome = tokio::select! {
-        outcome = start_and_tend(&args, &shape, &mut children) => outcome,
+        outcome = start_and_tend(&args, &shape, &contact, &mut children) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     };
@@ -78,11 +87,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     outcome
 }
 
-async fn start_and_tend(args: &Args, shape: &Shape, children: &mut [Child]) -> anyhow::Result<()> {
+async fn start_and_tend(
+    args: &Args,
+    shape: &Shape,
+    contact: &Contact,
+    children: &mut [Child],
+) -> anyhow::Result<()> {
     let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
     let mut pids = nodes.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
     let admin = unless_one_dies(nodes, async {
-        let admin = connect(&shape.address(0)).await;
+        let admin = connect(contact).await;
         wait_until_usable(&admin, &pids).await;
         args.settings.apply(&admin).await.map(|_| admin)
     })
@@ -115,9 +129,9 @@ async fn unless_one_dies<T>(
     }
 }
 
-async fn connect(address: &str) -> Admin {
+async fn connect(contact: &Contact) -> Admin {
     loop {
-        match Client::connect(address).await {
+        match Client::connect(contact.clone()).await {
             Ok(client) => return Admin::new(client),
             Err(_) => sleep(POLL).await,
         }

@@ -1,12 +1,13 @@
 //! The shape of a local cluster, which its folder remembers, and its processes' arguments.
 
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tagline_control::{Founder, genesis};
+use tagline_security::Authority;
 
 use super::child::CommandLine;
 use crate::cores;
@@ -38,6 +39,9 @@ pub struct Args {
     /// Have everyone reach the log nodes at ports from this one up, where proxies are listening
     #[arg(long, value_name = "PORT")]
     advertise_port: Option<u16>,
+    /// Speak only TLS, with certificates made in DIR/tls, and have clients log in. It is remembered
+    #[arg(long)]
+    secure: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ pub struct Shape {
     replicas: u16,
     pub workers: u16,
     racks: u16,
+    is_secure: bool,
 }
 
 impl Shape {
@@ -86,6 +91,7 @@ impl Shape {
             replicas: args.replicas.unwrap_or(if log_nodes < 3 { 1 } else { 3 }),
             workers: args.workers.unwrap_or(by_cores),
             racks: args.racks.unwrap_or(3),
+            is_secure: args.secure,
         }
     }
 
@@ -105,7 +111,8 @@ impl Shape {
             );
         }
         let log_nodes = args.log_nodes.unwrap_or(self.log_nodes);
-        Ok(Self { log_nodes, workers: args.workers.unwrap_or(self.workers), ..self })
+        let is_secure = self.is_secure || args.secure;
+        Ok(Self { log_nodes, is_secure, workers: args.workers.unwrap_or(self.workers), ..self })
     }
 
     /// The nodes' data is no use without this, so it is made as durable as they are.
@@ -116,6 +123,12 @@ impl Shape {
         file.sync_all()?;
         std::fs::rename(draft, dir.join(FILE))?;
         Ok(std::fs::File::open(dir)?.sync_all()?)
+    }
+
+    /// The folder of certificates that all the processes share, made afresh, if there is to be one.
+    pub fn certify(&self, dir: &Path) -> anyhow::Result<Option<PathBuf>> {
+        let issue = || Authority::open(&dir.join("tls"))?.issue(&["localhost", HOST], 730);
+        self.is_secure.then(issue).transpose()
     }
 
     pub fn listen_address(&self, index: u16) -> String {

@@ -1,0 +1,130 @@
+//! What a user may ask of the log and of the catalog, on the log's own protocol.
+//!
+//! Only what is listed here passes. No user, not even an administrator, can fence a writer, append
+//! a marker, trim, pose as a worker or read the catalog's tag, where the password hashes are.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tagline_batch::{Batch, Compression, Unpacker};
+use tagline_control::protocol::{self, decode, encode};
+use tagline_control::{Account, CATALOG_TAG, Catalog, Edit, Rejection, Right, Stream, UserEdit};
+use tagline_log::protocol::{End, Inquiry, Reply, Request, RequestId, Response};
+use tagline_log::{Command, Item, Operation, Query, Refusal, Screened, Stamp, Tag};
+use tokio::sync::watch;
+
+/// How far ahead of the clock a reader may push a shard's stamps.
+const HORIZON: Duration = Duration::from_secs(3600);
+/// The largest batch that Kafka's consumers are sure to be served.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+pub(crate) struct Screen {
+    account: Arc<Account>,
+    catalog: watch::Receiver<Catalog>,
+}
+
+impl Screen {
+    pub fn new(account: Arc<Account>, catalog: watch::Receiver<Catalog>) -> Self {
+        Self { account, catalog }
+    }
+
+    pub fn judge(&self, request: Request) -> Screened {
+        let refusal = match &request {
+            Request::Ping | Request::Credit(..) | Request::Unsubscribe(_) => None,
+            Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
+            Request::Inquire(id, Inquiry::Vouch) => (!self.account.is_administrator())
+                .then_some(Response::Reply(*id, Reply::Owner(None))),
+            Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),
+            Request::Nudge(id, stamp) => {
+                return Screened::Passed(Request::Nudge(*id, horizon().min(*stamp)));
+            }
+            Request::Subscribe(id, wish) => (!wish.tags.iter().all(|it| self.may_read(it.0)))
+                .then_some(Response::Ended(*id, End::Forbidden)),
+            Request::Call(id, _, operation) if self.is_too_new(operation) => {
+                Some(Response::Answer(*id, Err(Refusal::Busy.into())))
+            }
+            Request::Call(id, _, operation) => (!self.may_call(operation))
+                .then_some(Response::Answer(*id, Err(Refusal::Forbidden.into()))),
+        };
+        refusal.map_or(Screened::Passed(request), Screened::Answered)
+    }
+
+    /// Whether it may be about a stream that was created a moment ago, and so should be retried.
+    fn is_too_new(&self, operation: &Operation) -> bool {
+        let tag = match operation {
+            Operation::Query(Query::Describe(tags)) => tags.first().copied(),
+            Operation::Command(Command::Publish(items)) => items.first().map(|it| it.tag),
+            _ => None,
+        };
+        tag.is_some_and(|it| it.space() >= self.catalog.borrow().next_space())
+    }
+
+    fn may_call(&self, operation: &Operation) -> bool {
+        match operation {
+            Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| {
+                self.may_read(tag)
+                    || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
+            }),
+            Operation::Query(Query::Seek(tag, _) | Query::Last(tag)) => self.may_read(*tag),
+            Operation::Query(Query::List) => self.account.is_administrator(),
+            Operation::Command(Command::Publish(items)) => {
+                !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
+            }
+            Operation::Command(Command::Advance(stamp)) => *stamp <= horizon(),
+            Operation::Command(_) => false,
+        }
+    }
+
+    fn stream(&self, tag: Tag) -> Option<Arc<Stream>> {
+        let catalog = self.catalog.borrow();
+        catalog.stream_in(tag.space()).filter(|it| it.tag(tag.index()) == Some(tag)).cloned()
+    }
+
+    /// Tags that are no stream's, such as a job's state, are for those who may read every stream.
+    fn may_read(&self, tag: Tag) -> bool {
+        let stream = self.stream(tag);
+        let name = stream.as_ref().map_or("", |it| &it.name);
+        tag.space() != CATALOG_TAG.space() && self.account.may(Right::Read, name)
+    }
+
+    fn may_write(&self, tag: Tag) -> bool {
+        self.stream(tag)
+            .is_some_and(|it| it.owner.is_none() && self.account.may(Right::Write, &it.name))
+    }
+
+    fn question(&self, id: RequestId, body: &[u8]) -> Screened {
+        use protocol::Request::*;
+        let pass = |it| Screened::Passed(Request::Inquire(id, Inquiry::Owner(encode(&it))));
+        let answer = |it| Screened::Answered(Response::Reply(id, Reply::Owner(Some(encode(&it)))));
+        match Some(body).filter(|it| it.len() <= protocol::MAX_REQUEST_BYTES).and_then(decode) {
+            Some(Catalog) => pass(CatalogFor(self.account.name.clone())),
+            Some(Sightings) => pass(Sightings),
+            Some(Edit { token, edit }) if self.may_edit(&edit) => pass(Edit { token, edit }),
+            Some(Edit { .. }) => answer(protocol::Reply::Edited(Err(Rejection::Forbidden))),
+            _ => answer(protocol::Reply::Unreadable),
+        }
+    }
+
+    fn may_edit(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::User(name, UserEdit::Password(_)) if *name == self.account.name => true,
+            _ => self.account.may(Right::Admin, edit.stream().unwrap_or_default()),
+        }
+    }
+}
+
+/// Readers trust each slice of a stream to be one valid batch. This runs on the log's thread, so
+/// it takes none that would have to be decompressed.
+fn is_sound(item: &Item) -> bool {
+    Batch::parse(&item.data).is_ok_and(|batch| {
+        item.data.len() <= MAX_BATCH_BYTES
+            && batch.count() == item.count
+            && batch.compression() == Ok(Compression::None)
+            && Unpacker::new().validate(batch).is_ok()
+    })
+}
+
+fn horizon() -> Stamp {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Stamp((now + HORIZON).as_nanos() as u64)
+}

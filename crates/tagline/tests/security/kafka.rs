@@ -1,0 +1,120 @@
+//! Kafka's protocol inside TLS. Real clients, and so SCRAM, are tried by `.ci/suites/security`.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
+use tagline_batch::BatchBuilder;
+
+use crate::rig::{PASSWORD, Rig, Tls, eventually, last_words, plain, run};
+
+fn framed<R: Request>(version: i16, request: &R) -> Vec<u8> {
+    let header =
+        RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
+    let mut body = Vec::new();
+    header.encode(&mut body, R::header_version(version)).unwrap();
+    request.encode(&mut body, version).unwrap();
+    [&(body.len() as u32).to_be_bytes(), &body[..]].concat()
+}
+
+fn call<R: Request>(tls: &mut Tls, version: i16, request: &R) -> io::Result<R::Response> {
+    tls.write_all(&framed(version, request))?;
+    let mut len = [0; 4];
+    tls.read_exact(&mut len)?;
+    let mut body = vec![0; u32::from_be_bytes(len) as usize];
+    tls.read_exact(&mut body)?;
+    let mut body = Bytes::from(body);
+    ResponseHeader::decode(&mut body, R::Response::header_version(version)).unwrap();
+    Ok(R::Response::decode(&mut body, version).unwrap())
+}
+
+fn log_in(mut tls: Tls, user: &str, password: &str) -> (Tls, i16) {
+    call(&mut tls, 1, &SaslHandshakeRequest::default().with_mechanism("PLAIN".into())).unwrap();
+    let login = format!("\0{user}\0{password}").into();
+    let answer = call(&mut tls, 2, &SaslAuthenticateRequest::default().with_auth_bytes(login));
+    (tls, answer.unwrap().error_code)
+}
+
+fn session(rig: &Rig, user: &str) -> Tls {
+    let (tls, code) = log_in(rig.tls(&rig.addresses[0], None), user, PASSWORD);
+    assert_eq!(code, 0);
+    tls
+}
+
+fn name(topic: &'static str) -> TopicName {
+    TopicName(topic.into())
+}
+
+fn produce(tls: &mut Tls, topic: &'static str) -> i16 {
+    let (mut builder, mut batch) = (BatchBuilder::default(), Vec::new());
+    builder.push(0, None, Some(b"hello"));
+    builder.finish(None, &mut batch);
+    let data = produce_request::PartitionProduceData::default().with_records(Some(batch.into()));
+    let data = produce_request::TopicProduceData::default().with_partition_data(vec![data]);
+    let request = ProduceRequest::default().with_acks(-1).with_timeout_ms(30_000);
+    let answer = call(tls, 8, &request.with_topic_data(vec![data.with_name(name(topic))])).unwrap();
+    answer.responses[0].partition_responses[0].error_code
+}
+
+/// The error code, and whether there were records.
+fn fetch(tls: &mut Tls, topic: &'static str) -> (i16, bool) {
+    let wish = fetch_request::FetchPartition::default().with_partition_max_bytes(1 << 20);
+    let wish = fetch_request::FetchTopic::default().with_partitions(vec![wish]);
+    let request = FetchRequest::default().with_min_bytes(1).with_max_wait_ms(30_000);
+    let answer = call(tls, 11, &request.with_topics(vec![wish.with_topic(name(topic))])).unwrap();
+    let partition = &answer.responses[0].partitions[0];
+    (partition.error_code, partition.records.as_ref().is_some_and(|it| !it.is_empty()))
+}
+
+#[test]
+fn every_node_hangs_up_on_a_kafka_client_that_has_not_logged_in() {
+    let rig = Rig::start(3, 0);
+    let metadata = &framed(8, &MetadataRequest::default());
+    let versions = &framed(0, &ApiVersionsRequest::default());
+    for address in &rig.addresses {
+        assert_eq!(last_words(plain(address), versions), "");
+        assert_eq!(last_words(rig.tls(address, Some(&rig.impostor)), versions), "");
+        assert_eq!(last_words(rig.tls(address, None), metadata), "");
+        assert_eq!(last_words(rig.tls(address, None), &(1_u32 << 20).to_be_bytes()), "");
+        let (tls, code) = log_in(rig.tls(address, None), "ann", "guess");
+        assert_eq!(code, SaslAuthenticationFailed.code());
+        assert_eq!(last_words(tls, metadata), "");
+    }
+}
+
+#[test]
+fn a_kafka_client_has_its_users_rights_and_no_more() {
+    let rig = Rig::start(1, 0);
+    let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
+    let denied = TopicAuthorizationFailed.code();
+    assert_eq!(produce(ann, "ads.clicks"), 0);
+    assert_eq!(fetch(rob, "ads.clicks"), (0, true));
+    assert_eq!(produce(rob, "ads.clicks"), denied);
+    for topic in ["payroll", "missing"] {
+        assert_eq!(produce(ann, topic), denied);
+        assert_eq!(fetch(ann, topic), (denied, false));
+    }
+
+    let all = call(rob, 8, &MetadataRequest::default().with_topics(None)).unwrap().topics;
+    assert_eq!(Vec::from_iter(all.into_iter().flat_map(|it| it.name)), [name("ads.clicks")]);
+    let delete = DeleteTopicsRequest::default().with_topic_names(vec![name("ads.clicks")]);
+    assert_eq!(call(rob, 3, &delete).unwrap().responses[0].error_code, denied);
+    assert_eq!(call(ann, 3, &delete).unwrap().responses[0].error_code, 0);
+
+    let mut is_denied = |group: &'static str| {
+        let join = HeartbeatRequest::default().with_group_id(GroupId(group.into()));
+        call(rob, 3, &join).unwrap().error_code == GroupAuthorizationFailed.code()
+    };
+    assert!(is_denied("payroll-readers") && !is_denied("ads.readers"));
+}
+
+#[test]
+fn a_kafka_connection_ends_with_its_account() {
+    let rig = Rig::start(1, 0);
+    let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
+    run(&mut rig.as_member(), "user remove rob").unwrap();
+    eventually("it is closed", || call(rob, 0, &ApiVersionsRequest::default()).is_err());
+    assert_eq!(produce(ann, "ads.clicks"), 0);
+}

@@ -1,0 +1,110 @@
+//! The log's own protocol, spoken by clients that do not keep to what the command line asks.
+
+use bytes::Bytes;
+use tagline_batch::BatchBuilder;
+use tagline_control::protocol::{Reply, Request, decode, encode};
+use tagline_control::{Admin, CATALOG_TAG};
+use tagline_log::*;
+
+use crate::rig::{PASSWORD, Rig, eventually, last_words, plain, run};
+
+const FORBIDDEN: Result<Answer, Failure> = Err(Failure::Refused(Refusal::Forbidden));
+
+async fn log_in(rig: &Rig, user: &str) -> Admin {
+    Admin::new(Client::connect(rig.contact(user)).await.unwrap())
+}
+
+fn publish(tag: Tag, data: Vec<u8>) -> Command {
+    Command::Publish(vec![Item { tag, count: 1, time_ms: 0, serial: None, data: data.into() }])
+}
+
+fn batch() -> Vec<u8> {
+    let (mut builder, mut bytes) = (BatchBuilder::default(), Vec::new());
+    builder.push(0, None, Some(b"hello"));
+    builder.finish(None, &mut bytes);
+    bytes
+}
+
+#[tokio::test]
+async fn knowing_a_streams_tag_gives_no_right_to_it() {
+    let rig = Rig::start(1, 0);
+    let catalog = log_in(&rig, "root").await.catalog().await.unwrap();
+    let [ours, theirs] = ["ads.clicks", "payroll"].map(|it| catalog.streams[it].tag(0).unwrap());
+    let ann = log_in(&rig, "ann").await.client().clone();
+
+    let operations: [Operation; 5] = [
+        Query::Last(theirs).into(),
+        Query::Seek(theirs, Seek::Offset(0)).into(),
+        Query::Describe(vec![ours, theirs]).into(),
+        Query::List.into(),
+        publish(theirs, batch()).into(),
+    ];
+    for operation in operations {
+        assert_eq!(ann.call(theirs.anchor(), operation).await, FORBIDDEN);
+    }
+    let mut reader = ann.reader(ReadSpec::new([theirs]));
+    assert_eq!(reader.next().await, Err(ReadError::Forbidden));
+
+    assert_eq!(ann.call(ours.anchor(), publish(ours, b"no batch".into())).await, FORBIDDEN);
+    assert!(ann.call(ours.anchor(), publish(ours, batch())).await.is_ok());
+}
+
+#[tokio::test]
+async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
+    let rig = Rig::start(1, 0);
+    let admin = log_in(&rig, "root").await;
+    let (catalog, root) = (admin.catalog().await.unwrap(), admin.client());
+    assert_eq!(catalog.accounts.len(), 3);
+    assert!(catalog.accounts.values().all(|it| it.secret.is_none()));
+    assert_eq!(root.reader(ReadSpec::new([CATALOG_TAG])).next().await, Err(ReadError::Forbidden));
+
+    let payroll = catalog.streams["payroll"].tag(0).unwrap();
+    let operations: [Operation; 5] = [
+        Query::Last(CATALOG_TAG).into(),
+        publish(CATALOG_TAG, batch()).into(),
+        Command::Fence { writer: WriterId(1), claim: u64::MAX, token: 1 }.into(),
+        Command::Trim(vec![(payroll, Stamp(1))]).into(),
+        Command::Advance(Stamp(u64::MAX / 4)).into(),
+    ];
+    for operation in operations {
+        assert_eq!(root.call(ShardId::CONTROL, operation).await, FORBIDDEN);
+    }
+
+    let ann = log_in(&rig, "ann").await;
+    let as_root = ann.client().ask(NodeId(1), encode(&Request::CatalogFor("root".into()))).await;
+    assert_eq!(decode(&as_root.unwrap()), Some(Reply::Unreadable));
+
+    let files =
+        run(std::process::Command::new("grep").arg(PASSWORD).arg(rig.cluster.home()), "-rl");
+    assert_eq!(files, Err(String::new()), "the password is on the disk");
+}
+
+/// The first bytes of a node that wants to send Raft's messages.
+fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
+    let hello = (None::<()>, Some((NodeId(2), Route::Live)), login);
+    let body = &encode(&hello)[1..];
+    let words = [1, body.len() as u32, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes);
+    [b"\xffTGL", words.as_flattened(), body].concat()
+}
+
+#[test]
+fn only_a_members_certificate_opens_the_peer_protocol() {
+    let rig = Rig::start(3, 0);
+    let hello = &peers_hello(Some(format!("\0root\0{PASSWORD}").into()));
+    for address in &rig.addresses {
+        assert!(last_words(plain(address), hello).contains("speaks only TLS"));
+        assert!(last_words(rig.tls(address, None), hello).contains("needs a member's certificate"));
+        assert_eq!(last_words(rig.tls(address, Some(&rig.impostor)), hello), "");
+        assert!(last_words(rig.tls(address, Some(&rig.member)), hello).contains("local-"));
+    }
+}
+
+#[test]
+fn a_host_gets_only_so_many_silent_connections_and_not_for_long() {
+    let rig = Rig::start(1, 0);
+    let address = &rig.addresses[0];
+    let silent = Vec::from_iter((0..MAX_STRANGERS_PER_HOST).map(|_| plain(address)));
+    assert_eq!(last_words(plain(address), &peers_hello(None)), "");
+    silent.into_iter().for_each(|it| assert_eq!(last_words(it, &[]), ""));
+    eventually("there is room again", || run(&mut rig.as_user("rob"), "status").is_ok());
+}
