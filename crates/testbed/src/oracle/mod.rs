@@ -270,6 +270,7 @@ impl Oracle {
         let entered = self.ledgers.charged(&row, advertiser, due, &mut self.timings);
         let click = click?;
         self.windows.count(advertiser, row.ts, Counts::charge(row.amount), click.watermark);
+        self.time_spend(advertiser, row.ts);
         if click.followed_impression {
             self.timings.charges.record(click.due, at);
             if self.struck.as_ref().is_some_and(|it| it.spares(click.partition, partition)) {
@@ -290,9 +291,15 @@ impl Oracle {
         self.rows.spend += 1;
         let row: Spend = parse(value)?;
         let advertiser = self.advertiser(key, &row.advertiser)?;
-        let closed_at = self.windows.reported(&row, advertiser, &self.watermarks)?;
-        self.timings.spend.record(closed_at.unwrap_or(at), at);
+        self.windows.reported(at, &row, advertiser, &self.watermarks)?;
+        self.time_spend(advertiser, row.window_start);
         Ok(())
+    }
+
+    fn time_spend(&mut self, advertiser: Advertiser, ts: i64) {
+        let lag = self.windows.time(advertiser, ts, &self.watermarks);
+        let slowest = &mut self.timings.slowest_spend;
+        *slowest = slowest.iter().copied().chain(lag).max_by_key(|lag| lag.duration());
     }
 
     fn unbilled(&mut self, key: &[u8], value: &[u8]) -> Result<(), Violation> {

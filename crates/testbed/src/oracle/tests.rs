@@ -32,6 +32,8 @@ struct Row {
 struct Job {
     /// Whether to drop an impression as early as is allowed. If not, it is held for ever.
     forgets: bool,
+    /// Whether to report late events at once. If not, they wait for the next window to close.
+    is_prompt: bool,
     offsets: [u64; 4],
     watermarks: [i64; 3],
     impressions: BTreeMap<u64, Impression>,
@@ -143,7 +145,7 @@ impl Job {
 
     fn close_windows(&mut self, names: &Advertisers) {
         let closed = self.watermarks.iter().min().unwrap() / WINDOW_MS * WINDOW_MS;
-        if std::mem::replace(&mut self.closed, closed) == closed {
+        if std::mem::replace(&mut self.closed, closed) == closed && !self.is_prompt {
             return;
         }
         for ((start, advertiser), counts) in self.windows.extract_if(..(closed, 0), |_, _| true) {
@@ -246,9 +248,19 @@ fn latency_counts_from_when_the_click_was_due() {
     let mut rows = RIGHT.clone();
     rows.iter_mut().for_each(|row| row.beat += 4);
     let timings = judge(script(1), rows).timings;
-    for latencies in [timings.charges, timings.cutoffs, timings.spend] {
+    for latencies in [timings.charges, timings.cutoffs] {
         assert!((99.0..101.0).contains(&latencies.summary(0..u64::MAX).p50_ms));
     }
+    assert_eq!(timings.slowest_spend.unwrap().duration(), Duration::from_millis(100));
+}
+
+#[test]
+fn a_row_of_late_charges_is_punctual_even_if_it_is_read_before_them() {
+    let mut rows = Job { is_prompt: true, ..Job::default() }.run(script(1));
+    rows.iter_mut().filter(|row| row.stream == Stream::Charges).for_each(|row| row.beat += 1);
+    let oracle = judge(script(1), rows);
+    assert_eq!(oracle.findings.count, 0, "{:#?}", oracle.findings);
+    assert_eq!(oracle.timings.slowest_spend.unwrap().duration(), Duration::ZERO);
 }
 
 #[test]

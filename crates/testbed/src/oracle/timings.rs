@@ -9,14 +9,15 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use super::windows::Lag;
+
 #[derive(Default)]
 pub(crate) struct Timings {
     pub charges: Latencies,
     /// The charges that passed through nothing [`Struck`].
     pub bystanders: Latencies,
     pub cutoffs: Latencies,
-    /// From the event that closed a row's window.
-    pub spend: Latencies,
+    pub slowest_spend: Option<Lag>,
 }
 
 /// The partitions whose tasks or shards a crash has struck.

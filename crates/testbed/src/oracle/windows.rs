@@ -47,6 +47,24 @@ struct Cell {
     reported: Counts,
     /// The part of `reported` that came after the first row.
     further: Counts,
+    /// When a row was read that has not been timed yet, and whether it was the first.
+    untimed: Option<(Duration, bool)>,
+}
+
+/// How long a `spend` row took.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lag {
+    pub window_start: i64,
+    /// Whether it has only late events, and so was not owed until a later window closed.
+    pub is_late: bool,
+    pub closed_at: Duration,
+    pub read_at: Duration,
+}
+
+impl Lag {
+    pub fn duration(self) -> Duration {
+        self.read_at.saturating_sub(self.closed_at)
+    }
 }
 
 /// The cells of each window, by its start.
@@ -64,13 +82,13 @@ impl Windows {
         }
     }
 
-    /// Returns when the event was due that obliged the job to write this row, if one has.
     pub fn reported(
         &mut self,
+        at: Duration,
         row: &Spend,
         advertiser: Advertiser,
         watermarks: &Watermarks,
-    ) -> Result<Option<Duration>, Violation> {
+    ) -> Result<(), Violation> {
         let counts = Counts([row.bids, row.impressions, row.clicks, row.spend]);
         require!(self.0.contains_key(&row.window_start), Window, "no event is in such a window");
         require!(counts != Counts::ZERO, Window, "the row is all zeros");
@@ -81,8 +99,27 @@ impl Windows {
             cell.further.add(counts);
         }
         require!(watermarks.closed_at(end).is_some(), Window, "the window is still open");
-        let has_punctual = is_first && cell.late != cell.expected;
-        Ok(watermarks.closed_at(if has_punctual { end } else { cell.late_deadline.max(end) }))
+        cell.untimed.get_or_insert((at, is_first));
+        Ok(())
+    }
+
+    /// Times the row last read for the window that holds `ts`, from the closing that obliged the job
+    /// to write it. Which closing that is depends on the charges that it counts, so if they have not
+    /// been read yet, it is left for a call after they have.
+    pub fn time(
+        &mut self,
+        advertiser: Advertiser,
+        ts: i64,
+        watermarks: &Watermarks,
+    ) -> Option<Lag> {
+        let (start, cell) = (window_of(ts), self.cell(window_of(ts), advertiser));
+        let has_charges = cell.expected.covers(cell.reported);
+        let (read_at, is_first) = cell.untimed.take_if(|_| has_charges)?;
+        let is_late = !is_first || cell.late == cell.expected;
+        let end =
+            if is_late { cell.late_deadline.max(start + WINDOW_MS) } else { start + WINDOW_MS };
+        let closed_at = watermarks.closed_at(end).unwrap_or(read_at);
+        Some(Lag { window_start: start, is_late, closed_at, read_at })
     }
 
     pub fn missing(&self, advertisers: &Advertisers) -> impl Iterator<Item = Violation> {

@@ -41,6 +41,8 @@ pub(crate) struct Report {
     pub worst_second_p99_ms: f64,
     /// The longest that a `spend` row came after the event that closed its window.
     pub window_lag_ms: f64,
+    /// Which row that was.
+    pub slowest_window: Option<String>,
     /// Mean cores and peak memory after the warm-up.
     pub resources: BTreeMap<String, Resources>,
     pub rows: Rows,
@@ -91,7 +93,12 @@ impl Report {
 
         let correct = oracle.findings.count == 0;
         let charges = timings.charges.summary(warmup..seconds);
-        let window_lag_ms = timings.spend.summary(0..u64::MAX).max_ms;
+        let window_lag_ms =
+            timings.slowest_spend.map_or(0.0, |lag| lag.duration().as_secs_f64() * 1e3);
+        let slowest_window = timings.slowest_spend.map(|lag| {
+            let row = if lag.is_late { "late events of window" } else { "window" };
+            format!("{row} {}, owed from {:.2} s", lag.window_start, lag.closed_at.as_secs_f64())
+        });
         let reasons = [
             (!correct, "not every answer was right"),
             (
@@ -121,6 +128,7 @@ impl Report {
             worst_second: worst.map_or(0, |worst| worst.second),
             worst_second_p99_ms: worst.map_or(0.0, |worst| worst.charges.p99_ms),
             window_lag_ms,
+            slowest_window,
             resources,
             rows: oracle.rows,
             audited,
@@ -181,7 +189,9 @@ impl fmt::Display for Report {
             writeln!(f, "p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")?;
         }
         writeln!(f, "worst     p99 {:.1} ms, in second {worst_second}", self.worst_second_p99_ms)?;
-        writeln!(f, "windows   all rows within {:.0} ms of closing", self.window_lag_ms)?;
+        if let Some(slowest) = &self.slowest_window {
+            writeln!(f, "windows   {:.0} ms at most, for {slowest}", self.window_lag_ms)?;
+        }
         for (group, Resources { cores, resident_bytes }) in &self.resources {
             writeln!(f, "{group:9} {cores:.2} cores, {} at most", HumanBytes(*resident_bytes))?;
         }
