@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +55,42 @@ pub struct TaskReport {
     pub instance: u64,
     /// How many markers that instance has saved.
     pub markers: u64,
+    /// How many records and shuffled events it has processed.
+    pub records: u64,
+    /// How long its markers with output came after their input.
+    pub latencies: Latencies,
+    /// What it would take to log all its state.
+    pub state_bytes: u64,
+    /// When the figures above were taken, by a clock of the worker's that is good only for rates.
+    pub counted_at_ms: u64,
     /// How many input records it has yet to process.
     pub lag: u64,
     /// Its event time, in milliseconds since the Unix epoch.
     pub watermark_ms: Option<i64>,
-    /// The input partition that holds its watermark back.
+    /// The input partition that holds its watermark back, unless a shuffle does.
     pub held_by: Option<String>,
     /// Its last failure.
     pub error: Option<String>,
+}
+
+/// A histogram that is small enough for every beat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latencies {
+    /// How many fell under each of [`Latencies::BOUNDS_MS`] and no lower one, and then the rest.
+    pub counts: [u64; Latencies::BOUNDS_MS.len() + 1],
+    /// Their sum.
+    pub sum_us: u64,
+}
+
+impl Latencies {
+    /// Where each bucket ends.
+    pub const BOUNDS_MS: [u32; 16] =
+        [1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 500, 1_000, 3_000, 10_000];
+
+    /// Counts one more.
+    pub fn record(&mut self, latency: Duration) {
+        let us = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
+        self.counts[Self::BOUNDS_MS.partition_point(|&ms| u64::from(ms) * 1_000 < us)] += 1;
+        self.sum_us = self.sum_us.saturating_add(us);
+    }
 }

@@ -66,6 +66,8 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// What a log node has written since it started.
     pub written_bytes: u64,
+    /// Whether a log node refuses producers for lack of disk space.
+    pub disk_full: bool,
 }
 
 /// One shard.
@@ -85,6 +87,8 @@ pub struct ShardStatus {
     pub term: u64,
     /// The records that it has saved in its life.
     pub records: u64,
+    /// The bytes in those records.
+    pub bytes: u64,
     /// The appends and fences that it refused because their sender had been replaced.
     pub fenced_appends: u64,
 }
@@ -108,6 +112,10 @@ pub struct JobStatus {
     pub standbys: u32,
     /// The sum of its tasks' lags.
     pub lag: u64,
+    /// The least watermark of its input partitions, if they all have one.
+    pub watermark_ms: Option<i64>,
+    /// What its windows wait for: that partition, or a task that is not running.
+    pub held_by: Option<String>,
 }
 
 /// One task.
@@ -185,6 +193,7 @@ impl Survey {
         let (mut jobs, mut tasks) = (Vec::new(), Vec::new());
         for job in self.catalog.jobs.values() {
             let own = self.tasks(job);
+            let (watermark_ms, held_by) = event_time(&own);
             jobs.push(JobStatus {
                 name: job.plan.name.clone(),
                 kind: job.plan.kind.clone(),
@@ -194,6 +203,8 @@ impl Survey {
                 tasks_running: own.iter().filter(|it| it.report.phase == Phase::Running).count(),
                 standbys: job.plan.standbys,
                 lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
+                watermark_ms,
+                held_by,
             });
             tasks.extend(own);
         }
@@ -221,6 +232,7 @@ impl Survey {
             up: self.nodes.contains_key(id),
             disk_bytes: self.nodes.get(id).map_or(0, |it| it.disk_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
+            disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
         });
         let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
             id: id.0,
@@ -232,6 +244,7 @@ impl Survey {
             up: self.beats.contains_key(&worker.name),
             disk_bytes: 0,
             written_bytes: 0,
+            disk_full: false,
         });
         nodes.chain(workers).collect()
     }
@@ -260,6 +273,7 @@ impl Survey {
             wanted: place.replicas.clone(),
             term: highest(|it| it.term).unwrap_or(0),
             records: highest(|it| it.counters.records).unwrap_or(0),
+            bytes: highest(|it| it.counters.bytes).unwrap_or(0),
             fenced_appends: highest(|it| it.counters.zombies_refused).unwrap_or(0),
         }
     }
@@ -329,4 +343,14 @@ impl Survey {
         }
         warnings
     }
+}
+
+/// A job's watermark, and what holds it back.
+fn event_time(tasks: &[TaskStatus]) -> (Option<i64>, Option<String>) {
+    if let Some(task) = tasks.iter().find(|it| it.report.phase != Phase::Running) {
+        return (None, Some(format!("task {}, which is not running", task.name)));
+    }
+    let readers = tasks.iter().map(|it| &it.report).filter(|it| it.held_by.is_some());
+    let slowest = readers.min_by_key(|it| it.watermark_ms);
+    slowest.map_or((None, None), |it| (it.watermark_ms, it.held_by.clone()))
 }

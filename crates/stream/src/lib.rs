@@ -7,10 +7,12 @@
 //!
 //! - To write a job, start at [`Job`] and [`Stream`].
 //! - To test it without a cluster, use a [`Rehearsal`].
+//! - To see its state, or where an output came from, use [`inspect`].
 //! - To run it, call [`main`] from a program's own.
 
 mod encoding;
 mod flow;
+pub mod inspect;
 mod plan;
 pub mod program;
 mod rehearsal;

@@ -197,7 +197,7 @@ impl Rehearsal {
             let mut changelog =
                 self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
             changelog.try_for_each(|slice| task.replay(slice))?;
-            task.resume(None)?;
+            task.resume(1, None)?;
             let feeds = task.feeds().map(|feed| (feed, task.subscription(feed)));
             let feeds =
                 feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();

@@ -5,13 +5,12 @@ mod output;
 mod parent;
 mod tally;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tagline_monitor::LogArgs;
 use tagline_security::ClusterArg;
 use tagline_stream::program::parse_with_config;
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(clap::Parser)]
 #[command(name = "tagline", version)]
 struct Cli {
+    #[command(flatten)]
+    logs: LogArgs,
     #[command(subcommand)]
     command: commands::Command,
 }
@@ -30,7 +31,7 @@ fn cores() -> usize {
 }
 
 fn main() -> ExitCode {
-    match run(parse_with_config::<Cli>().command) {
+    match run(parse_with_config()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
@@ -40,15 +41,12 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(command: commands::Command) -> anyhow::Result<()> {
+fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {
     parent::follow()?;
     // The usual soft limit of 1,024 open files is too few for a node's connections.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-
-    let filter = EnvFilter::try_from_env("TAGLINE_LOG").unwrap_or_else(|_| "info".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logger.with_ansi(std::io::stderr().is_terminal()).init();
+    logs.start();
 
     let mut builder = match command.is_parallel() {
         true => tokio::runtime::Builder::new_multi_thread(),

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 
@@ -38,4 +39,14 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
 /// Whether this error only says that nobody reads the output any more.
 pub fn is_closed(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
+}
+
+/// A date if the time is within the years 1970 to 9999, else the number.
+pub fn time(ms: i64) -> String {
+    match u64::try_from(ms) {
+        Ok(ms @ ..253_402_300_800_000) => {
+            humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms)).to_string()
+        }
+        _ => ms.to_string(),
+    }
 }

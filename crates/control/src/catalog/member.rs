@@ -50,7 +50,7 @@ pub struct Worker {
     pub name: String,
     /// Drawn at random when the process starts.
     pub incarnation: u64,
-    /// Its machine's name. There is no port, since nobody connects to a worker.
+    /// Its host, or where it serves its metrics. No part of the cluster connects to a worker.
     pub address: String,
     /// Processes on one rack are expected to fail together.
     pub rack: String,

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::encoding::Misfit;
-use crate::state::SharedStore;
+use crate::state::{SharedStore, View};
 use crate::task::Outbox;
 use crate::time::Clock;
 use crate::{Message, Time};
@@ -139,14 +139,23 @@ pub(crate) struct Graph {
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     /// Each with its stage and name.
     pub stores: Vec<(usize, String, SharedStore)>,
+    /// How to show each store, with its stage and name.
+    pub views: Vec<(usize, String, View)>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
     pub stage_names: Vec<String>,
     /// `None` to mark whenever there is output.
     pub marker_interval: Option<Duration>,
+    /// How long changelogs are kept after a takeover has stopped needing them.
+    pub history: Duration,
 }
 
 impl Graph {
+    pub fn keep(&mut self, stage: usize, name: &str, store: SharedStore, view: View) {
+        self.stores.push((stage, name.into(), store));
+        self.views.push((stage, name.into(), view));
+    }
+
     pub fn stages(&self) -> usize {
         self.shuffles.iter().map(|shuffle| shuffle.to + 1).max().unwrap_or(1)
     }

@@ -45,11 +45,12 @@ impl Definition {
         };
         (self.define)(&mut job);
         let interval = job.duration("marker-interval", Duration::ZERO);
+        let history = job.duration("history", Duration::ZERO);
         if let Some(name) = params.keys().find(|&name| !job.known.contains(name)) {
             return Err(PlanError::UnknownParameter { name: name.clone(), known: job.known });
         }
         let marker_interval = Some(interval).filter(|it| !it.is_zero());
-        job.error.map_or_else(|| Ok(Graph { marker_interval, ..job.graph.take() }), Err)
+        job.error.map_or_else(|| Ok(Graph { marker_interval, history, ..job.graph.take() }), Err)
     }
 }
 
@@ -57,6 +58,7 @@ impl Definition {
 ///
 /// Every job has the parameter `marker-interval`. If it is set, tasks commit at that interval
 /// instead of as soon as they have output, which trades latency for fewer, larger markers.
+/// It also has `history`: how long its markers are kept beyond need, for [`inspect`](crate::inspect).
 pub struct Job {
     graph: Rc<RefCell<Graph>>,
     rejects: Outlet<Reject>,

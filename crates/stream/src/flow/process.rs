@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
-use crate::state::{Agenda, Arena, SharedStore};
+use crate::state::{Agenda, Arena, SharedStore, View};
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Stream, Table, Time};
 
@@ -96,7 +96,7 @@ impl<K: Key> State<K> {
     /// A map whose entries stay until they are removed.
     pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
         let table = Table::new();
-        self.keep(name, table.store());
+        self.keep(name, table.store(), table.view());
         table
     }
 
@@ -104,7 +104,7 @@ impl<K: Key> State<K> {
     pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
         let arena = Rc::new(RefCell::new(Arena::new()));
         self.clock.demand(1);
-        self.keep(name, arena.clone());
+        self.keep(name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
         Expiring::new(arena)
     }
@@ -123,13 +123,13 @@ impl<K: Key> State<K> {
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         clock.demand(1);
-        self.keep(name, agenda.clone());
+        self.keep(name, agenda.clone(), Agenda::view(agenda.clone()));
         self.timers.push(Timers { agenda: agenda.clone(), clock: clock.clone() });
         Timers { agenda, clock }
     }
 
-    fn keep(&mut self, name: &str, store: SharedStore) {
-        self.graph.borrow_mut().stores.push((self.stage, name.into(), store));
+    fn keep(&mut self, name: &str, store: SharedStore, view: View) {
+        self.graph.borrow_mut().keep(self.stage, name, store, view);
     }
 }
 

@@ -125,7 +125,7 @@ impl<T: 'static> Stream<T> {
         let closer =
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();
-        graph.stores.push((self.stage, name, agenda.clone()));
+        graph.keep(self.stage, &name, agenda.clone(), Agenda::view(agenda.clone()));
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         self.outlet.attach(move |step, event| {
             let end = floor(step.time, width).saturating_add(width);

@@ -13,6 +13,7 @@ use tagline_control::Job;
 use tagline_log::{ShardId, Tag};
 
 use crate::encoding::{Misfit, take};
+use crate::inspect::Outline;
 
 /// What the planner tells the workers, in [`Plan::layout`](tagline_control::Plan::layout).
 #[derive(Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub(crate) struct Layout {
     /// See [`Graph::shape`](crate::flow::Graph::shape).
     pub shape: String,
     pub stages: Vec<Stage>,
+    pub outline: Outline,
 }
 
 /// The tasks of one stage. They are numbered from zero within it.

@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use tagline_control::{Access, Catalog, MAX_PARTITIONS, Plan, StreamUse, TaskPlan};
 use tagline_log::ShardId;
 
-pub(crate) use layout::Wiring;
-use layout::{Layout, Stage};
+use layout::Stage;
+pub(crate) use layout::{Layout, Wiring};
 
 use crate::encoding::put;
 use crate::flow::Graph;
+use crate::inspect::Outline;
 use crate::{Definition, Params};
 
 /// For a job that is told neither number, and finds no stream to go by.
@@ -90,12 +91,11 @@ impl Definition {
             homes[stage] = planner.place(stage, counts[stage], partitions)?;
         }
 
-        let (mut stages, mut tasks) = (Vec::new(), Vec::new());
+        let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(&graph));
         for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
             let stage =
                 Stage { first_task: tasks.len() as u32, tasks: count, owners: deal(homes, count) };
-            let default = if number == 0 { "read".into() } else { format!("stage{number}") };
-            let name = graph.stage_names.get(number).unwrap_or(&default);
+            let name = &outline.stages[number].name;
             tasks.extend((0..count).map(|task| {
                 let partitions = stage.partitions_of(task);
                 let home = homes[partitions[0] as usize];
@@ -104,7 +104,7 @@ impl Definition {
             stages.push(stage);
         }
         let mut layout = Vec::new();
-        put(&mut layout, &Layout { shape: graph.shape(), stages });
+        put(&mut layout, &Layout { shape: graph.shape(), stages, outline });
         let stream = |(name, (access, known)): (&str, (Access, Option<Vec<ShardId>>))| StreamUse {
             name: name.into(),
             access,

@@ -1,21 +1,23 @@
-//! The command line of a program that has jobs: running a worker, and starting a job.
+//! The command line of a program that has jobs: running a worker, starting a job, showing its state.
 //!
-//! The `tagline` program has these two for its own jobs. Any other gets them from [`main`].
+//! The `tagline` program has these for its own jobs. Any other gets them from [`main`].
 
+mod board;
 mod config;
 mod serve;
 mod start;
+mod state;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tagline_monitor::LogArgs;
 use tagline_security::ClusterArg;
-use tracing_subscriber::EnvFilter;
 
 pub use config::parse_with_config;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;
+pub use state::StateArgs;
 
 use crate::Definition;
 
@@ -24,6 +26,8 @@ use crate::Definition;
 struct Cli {
     #[command(flatten)]
     cluster: ClusterArg,
+    #[command(flatten)]
+    logs: LogArgs,
     #[command(subcommand)]
     command: Command,
 }
@@ -34,9 +38,11 @@ enum Command {
     Worker(WorkerArgs),
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
+    /// Show a job's committed state, now or as of a position
+    State(StateArgs),
 }
 
-/// The whole of a program's `main`: gives it the subcommands `worker` and `start` for these jobs.
+/// The whole of a program's `main`: gives it the subcommands `worker`, `start` and `state`.
 ///
 /// ```no_run
 /// # use tagline_stream::{Definition, Job};
@@ -46,10 +52,6 @@ enum Command {
 /// }
 /// ```
 pub fn main(definitions: &[Definition]) -> ExitCode {
-    let filter = EnvFilter::try_from_env("TAGLINE_LOG").unwrap_or_else(|_| "info".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // The program may have set up logging of its own.
-    drop(logger.with_ansi(std::io::stderr().is_terminal()).try_init());
     match run(parse_with_config(), definitions) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -59,11 +61,16 @@ pub fn main(definitions: &[Definition]) -> ExitCode {
     }
 }
 
-fn run(Cli { cluster, command }: Cli, definitions: &[Definition]) -> anyhow::Result<()> {
+fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyhow::Result<()> {
+    logs.start();
     runtime()?.block_on(async {
         match command {
             Command::Worker(args) => {
                 args.serve(&cluster.cluster, cluster.membership()?, definitions).await
+            }
+            Command::State(args) => {
+                println!("{}", args.show(&cluster.connect().await?, definitions).await?);
+                Ok(())
             }
             Command::Start(args) => {
                 let admin = cluster.connect().await?;

@@ -8,11 +8,13 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Transport};
+use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 
+use super::board::Board;
 use crate::{Definition, Worker};
 
 /// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
@@ -39,6 +41,9 @@ pub struct WorkerArgs {
     /// Threads that run tasks [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
 }
 
 impl WorkerArgs {
@@ -52,12 +57,18 @@ impl WorkerArgs {
     ) -> anyhow::Result<()> {
         let cluster = Contact::of_member(cluster, membership.as_ref());
         self.dir.iter().try_for_each(std::fs::create_dir_all)?;
+        let listener = match &self.listen {
+            Some(at) => Some(TcpListener::bind(at).await.context(format!("listening on {at}"))?),
+            None => None,
+        };
+        let (board, listening) = (Board::default(), listener.as_ref().map(TcpListener::local_addr));
+        let listening = listening.transpose()?.filter(|it| !it.ip().is_unspecified());
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let worker = tagline_control::Worker {
             name: self.name.unwrap_or_else(|| format!("{host}-{}", std::process::id())),
             incarnation: rand::random(),
             rack: self.rack.unwrap_or_else(|| host.clone()),
-            address: host,
+            address: listening.map_or(host, |it| it.to_string()),
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
             kinds: definitions.iter().map(|it| it.kind().into()).collect(),
@@ -65,7 +76,9 @@ impl WorkerArgs {
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
         let threads = (0..self.threads.map_or_else(cores, usize::from))
-            .map(|number| spawn(number, cluster.clone(), definitions.into(), reports.clone()))
+            .map(|number| {
+                spawn(number, cluster.clone(), definitions.into(), reports.clone(), board.clone())
+            })
             .collect::<std::io::Result<Vec<_>>>()?;
         tracing::info!(name = worker.name, threads = threads.len(), "worker started");
 
@@ -73,11 +86,15 @@ impl WorkerArgs {
         let share_out = async {
             let mut seats = BTreeMap::new();
             while news.changed().await.is_ok() {
-                let shares = share(&news.borrow_and_update(), &mut seats, threads.len());
+                let duties = news.borrow_and_update().clone();
+                board.assign(&duties);
+                let shares = share(&duties, &mut seats, threads.len());
                 threads.iter().zip(shares).for_each(|(it, share)| drop(it.send_replace(share)));
             }
         };
+        let serve = async { Some(board.clone().serve(listener?).await) };
         tokio::select! {
+            Some(Err(error)) = serve => return Err(error.into()),
             () = Attendant::attend(cluster, worker, duties, all_reports) => {}
             () = share_out => {}
             _ = futures::future::select_all(threads.iter().map(|it| Box::pin(it.closed()))) => {}
@@ -109,9 +126,11 @@ fn spawn(
     cluster: Contact,
     definitions: Vec<Definition>,
     reports: Reports,
+    board: Board,
 ) -> std::io::Result<watch::Sender<Duties>> {
     let (runtime, (duties, news)) = (super::runtime()?, watch::channel(Duties::default()));
-    let run = move || runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports));
+    let run =
+        move || runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports, board));
     std::thread::Builder::new().name(format!("tasks-{number}")).spawn(run)?;
     Ok(duties)
 }
@@ -121,6 +140,7 @@ async fn drive(
     mut worker: Worker,
     mut duties: watch::Receiver<Duties>,
     reports: Reports,
+    board: Board,
 ) {
     let (mut transport, mut session) = loop {
         match Transport::connect(cluster.clone()).await {
@@ -147,7 +167,9 @@ async fn drive(
         while worker.has_reports()
             && let Ok(permit) = reports.try_reserve()
         {
-            permit.send(worker.poll_report().expect("it has one"));
+            let (task, report) = worker.poll_report().expect("it has one");
+            board.post(task, &report);
+            permit.send((task, report));
         }
         match is_busy {
             true => transport.exchange_now(&mut session).await,

@@ -1,10 +1,12 @@
 //! Entries that fall due in event time: timers, and windows that are still open.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
+use std::rc::Rc;
 
-use super::Store;
 use super::table::Slots;
+use super::{Store, View};
 use crate::encoding::{Misfit, put, recall};
 use crate::{Data, Time};
 
@@ -27,6 +29,16 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
             key: Vec::new(),
             keys: PhantomData,
         }
+    }
+
+    pub fn view(agenda: Rc<RefCell<Self>>) -> View {
+        Box::new(move |viewer| {
+            let slots = &agenda.borrow().slots;
+            for slot in slots.occupied() {
+                let (due, key): (Time, K) = recall(slots.key(slot));
+                viewer.show(&key, Some(due), slots.value(slot));
+            }
+        })
     }
 
     pub fn len(&self) -> usize {

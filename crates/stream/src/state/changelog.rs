@@ -24,11 +24,18 @@ pub(crate) struct Changelog {
     /// The state of the last commit can be rebuilt from any marker at or before this place.
     needed_from: u64,
     scratch: Vec<u8>,
+    /// Whether the task has further stores, whose deltas a replay passes over.
+    is_partial: bool,
 }
 
 impl Changelog {
     pub fn new(stores: Vec<SharedStore>) -> Self {
-        Self { stores, needed_from: 0, scratch: Vec::new() }
+        Self { stores, needed_from: 0, scratch: Vec::new(), is_partial: false }
+    }
+
+    /// For replaying only a task's first store.
+    pub fn of_first(store: SharedStore) -> Self {
+        Self { is_partial: true, ..Self::new(vec![store]) }
     }
 
     pub fn needed_from(&self) -> u64 {
@@ -80,7 +87,11 @@ impl Changelog {
     /// Applies what [`Changelog::write_commit`] wrote for `place`.
     pub fn apply(&mut self, place: u64, input: &mut &[u8]) -> Result<(), Misfit> {
         while let Some(store) = take::<usize>(input)?.checked_sub(1) {
-            self.stores.get(store).ok_or(Misfit)?.borrow_mut().apply(place, take(input)?)?;
+            match (self.stores.get(store), take(input)?) {
+                (Some(store), delta) => store.borrow_mut().apply(place, delta)?,
+                (None, _) if self.is_partial => {}
+                (None, _) => return Err(Misfit),
+            }
         }
         self.needed_from = place.checked_sub(take(input)?).ok_or(Misfit)?;
         Ok(())

@@ -19,8 +19,8 @@ use std::rc::Rc;
 
 use serde::Serialize;
 
-use super::Store;
 use super::index::{Index, hash};
+use super::{Store, View};
 use crate::encoding::{Misfit, put, put_bytes, recall, take, take_bytes};
 use crate::{Data, Time};
 
@@ -46,6 +46,14 @@ pub struct Expiring<K, V> {
 impl<K: Data, V: Data> Expiring<K, V> {
     pub(crate) fn new(arena: Rc<RefCell<Arena>>) -> Self {
         Self { arena, key: Vec::new(), value: Vec::new(), entries: PhantomData }
+    }
+
+    pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
+        Box::new(move |viewer| {
+            for Entry { key, value, expiry, .. } in RefCell::borrow(&arena).live() {
+                viewer.show(&recall::<K>(key), Some(expiry), &recall::<V>(value));
+            }
+        })
     }
 
     fn encode_key(&mut self, key: &(impl Serialize + ?Sized)) {
@@ -179,6 +187,15 @@ impl Arena {
     #[inline]
     fn find(&self, hash: u64, key: &[u8]) -> Option<u32> {
         self.index.find(hash, |handle| key_at(&self.chunks, handle) == key)
+    }
+
+    /// The entries that have neither expired nor been written again.
+    fn live(&self) -> impl Iterator<Item = Entry<'_>> {
+        let all = (0_u32..).zip(&self.chunks).flat_map(|(number, chunk)| {
+            entries(&chunk.bytes).map(move |(offset, it)| (number << OFFSET_BITS | offset, it))
+        });
+        let current = all.filter(|(handle, it)| self.find(hash(it.key), it.key) == Some(*handle));
+        current.map(|(_, entry)| entry).filter(|entry| entry.expiry >= self.watermark)
     }
 
     fn is_current(&self, id: ChunkId) -> bool {

@@ -10,6 +10,7 @@ mod changelog;
 mod expiring;
 mod index;
 mod table;
+mod view;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -19,6 +20,7 @@ pub(crate) use changelog::Changelog;
 pub(crate) use expiring::Arena;
 pub use expiring::Expiring;
 pub use table::Table;
+pub(crate) use view::{Shown, View, Viewer};
 
 use crate::encoding::Misfit;
 

@@ -19,7 +19,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::index::{Index, hash};
-use super::{SharedStore, Store};
+use super::{SharedStore, Store, View};
 use crate::Data;
 use crate::encoding::{Misfit, put, put_bytes, recall, take};
 
@@ -46,6 +46,16 @@ impl<K: Data, V: Data> Table<K, V> {
 
     pub(crate) fn store(&self) -> SharedStore {
         self.slots.clone()
+    }
+
+    pub(crate) fn view(&self) -> View {
+        let table = Self { slots: self.slots.clone(), key: Vec::new(), keys: PhantomData };
+        Box::new(move |viewer| table.for_each(|key, value| viewer.show(&key, None, value)))
+    }
+
+    /// How many changes a replay has passed over, for want of their entries.
+    pub(crate) fn ignored(&self) -> u64 {
+        RefCell::borrow(&self.slots).ignored
     }
 
     fn find(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
@@ -133,6 +143,7 @@ pub(super) struct Slots<V> {
     ages: VecDeque<(u64, u32)>,
     pending_bytes: usize,
     live_bytes: u64,
+    ignored: u64,
 }
 
 fn slot_in<V>(pages: &[Vec<Slot<V>>], slot: u32) -> &Slot<V> {
@@ -149,6 +160,7 @@ impl<V> Slots<V> {
             ages: VecDeque::new(),
             pending_bytes: 0,
             live_bytes: 0,
+            ignored: 0,
         }
     }
 
@@ -187,7 +199,7 @@ impl<V> Slots<V> {
         &self.slot(slot).key
     }
 
-    fn value(&self, slot: u32) -> &V {
+    pub fn value(&self, slot: u32) -> &V {
         self.slot(slot).value.as_ref().expect("the slot is occupied")
     }
 
@@ -298,7 +310,10 @@ impl<V: Data> Store for Slots<V> {
                     self.occupy(slot, key, value);
                 }
                 _ if known => self.slot_mut(slot).value = Some(value),
-                _ => continue,
+                _ => {
+                    self.ignored += 1;
+                    continue;
+                }
             }
             self.logged(slot, before - delta.len(), key.map(|_| place));
         }

@@ -49,6 +49,7 @@ impl Task {
     /// Notes that the oldest marker in flight was saved with this stamp.
     pub fn saved(&mut self, stamp: Stamp) {
         self.markers.saved(stamp);
+        self.meter.note_saved(stamp, |place| self.markers.is_saved_to(place));
     }
 
     /// When it next needs a turn or has a marker, unless slices come or a marker is saved first.
@@ -89,6 +90,7 @@ impl Task {
         }
         (cadence.changed_at, cadence.is_forced) = (None, false);
         self.markers.commit(&mut self.changelog, outputs);
+        self.meter.note_commit(self.markers.end());
         self.note_commit();
     }
 }

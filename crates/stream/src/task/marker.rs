@@ -9,6 +9,8 @@
 //! changelog slice = WHOLE, commit | FIRST, piece | MIDDLE, piece | LAST, piece | DELIVERED
 //! pieces, joined  = commit, outputs
 //! ```
+//!
+//! The kind shares its number with the instance that wrote the marker: see [`Header`].
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{Slice, Stamp, Tag};
 
 use super::Fault;
-use crate::encoding::{Misfit, put, take};
+use crate::encoding::{Misfit, put, recall, take};
 use crate::state::Changelog;
 
 const WHOLE: u8 = 0;
@@ -33,6 +35,32 @@ const MAX_IN_FLIGHT: usize = 2;
 /// The changelog can be trimmed in steps of about this size.
 const CHECKPOINT_BYTES: u64 = 16 << 10;
 
+/// What a changelog slice starts with: `instance * 8 + kind`, in one byte until instance 16.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Header(u64);
+
+impl Header {
+    pub fn of(slice: &Slice) -> Result<Self, Misfit> {
+        take(&mut &slice.data[..])
+    }
+
+    fn kind(self) -> u8 {
+        (self.0 % 8) as u8
+    }
+
+    pub fn instance(self) -> u64 {
+        self.0 / 8
+    }
+
+    pub fn ends_staging(self) -> bool {
+        self.kind() == LAST
+    }
+
+    pub fn is_delivery(self) -> bool {
+        self.kind() == DELIVERED
+    }
+}
+
 /// One slice of a marker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
@@ -47,6 +75,7 @@ pub(crate) type Marker = Vec<Part>;
 /// A task's changelog tag: what has been read from it, and what is on its way there.
 pub(super) struct Markers {
     tag: Tag,
+    instance: u64,
     /// The place of the first slice that was replayed.
     replayed_from: Option<u64>,
     /// The place and pieces of a staged commit whose last piece has not been replayed.
@@ -68,6 +97,7 @@ impl Markers {
     pub fn new(tag: Tag) -> Self {
         Self {
             tag,
+            instance: 0,
             replayed_from: None,
             staged: None,
             undelivered: VecDeque::new(),
@@ -102,7 +132,8 @@ impl Markers {
     /// Takes in the changelog's next slice.
     pub fn replay(&mut self, slice: &Slice, changelog: &mut Changelog) -> Result<(), Misfit> {
         let place = slice.mark.bytes_before;
-        let (&kind, mut body) = slice.data.split_first().ok_or(Misfit)?;
+        let mut body = &slice.data[..];
+        let kind = take::<Header>(&mut body)?.kind();
         self.replayed_from.get_or_insert(place);
         self.saved_to = place;
         self.note_saved(kind, slice.data.len() as u64, slice.mark.stamp);
@@ -127,14 +158,19 @@ impl Markers {
         Ok(())
     }
 
+    /// Whether the replay started at or before this place.
+    pub fn has_replayed(&self, place: u64) -> bool {
+        self.replayed_from.is_none_or(|from| from <= place)
+    }
+
     /// Ends the replay, having checked that it started early enough.
-    pub fn resume(&mut self, changelog: &Changelog) -> Result<(), Fault> {
-        if self.replayed_from.is_some_and(|from| from > changelog.needed_from()) {
+    pub fn resume(&mut self, instance: u64, changelog: &Changelog) -> Result<(), Fault> {
+        if !self.has_replayed(changelog.needed_from()) {
             return Err(Fault::Lost(self.tag));
         }
-        self.staged = None;
+        (self.instance, self.staged) = (instance, None);
         for output in std::mem::take(&mut self.undelivered) {
-            self.queue(vec![DELIVERED], [output]);
+            self.queue(self.begin(DELIVERED, &[]), [output]);
         }
         Ok(())
     }
@@ -142,7 +178,8 @@ impl Markers {
     /// Queues the markers that commit `outputs` together with all changes to state.
     pub fn commit(&mut self, changelog: &mut Changelog, outputs: Vec<Part>) {
         let mut commit = Vec::with_capacity(changelog.pending_bytes() + 64);
-        commit.push(WHOLE);
+        put(&mut commit, &self.header(WHOLE));
+        let start = commit.len();
         changelog.write_commit(self.end, &mut commit);
         let bytes = commit.len() + outputs.iter().map(|it| it.data.len() + 16).sum::<usize>();
         let tags = || outputs.iter().map(|it| it.tag).collect::<BTreeSet<_>>().len();
@@ -151,12 +188,23 @@ impl Markers {
         }
         put(&mut commit, &outputs);
         // The last byte goes alone, so that there are always a first piece and a last.
-        let (most, last) = commit[1..].split_at(commit.len() - 2);
+        let (most, last) = commit[start..].split_at(commit.len() - start - 1);
         for (number, piece) in most.chunks(PIECE_BYTES).enumerate() {
-            self.queue([&[if number == 0 { FIRST } else { MIDDLE }], piece].concat(), []);
+            self.queue(self.begin(if number == 0 { FIRST } else { MIDDLE }, piece), []);
         }
-        self.queue([&[LAST], last].concat(), []);
-        outputs.into_iter().for_each(|output| self.queue(vec![DELIVERED], [output]));
+        self.queue(self.begin(LAST, last), []);
+        outputs.into_iter().for_each(|output| self.queue(self.begin(DELIVERED, &[]), [output]));
+    }
+
+    fn header(&self, kind: u8) -> Header {
+        Header(self.instance * 8 + u64::from(kind))
+    }
+
+    fn begin(&self, kind: u8, body: &[u8]) -> Vec<u8> {
+        let mut slice = Vec::new();
+        put(&mut slice, &self.header(kind));
+        slice.extend_from_slice(body);
+        slice
     }
 
     fn queue(&mut self, changelog: Vec<u8>, outputs: impl IntoIterator<Item = Part>) {
@@ -168,7 +216,8 @@ impl Markers {
     /// The next marker to append, if there is room for it.
     pub fn poll(&mut self) -> Option<Marker> {
         let marker = self.has_room().then(|| self.queued.pop_front())??;
-        self.in_flight.push_back((marker[0].data[0], marker[0].data.len() as u64));
+        self.in_flight
+            .push_back((recall::<Header>(&marker[0].data).kind(), marker[0].data.len() as u64));
         Some(marker)
     }
 

@@ -8,8 +8,10 @@
 mod commit;
 mod inputs;
 mod marker;
+mod meter;
 mod outbox;
 mod pins;
+mod trail;
 mod turn;
 mod watermarks;
 
@@ -24,15 +26,17 @@ use commit::Cadence;
 use inputs::{Input, Inputs};
 use marker::Markers;
 pub(crate) use marker::Part;
+use meter::Meter;
 pub(crate) use outbox::Outbox;
 use pins::Pinning;
 pub(crate) use pins::Pins;
+pub(crate) use trail::Trail;
 use watermarks::{Announcer, Gatherer};
 
 use crate::encoding::Misfit;
 use crate::flow::{Feed, Graph, Step};
 use crate::plan::Wiring;
-use crate::state::Changelog;
+use crate::state::{Changelog, Shown, Viewer};
 use crate::time::Clock;
 use crate::{Definition, PlanError, Time};
 
@@ -81,6 +85,7 @@ pub(crate) struct Task {
     markers: Markers,
     cadence: Cadence,
     pinning: Pinning,
+    meter: Meter,
     /// The record that is being processed.
     origin: Option<Origin>,
     /// The record at which the last instance failed. What comes before it is committed first.
@@ -100,6 +105,7 @@ impl Task {
             }
             graph.operators.retain(|operator| operator.0 == stage);
             graph.stores.retain(|store| store.0 == stage);
+            graph.views.retain(|view| view.0 == stage);
             lanes.push(Lane { graph, writable: writable.into(), wake: Some(Duration::ZERO) });
         }
 
@@ -143,6 +149,7 @@ impl Task {
             markers: Markers::new(wiring.changelog(index)),
             cadence: Cadence::new(lanes[0].graph.marker_interval),
             pinning: Pinning::default(),
+            meter: Meter::default(),
             origin: None,
             suspect: None,
             wiring,
@@ -164,8 +171,8 @@ impl Task {
     }
 
     /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
-    pub fn resume(&mut self, suspect: Option<Origin>) -> Result<(), Fault> {
-        self.markers.resume(&self.changelog)?;
+    pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), Fault> {
+        self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
         self.gatherers.values_mut().for_each(Gatherer::resume);
         self.inputs.reached.for_each(|(tag, _), reached| {
@@ -221,8 +228,8 @@ impl Task {
         offsets
     }
 
-    /// The least watermark that matters among its inputs, and which input has it.
-    pub fn watermark(&self) -> Option<(Time, String)> {
+    /// The least watermark that matters among its inputs, and the partition that has it, if one does.
+    pub fn watermark(&self) -> Option<(Time, Option<String>)> {
         let clock = |input| match input {
             Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
             Input::Watermarks(shuffle) => Some(&self.lanes[0].graph.shuffles[shuffle].received),
@@ -232,7 +239,19 @@ impl Task {
             self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
         let heeded = clocks.filter(|(clock, _)| clock.grain().is_some());
         let (time, tag) = heeded.map(|(clock, tag)| (clock.get(), tag)).min()?;
-        Some((time, self.name_of(tag)))
+        let is_partition = matches!(self.inputs.roles[&tag].1, Input::Source { .. });
+        Some((time, is_partition.then(|| self.name_of(tag))))
+    }
+
+    /// The entries of the job's state, or one key's, each after its store's name.
+    pub fn view(&self, key: Option<&str>) -> Vec<(String, Shown)> {
+        let mut entries = Vec::new();
+        for (_, name, view) in self.lanes.iter().flat_map(|lane| &lane.graph.views) {
+            let mut viewer = Viewer { key, entries: Vec::new() };
+            view(&mut viewer);
+            entries.extend(viewer.entries.into_iter().map(|entry| (name.clone(), entry)));
+        }
+        entries
     }
 
     /// The record that was being processed when the task failed, and how to say so.

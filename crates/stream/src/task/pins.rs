@@ -3,7 +3,8 @@
 //! Pins are worked out at a commit, and given out a whole sweep after that commit was saved. So
 //! they are safe whoever runs the task next, and a standby that is a little behind is not cut off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use tagline_control::TaskId;
 use tagline_log::{HolderId, ShardId, Stamp, Tag};
@@ -26,6 +27,17 @@ pub(super) struct Pinning {
     prepared_at: Option<u64>,
     /// Pins are to be prepared at the next commit.
     is_wanted: bool,
+    /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
+    delayed: VecDeque<(Duration, Stamp)>,
+}
+
+impl Pinning {
+    /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
+    fn delay(&mut self, now: Duration, history: Duration, trim: Option<Stamp>) -> Option<Stamp> {
+        self.delayed.extend(trim.map(|stamp| (now.saturating_add(history), stamp)));
+        let due = self.delayed.partition_point(|&(at, _)| at <= now);
+        self.delayed.drain(..due).next_back().map(|(_, stamp)| stamp)
+    }
 }
 
 impl Task {
@@ -74,6 +86,7 @@ impl Task {
         });
         let (tag, stamp) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
+        let stamp = self.pinning.delay(self.step.now, self.lanes[0].graph.history, stamp);
         pins.trims.extend(stamp.map(|stamp| (tag.anchor(), tag, stamp)));
         pins
     }

@@ -85,7 +85,7 @@ impl Task {
         lane.wake = Some(Duration::ZERO);
         let (step, origin) = (&mut self.step, &mut self.origin);
         step.outbox.writable.clone_from(&lane.writable);
-        let (mut offset, mut watermark) = (start, None);
+        let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         *origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
@@ -118,6 +118,12 @@ impl Task {
                 self.gatherers.get_mut(&shuffle).expect("made together").receive(&slice.data)?;
                 offset += 1;
             }
+        }
+        if !matches!(input, Input::Watermarks(_)) {
+            self.meter.note_records(offset - start);
+        }
+        if !had_output && !step.outbox.is_empty() {
+            self.meter.note_first_output(mark.stamp);
         }
         self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp: mark.stamp, watermark });
         Ok(((offset - start) as usize, offset == mark.end_offset()))

@@ -157,7 +157,10 @@ impl Runner {
             (Event::Saved { numbers, first, .. }, State::Running(..)) => {
                 let task = self.task.as_mut().expect("a running task is in memory");
                 (0..numbers.end - numbers.start).for_each(|it| task.saved(first.stamp.plus(it)));
-                self.report.markers += numbers.end - numbers.start;
+                // The first marker ends a takeover, which is news. Later ones wait for a sweep.
+                if self.report.markers == 0 {
+                    task.count(now, &mut self.report);
+                }
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
@@ -247,7 +250,8 @@ impl Runner {
                     return Err(Fault::Lost(task.changelog()));
                 }
                 replay.close(link);
-                task.resume(self.suspect)?;
+                task.resume(self.report.instance, self.suspect)?;
+                task.count(now, &mut self.report);
                 link.session.join(task.changelog().anchor(), task.destinations());
                 self.state = State::Running(Live::open(link, task), now);
                 self.report.phase = Phase::Running;
@@ -313,13 +317,14 @@ impl Runner {
         if now >= *since + RECOVERED_AFTER {
             (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
         }
+        task.count(now, &mut self.report);
         let pins = task.sweep();
         if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
             task.offsets().into_keys().for_each(|input| janitor.measure(id, input));
             let watermark = task.watermark();
             self.report.watermark_ms =
                 watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
-            self.report.held_by = watermark.map(|it| it.1);
+            self.report.held_by = watermark.and_then(|it| it.1);
         }
         pins.into_iter().for_each(|pins| janitor.pin(pins));
     }

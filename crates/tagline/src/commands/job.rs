@@ -1,14 +1,12 @@
 //! `tagline job`: starting, watching and stopping jobs.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use tagline_control::status::JobStatus;
 use tagline_control::{Admin, Edit, Rejection};
-use tagline_stream::program::StartArgs;
+use tagline_stream::program::{StartArgs, StateArgs};
 
 use super::worker::JOBS;
 use crate::ClusterArg;
-use crate::output::{self, line, list, table};
+use crate::output::{self, line, list, table, time};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +33,8 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
+    /// Show a job's committed state, now or as of a position
+    State(StateArgs),
     /// Stop a job. It keeps its state and its unread input, and `job start` resumes it
     Stop { name: String },
     /// Stop a job and discard its state. Its streams stay
@@ -48,6 +48,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::List { json: true } => output::json(&admin.status().await.jobs)?,
         Action::List { json: false } => print_jobs(&admin.status().await.jobs)?,
         Action::Show { name, json } => show(&admin, &name, json).await?,
+        Action::State(args) => line(args.show(&admin, JOBS).await?)?,
         Action::Stop { name } => {
             admin.edit(Edit::StopJob(name.clone())).await?;
             line(format_args!("stopped {name}"))?;
@@ -97,19 +98,9 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
         ]
     });
     table(["TASK", "WORKER", "STANDBYS", "PHASE", "INSTANCE", "LAG", "WATERMARK", "ERROR"], rows)?;
-    let held = status.tasks.iter().filter(|task| task.report.held_by.is_some());
-    if let Some(slowest) = held.min_by_key(|task| task.report.watermark_ms) {
-        line(format_args!("\nevent time is held back by {}", list(&slowest.report.held_by)))?;
+    if let Some(culprit) = &job.held_by {
+        let at = job.watermark_ms.map(|ms| format!(", at {}", time(ms))).unwrap_or_default();
+        line(format_args!("\nevent time is held back by {culprit}{at}"))?;
     }
     Ok(())
-}
-
-/// A date if the time is within the years 1970 to 9999, else the number.
-fn time(ms: i64) -> String {
-    match u64::try_from(ms) {
-        Ok(ms @ ..253_402_300_800_000) => {
-            humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms)).to_string()
-        }
-        _ => ms.to_string(),
-    }
 }

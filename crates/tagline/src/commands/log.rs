@@ -12,6 +12,7 @@ use tagline_log::{
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
+use super::explain;
 use crate::ClusterArg;
 use crate::output::{self, line};
 
@@ -22,7 +23,7 @@ const PIPELINE: usize = 4096;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
-    /// Print slices as JSON objects, one a line
+    /// Print JSON objects, one a line
     #[arg(long, global = true)]
     json: bool,
     #[command(subcommand)]
@@ -45,6 +46,8 @@ enum Action {
     },
     /// List the tags' names
     Tags,
+    /// Show the marker that committed a job's output, and the input that it covered
+    Explain(explain::Args),
 }
 
 #[derive(clap::Args)]
@@ -96,6 +99,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Action::Explain(it) => explain::run(&admin, &catalog, it, args.json).await,
         Action::Tags if args.json => Ok(output::json(&Vec::from_iter(catalog.tags.keys()))?),
         Action::Tags => Ok(catalog.tags.keys().try_for_each(line)?),
     }

@@ -1,6 +1,7 @@
 //! The subcommands, a file each.
 
 mod certs;
+mod explain;
 mod job;
 mod log;
 mod node;

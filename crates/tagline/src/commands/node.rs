@@ -16,6 +16,7 @@ use tagline_log::{
     Contact, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
     discover,
 };
+use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -46,7 +47,7 @@ struct Serve {
     /// Its data folder
     #[arg(long)]
     dir: PathBuf,
-    /// The one port for peers, workers and Kafka clients
+    /// The one port for peers, workers, Kafka clients and HTTP
     #[arg(long, default_value = "127.0.0.1:9092", value_name = "HOST:PORT")]
     listen: String,
     /// Secure the node with this folder of certificates, from `tagline certs`
@@ -126,6 +127,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     }
     let listener =
         TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
+    let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
     let config = NodeConfig { identity, topology, store: args.store(), tuning: Tuning::default() };
     let mut server =
@@ -150,7 +152,14 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     }
     let catalog = agent.catalog();
     let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
-    kafka.spawn(serve_kafka(host, connections));
+    let console = tagline_console::Host {
+        node: id,
+        admin: admin.clone(),
+        catalog: agent.catalog(),
+        is_local,
+    };
+    let site = Site::start(tagline_console::routes(console))?;
+    kafka.spawn(serve_foreigners(host, site, connections));
 
     let error = tokio::select! {
         reason = failed => anyhow!(reason),
@@ -161,10 +170,13 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     Err(error)
 }
 
-async fn serve_kafka(host: Host, mut connections: mpsc::Receiver<Foreign>) {
+async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receiver<Foreign>) {
     let door = Door::open(host);
     while let Some(client) = connections.recv().await {
-        tokio::spawn(door.clone().serve(client));
+        match Site::recognises(client.first_byte) {
+            true => site.serve(client.socket),
+            false => drop(tokio::spawn(door.clone().serve(client))),
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! The control plane and the command line, on real processes.
 
+mod inspection;
 mod job_commands;
 mod jobs;
+mod monitoring;
 mod nodes;
 mod raw_log;
 mod retention;

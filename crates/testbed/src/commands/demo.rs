@@ -48,9 +48,10 @@ impl Demo {
         let cluster = LocalCluster::start(tagline, &setup.layout())?;
         setup.start_billing(cluster.cli(), &load)?;
         println!(
-            "`billing` runs as {} tasks. Kafka clients reach it at {}.",
+            "`billing` runs as {} tasks. Kafka clients reach it at {address}.\n\
+             Watch it at http://{address}/",
             setup.tasks,
-            cluster.address()
+            address = cluster.address()
         );
         println!(
             "Sending bids, impressions, clicks and budgets; some late, repeated or garbled.\n"

@@ -17,7 +17,7 @@ use tagline_log::{Client, Contact, Membership};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
-use self::child::Child;
+use self::child::{Child, CommandLine};
 use self::shape::Shape;
 use super::settings;
 use crate::output::line;
@@ -46,6 +46,8 @@ pub struct Args {
     worker_threads: Option<usize>,
     #[command(flatten)]
     settings: settings::Changes,
+    #[arg(from_global)]
+    log_format: String,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -67,7 +69,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let workers = shape.worker_commands(&dir, args.worker_threads);
     let program = std::env::current_exe()?;
     let tls = shape.certify(&dir)?;
-    let child = |(name, mut arguments): (_, Vec<_>)| {
+    let child = |(name, mut arguments): CommandLine| {
+        arguments.extend(["--log-format".into(), args.log_format.clone()]);
         arguments.extend(tls.iter().flat_map(|it| ["--tls".into(), it.display().to_string()]));
         Child::new(&program, &dir, (name, arguments))
     };
@@ -112,7 +115,8 @@ async fn start_and_tend(
     drop(admin);
     let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
     line(format_args!(
-        "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers)"
+        "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers), \
+         console at http://{address}/"
     ))?;
     try_join_all(children.iter_mut().map(|child| child.tend(!args.no_restart))).await?;
     std::future::pending().await

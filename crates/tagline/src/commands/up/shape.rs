@@ -1,6 +1,7 @@
 //! The shape of a local cluster, which its folder remembers, and its processes' arguments.
 
 use std::io::{ErrorKind, Write};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -18,7 +19,8 @@ const HOST: &str = "127.0.0.1";
 #[derive(clap::Args)]
 #[group(id = "shape")]
 pub struct Args {
-    /// The first log node's port, and the address for clients. The others follow it [default: 9092]
+    /// The first log node's port, and the address for clients. Other nodes' follow it, then
+    /// those of the workers' metrics [default: 9092]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     port: Option<u16>,
     /// Log nodes. More can be added when resuming [default: 3]
@@ -144,6 +146,13 @@ impl Shape {
         format!("{HOST}:{}", self.advertise_port + index)
     }
 
+    /// A worker's port follows the nodes'. It is not worth failing for, so any other will do.
+    fn metrics_address(&self, worker: u16) -> String {
+        let port = self.port.checked_add(self.log_nodes).and_then(|it| it.checked_add(worker));
+        let free = port.filter(|&port| TcpListener::bind((HOST, port)).is_ok());
+        format!("{HOST}:{}", free.unwrap_or(0))
+    }
+
     fn rack(&self, index: u16) -> String {
         format!("rack-{}", index % self.racks + 1)
     }
@@ -200,6 +209,7 @@ impl Shape {
                 ("--rack", self.rack(index)),
                 ("--dir", dir.join(&name).display().to_string()),
                 ("--threads", threads.to_string()),
+                ("--listen", self.metrics_address(index)),
             ];
             (name, arguments("worker", options))
         })

@@ -1,0 +1,92 @@
+// The stream browser: a page of one partition's records, and the marker behind an output.
+
+import { card, empty, field, html, route, table } from "./dom.js";
+import { moment, offsets, plural } from "./format.js";
+
+const PAGE = 50;
+
+/** The server's answer, or what is wrong as `problem`. */
+export async function ask(path, options = {}) {
+  try {
+    // Without any user and password in the page's address, which `fetch` would refuse.
+    const base = location.origin + location.pathname;
+    const url = new URL(`api/${path}?${new URLSearchParams(options)}`, base);
+    const response = await fetch(url, { signal: AbortSignal.timeout(12_000) });
+    return response.ok ? await response.json() : { problem: await response.text() };
+  } catch {
+    return { problem: "This node does not answer." };
+  }
+}
+
+export async function streamsPage(options) {
+  const streams = await ask("streams");
+  if (streams.problem || streams.length === 0) {
+    return card("Streams", null, empty(streams.problem ?? "There are no streams yet."));
+  }
+  const stream = streams.find((it) => it.name === options.stream) ?? streams[0];
+  const place = { stream: stream.name, partition: options.partition || 0 };
+  const [page, marker] = await Promise.all([
+    ask("records", options.offset ? { ...place, offset: options.offset } : place),
+    options.explain && ask("explain", { ...place, offset: options.explain }),
+  ]);
+  const links = streams.map(({ name, partitions }) =>
+    html("a", { href: route("streams", { stream: name }), "aria-current": name === stream.name },
+      name, html("small", {}, partitions)));
+  const kept = page.end > page.start ? `offsets ${offsets(page.start, page.end)}` : "empty";
+  const note = `${plural(stream.partitions, "partition")}; partition ${place.partition}: ${kept}`;
+  return html("div", { class: "browser" },
+    html("nav", { class: "card" }, links),
+    html("div", {},
+      html("div", {}, marker && explanation(options.explain, marker)),
+      card(stream.name, !page.problem && note,
+        controls(place, options.offset, page),
+        page.problem ? empty(page.problem) : records(stream, place, page))));
+}
+
+function controls(place, offset, { start = 0, end = 0, records = [] }) {
+  const first = records[0]?.offset ?? end;
+  const go = (label, offset) =>
+    html("a", { class: "button", href: route("streams", { ...place, offset }) }, label);
+  // Its id makes it a new form whenever the place changes, so that it shows that place.
+  return html("form", { id: `${place.stream}/${place.partition}/${offset}` },
+    html("input", { type: "hidden", name: "stream", value: place.stream }),
+    html("input", { type: "hidden", name: "explain" }),
+    field("Partition", "partition", place.partition, "number"),
+    field("From offset", "offset", offset, "number"),
+    html("button", {}, "Read"),
+    html("span", { class: "pager" }, go("Oldest", start), go("Older", Math.max(start, first - PAGE)),
+      go("Newer", first + records.length), go("Latest", null)));
+}
+
+function records(stream, place, page) {
+  if (page.records.length === 0) return empty("No records here.");
+  const text = (value) => value ?? html("i", {}, "null");
+  const explain = ({ offset }) => {
+    const href = route("streams", { ...place, offset: page.records[0].offset, explain: offset });
+    return html("a", { href }, "explain");
+  };
+  return table([
+    ["offset", (it) => it.offset, "number"],
+    ["logged", (it) => moment(it.logged_ms), "dim"],
+    ["key", (it) => text(it.key), "content key"],
+    ["value", (it) => text(it.value), "content value"],
+    ...(stream.is_output ? [["", explain]] : []),
+  ], page.records);
+}
+
+function explanation(offset, marker) {
+  const title = `The marker that committed offset ${offset}`;
+  if (marker.problem) return card(title, null, empty(marker.problem));
+  const columns = [
+    ["having read", (it) => it.input],
+    ["partition", (it) => it.partition ?? "–", "number"],
+    ["shard", (it) => it.shard, "number"],
+    ["offsets", (it) => offsets(it.from, it.to), "number"],
+  ];
+  const { task, job, instance, position, output, inputs, complete } = marker;
+  return card(title, null,
+    html("p", {}, "Task ", html("b", {}, task), ` of ${job}, instance ${instance}, wrote `,
+      `${offsets(...output)} at position `, html("code", {}, position), ".",
+      !complete && " The markers before it are trimmed, so it may have read more than this."),
+    table(columns, inputs));
+}

@@ -1,0 +1,157 @@
+//! The stream browser: which streams there are, a page of one partition, and an output's marker.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use futures::TryFutureExt;
+use serde::{Deserialize, Serialize};
+use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_log::{Client, Cursor, Failure, Position, ReadSpec, Seek, Slice, Start, Tag};
+use tagline_stream::inspect::{self, Explanation};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::visitor::Visitor;
+use crate::{Problem, Shared};
+
+const PAGE_RECORDS: u64 = 50;
+/// Keys and values are cut to this length.
+const SHOWN_BYTES: usize = 4096;
+/// A read waits out any outage, and a visitor should not have to.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize)]
+pub struct Listing {
+    name: String,
+    partitions: u32,
+    /// Whether a job writes it, so that its records have markers.
+    is_output: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Place {
+    stream: String,
+    partition: u32,
+    /// Without it, the end of the partition.
+    offset: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct Page {
+    /// The oldest offset that is retained.
+    start: u64,
+    /// The offset that the next record will get.
+    end: u64,
+    records: Vec<Row>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    offset: u64,
+    logged_ms: u64,
+    key: Option<String>,
+    value: Option<String>,
+}
+
+pub async fn streams(visitor: Visitor) -> Json<Vec<Listing>> {
+    let listings = visitor.streams().map(|stream| Listing {
+        name: stream.name.clone(),
+        partitions: stream.partitions(),
+        is_output: stream.owner.is_some(),
+    });
+    Json(listings.collect())
+}
+
+pub async fn records(
+    visitor: Visitor,
+    State(console): State<Shared>,
+    Query(Place { stream, partition, offset }): Query<Place>,
+) -> Result<Json<Page>, Problem> {
+    let unknown =
+        || Problem(StatusCode::NOT_FOUND, format!("{stream} has no partition {partition}"));
+    let tag = visitor.stream(&stream)?.tag(partition).ok_or_else(unknown)?;
+    patiently(read_page(console.host.admin.client(), tag, offset)).await
+}
+
+pub async fn explain(
+    visitor: Visitor,
+    State(console): State<Shared>,
+    Query(Place { stream, partition, offset }): Query<Place>,
+) -> Result<Json<Explanation>, Problem> {
+    let offset = offset.ok_or(Problem(StatusCode::BAD_REQUEST, "an offset is needed".into()))?;
+    visitor.stream(&stream)?;
+    // A replay keeps a thread busy, so it gets its own, and only one runs at a time.
+    let turn = console.replays.clone().lock_owned().await;
+    let replay = spawn_blocking(move || {
+        let (client, catalog, _turn) = (console.host.admin.client(), console.catalog(), turn);
+        let found = inspect::explain(client, &catalog, &stream, partition, offset);
+        Handle::current().block_on(patiently(found.err_into()))
+    });
+    replay.await.map_err(|crash| Problem(StatusCode::INTERNAL_SERVER_ERROR, crash.to_string()))?
+}
+
+async fn patiently<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<Json<T>, Problem> {
+    timeout(PATIENCE, work).await.map_err(|_| Failure::Unknown)?.map(Json)
+}
+
+async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Page, Problem> {
+    let shard = tag.anchor();
+    let oldest = client.seek(shard, tag, Seek::Offset(0)).await?;
+    let info = client.describe(shard, vec![tag]).await?.pop().ok_or(Failure::Unknown)?;
+    let end = info.end_offset();
+    let mut page = Page { start: oldest.map_or(end, |it| it.offset), end, records: Vec::new() };
+    let from = offset.unwrap_or(end.saturating_sub(PAGE_RECORDS)).max(page.start);
+    let first = client.seek(shard, tag, Seek::Offset(from)).await?;
+    let (Some(first), Some(last)) = (first, info.last) else { return Ok(page) };
+
+    let mut reader = client.reader(ReadSpec {
+        from: Start::After(Cursor::after(Position { stamp: first.stamp.previous(), shard })),
+        through: Some(last.stamp),
+        window_bytes: 64 << 10,
+        ..ReadSpec::new([tag])
+    });
+    let (wanted, mut unpacker) = (from..from.saturating_add(PAGE_RECORDS), Unpacker::new());
+    let trimmed = |_| Problem(StatusCode::GONE, "these records have just been trimmed".into());
+    let garbled = |it: BatchError| Problem(StatusCode::INTERNAL_SERVER_ERROR, it.to_string());
+    while let Some(batch) = reader.next().await.map_err(trimmed)? {
+        for slice in &batch.slices {
+            page.add(slice, &wanted, &mut unpacker).map_err(garbled)?;
+            if slice.mark.end_offset() >= wanted.end {
+                return Ok(page);
+            }
+        }
+    }
+    Ok(page)
+}
+
+impl Page {
+    fn add(
+        &mut self,
+        slice: &Slice,
+        wanted: &Range<u64>,
+        unpacker: &mut Unpacker,
+    ) -> Result<(), BatchError> {
+        let records = unpacker.records(Batch::parse(&slice.data)?)?;
+        for (offset, record) in (slice.mark.offset..wanted.end).zip(records) {
+            let (record, logged_ms) = (record?, slice.mark.logged_ms);
+            if wanted.contains(&offset) {
+                let (key, value) = (record.key.map(text), record.value.map(text));
+                self.records.push(Row { offset, logged_ms, key, value });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn text(bytes: &[u8]) -> String {
+    match bytes.split_at_checked(SHOWN_BYTES) {
+        Some((shown, [_, ..])) => {
+            format!("{}… ({} bytes in all)", String::from_utf8_lossy(shown), bytes.len())
+        }
+        _ => String::from_utf8_lossy(bytes).into_owned(),
+    }
+}

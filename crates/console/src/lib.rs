@@ -1,0 +1,114 @@
+//! What a node serves over HTTP, on its one port: the web console, `/metrics` and health.
+//!
+//! It only reads, and only when asked. The page asks for an overview every second, and works out
+//! rates, charts and takeovers from the differences, so a node keeps no history.
+//!
+//! Records are hostile. They travel as JSON strings, the page puts them only in text nodes, and
+//! its content security policy lets it neither run inline script nor parse a string as HTML.
+
+mod assets;
+mod browse;
+mod health;
+mod metrics;
+mod overview;
+mod visitor;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use tagline_control::{Admin, Catalog};
+use tagline_log::{Failure, NodeId};
+use tagline_stream::inspect::InspectError;
+use tokio::sync::{Mutex, watch};
+
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+const HEADERS: [(HeaderName, &str); 4] = [
+    (header::CONTENT_SECURITY_POLICY, POLICY),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::CACHE_CONTROL, "no-store"),
+];
+
+/// The node that a console runs on.
+pub struct Host {
+    /// Its id.
+    pub node: NodeId,
+    /// Its connection to the cluster.
+    pub admin: Admin,
+    /// Its copy of the catalog.
+    pub catalog: watch::Receiver<Catalog>,
+    /// Whether it listens only on loopback.
+    pub is_local: bool,
+}
+
+struct Console {
+    host: Host,
+    overviews: overview::Cache,
+    replays: Arc<Mutex<()>>,
+}
+
+type Shared = Arc<Console>;
+
+impl Console {
+    fn catalog(&self) -> Catalog {
+        self.host.catalog.borrow().clone()
+    }
+}
+
+/// Everything that a node serves, for a [`Site`](tagline_monitor::Site).
+pub fn routes(host: Host) -> Router {
+    Router::new()
+        .route("/healthz", get(health::liveness))
+        .route("/readyz", get(health::readiness))
+        .route("/metrics", get(metrics::page))
+        .route("/api/overview", get(overview::overview))
+        .route("/api/streams", get(browse::streams))
+        .route("/api/records", get(browse::records))
+        .route("/api/explain", get(browse::explain))
+        .merge(assets::routes())
+        .layer(map_response(harden))
+        .with_state(Arc::new(Console {
+            host,
+            overviews: overview::Cache::default(),
+            replays: Arc::default(),
+        }))
+}
+
+async fn harden(mut response: Response) -> Response {
+    let headers = HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value)));
+    response.headers_mut().extend(headers);
+    response
+}
+
+/// An answer that says what is wrong, as plain text.
+struct Problem(StatusCode, String);
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.0, self.1).into_response()
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string())
+    }
+}
+
+impl From<InspectError> for Problem {
+    fn from(error: InspectError) -> Self {
+        let status = match error {
+            InspectError::Unknown(_) => StatusCode::NOT_FOUND,
+            InspectError::NotRetained { .. } => StatusCode::GONE,
+            InspectError::Unreadable(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            InspectError::Log(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self(status, error.to_string())
+    }
+}

@@ -1,0 +1,72 @@
+//! A node's `/metrics`: its own disk and replicas and, from the controller alone, the cluster.
+
+use axum::extract::State;
+use tagline_control::status::{JobStatus, Role as Kind, ShardStatus, Status};
+use tagline_log::{NodeStatus, ReplicaStatus, Role, ShardId};
+use tagline_monitor::{Labels, Metrics};
+
+use crate::visitor::Visitor;
+use crate::{Problem, Shared};
+
+pub async fn page(_: Visitor, State(console): State<Shared>) -> Result<Metrics, Problem> {
+    let (status, mut page) = (console.own_status().await?, Metrics::default());
+    node(&mut page, &status);
+    if status.replicas.iter().any(|it| it.shard == ShardId::CONTROL && it.role == Role::Leader) {
+        cluster(&mut page, &console.host.admin.status().await);
+    }
+    Ok(page)
+}
+
+fn node(page: &mut Metrics, status: &NodeStatus) {
+    let one = |value: u64| [(Labels::new(), value as f64)];
+    page.gauge("disk_bytes", "What the node's files take", one(status.disk_bytes));
+    page.gauge("disk_full", "1 while producers are refused", one(status.disk_full.into()));
+    page.counter("disk_written_bytes", "Bytes written", [(Labels::new(), status.written_bytes)]);
+
+    let each = |of: fn(&ReplicaStatus) -> u64| {
+        status.replicas.iter().map(move |it| (vec![("shard", it.shard.to_string())], of(it)))
+    };
+    let level = |of| each(of).map(|(labels, value)| (labels, value as f64));
+    let is_whole = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::Follower).into();
+    page.gauge("replica_leader", "1 if it leads", level(|it| (it.role == Role::Leader).into()));
+    page.gauge("replica_in_sync", "0 while it is returning or catching up", level(is_whole));
+    page.gauge("replica_term", "Rises with each election", level(|it| it.term));
+    page.gauge("replica_applied_index", "The last Raft entry applied", level(|it| it.applied));
+    page.gauge("replica_damaged_ranges", "Yet to be repaired", level(|it| it.damaged as u64));
+    page.counter("replica_records", "Records saved", each(|it| it.counters.records));
+    page.counter("replica_slices", "Slices saved", each(|it| it.counters.slices));
+    page.counter("replica_bytes", "Bytes in those slices", each(|it| it.counters.bytes));
+    page.counter("replica_fences", "Writer instances started", each(|it| it.counters.fences));
+    page.counter("replica_repeats", "Retries not stored again", each(|it| it.counters.repeats));
+    let zombies = each(|it| it.counters.zombies_refused);
+    page.counter("replica_zombies_refused", "Appends of replaced instances", zombies);
+}
+
+fn cluster(page: &mut Metrics, status: &Status) {
+    let processes = status.nodes.iter().map(|it| {
+        let role = if it.role == Kind::Log { "log" } else { "worker" };
+        let labels = [("id", it.id.to_string()), ("role", role.into()), ("rack", it.rack.clone())];
+        (labels.into(), f64::from(it.up))
+    });
+    page.gauge("process_up", "1 if the controller hears from it", processes);
+
+    let shards = |of: fn(&ShardStatus) -> usize| {
+        status.shards.iter().map(move |it| (vec![("shard", it.id.to_string())], of(it) as f64))
+    };
+    page.gauge("shard_has_leader", "1 if it has", shards(|it| it.leader.is_some().into()));
+    page.gauge("shard_replicas_wanted", "Copies it should have", shards(|it| it.wanted.len()));
+    page.gauge("shard_replicas_in_sync", "Copies that are whole", shards(|it| it.in_sync.len()));
+
+    let jobs = |of: fn(&JobStatus) -> Option<f64>| {
+        let running = status.jobs.iter().filter(|job| job.running);
+        running.filter_map(move |job| Some((vec![("name", job.name.clone())], of(job)?)))
+    };
+    page.gauge("job_tasks", "Tasks of a running job", jobs(|it| Some(it.tasks as f64)));
+    let running = jobs(|it| Some(it.tasks_running as f64));
+    page.gauge("job_tasks_running", "Those that are processing input", running);
+    page.gauge("job_lag_records", "Input yet to be processed", jobs(|it| Some(it.lag as f64)));
+    // A job that waits for a partition's first event is as far behind as can be.
+    let watermark =
+        jobs(|it| it.held_by.as_ref().map(|_| it.watermark_ms.unwrap_or(0) as f64 / 1e3));
+    page.gauge("job_watermark_seconds", "Event time, or 0 while there is none", watermark);
+}

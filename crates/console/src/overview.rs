@@ -1,0 +1,82 @@
+//! `/api/overview`: the cluster's status, its jobs' outlines, and where their streams end.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use futures::future::{join, join_all};
+use serde::Serialize;
+use tagline_control::status::Status;
+use tagline_control::{Catalog, Latencies};
+use tagline_log::{Client, NodeId, ShardId, Tag};
+use tagline_stream::inspect::Outline;
+use tokio::sync::Mutex;
+
+use crate::visitor::Visitor;
+use crate::{Console, Shared};
+
+/// However many are watching, the cluster is surveyed only once in this time.
+const FRESH: Duration = Duration::from_millis(500);
+/// How long a shard has to say where its streams end.
+const PATIENCE: Duration = Duration::from_millis(800);
+
+/// The last overview as JSON, and when it was finished.
+#[derive(Default)]
+pub struct Cache(Mutex<Option<(Instant, Bytes)>>);
+
+#[derive(Serialize)]
+struct Overview {
+    /// When it was begun, in milliseconds since the Unix epoch.
+    at_ms: u64,
+    /// The node that made it.
+    node: NodeId,
+    #[serde(flatten)]
+    status: Status,
+    outlines: BTreeMap<String, Outline>,
+    /// How many records each job's streams have had, or null if a shard is not answering.
+    records: BTreeMap<String, Option<u64>>,
+    latency_bounds_ms: &'static [u32],
+}
+
+pub async fn overview(_: Visitor, State(console): State<Shared>) -> impl IntoResponse {
+    let mut cache = console.overviews.0.lock().await;
+    let json = match &*cache {
+        Some((made, json)) if made.elapsed() < FRESH => json.clone(),
+        _ => {
+            let json = serde_json::to_vec(&survey(&console).await).expect("it is plain data");
+            cache.insert((Instant::now(), json.into())).1.clone()
+        }
+    };
+    ([(CONTENT_TYPE, "application/json")], json)
+}
+
+async fn survey(console: &Console) -> Overview {
+    let (admin, catalog) = (&console.host.admin, console.catalog());
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let client = admin.client().with_patience(PATIENCE);
+    let (status, records) = join(admin.status(), count_records(&client, &catalog)).await;
+    let outlines = catalog.jobs.values().map(|job| (job.plan.name.clone(), Outline::of(job)));
+    Overview {
+        at_ms: now.as_millis() as u64,
+        node: console.host.node,
+        status,
+        outlines: outlines.collect(),
+        records,
+        latency_bounds_ms: &Latencies::BOUNDS_MS,
+    }
+}
+
+async fn count_records(client: &Client, catalog: &Catalog) -> BTreeMap<String, Option<u64>> {
+    let used = || catalog.streams.values().filter(|it| catalog.users(it).next().is_some());
+    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
+    for tag in used().flat_map(|stream| stream.tags()) {
+        shards.entry(tag.anchor()).or_default().push(tag);
+    }
+    let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
+    let infos = answers.await.into_iter().flatten().flatten();
+    let ends: BTreeMap<_, _> = infos.map(|info| (info.tag, info.end_offset())).collect();
+    used().map(|it| (it.name.clone(), it.tags().map(|tag| ends.get(&tag)).sum())).collect()
+}

@@ -1,0 +1,12 @@
+//! What every process shows of itself: logs, metrics and health. See `docs/monitoring.md`.
+//!
+//! There is no registry of live metrics. A scrape makes a [`Metrics`] page from what the process
+//! keeps anyway, on the [`Site`]'s own thread, so nothing here costs anything until it is asked.
+
+mod logs;
+mod metrics;
+mod site;
+
+pub use logs::LogArgs;
+pub use metrics::{Distribution, Labels, Metrics};
+pub use site::{Health, Site};

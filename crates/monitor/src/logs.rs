@@ -1,0 +1,26 @@
+//! Logs, on standard error. `TAGLINE_LOG` says which, such as `warn` or `info,tagline_log=debug`.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+/// How a program writes its logs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LogArgs {
+    /// How logs are written to standard error: for people, or as an object on each line
+    #[arg(long, global = true, env = "TAGLINE_LOG_FORMAT", default_value = "text")]
+    #[arg(value_name = "FORMAT", value_parser = ["text", "json"], hide_short_help = true)]
+    log_format: String,
+}
+
+impl LogArgs {
+    /// Starts logging, unless the program has set up its own.
+    pub fn start(&self) {
+        let filter = EnvFilter::try_from_env("TAGLINE_LOG").unwrap_or_else(|_| "info".into());
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        drop(match self.log_format.as_str() {
+            "json" => logger.json().flatten_event(true).try_init(),
+            _ => logger.with_ansi(stderr().is_terminal()).try_init(),
+        });
+    }
+}

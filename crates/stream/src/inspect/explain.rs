@@ -1,0 +1,137 @@
+//! Where an output came from. It shares its position with the marker that committed it, so the
+//! marker is the slice with that stamp in a changelog.
+
+use serde::Serialize;
+use tagline_control::{Catalog, Job};
+use tagline_log::{Client, Mark, Position, Seek, ShardId, Tag};
+
+use super::{InspectError, as_text, replay};
+use crate::plan::Wiring;
+use crate::task::{Fault, Trail};
+
+/// The marker that committed an output.
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    /// Its position, which is also the output's.
+    #[serde(serialize_with = "as_text")]
+    pub position: Position,
+    /// When it was logged, in milliseconds since the Unix epoch.
+    pub logged_ms: u64,
+    /// The job.
+    pub job: String,
+    /// The task.
+    pub task: String,
+    /// The instance of that task.
+    pub instance: u64,
+    /// The first offset that it wrote in the output's partition, and the one after its last.
+    pub output: [u64; 2],
+    /// What the task read between its commit before and this one.
+    pub inputs: Vec<InputRange>,
+    /// False if the task's earlier markers are trimmed so close that inputs may be missing.
+    pub complete: bool,
+}
+
+/// Consecutive records of one input.
+#[derive(Clone, Debug, Serialize)]
+pub struct InputRange {
+    /// A stream's name, or for a shuffle, its number and the stage that sends it.
+    pub input: String,
+    /// The stream's partition, if it is one.
+    pub partition: Option<u32>,
+    /// The shard that stores them. A shuffle has offsets of its own on each.
+    pub shard: ShardId,
+    /// The first offset, unless the marker that knew it has been trimmed.
+    pub from: Option<u64>,
+    /// The offset after the last.
+    pub to: u64,
+}
+
+/// Finds the marker that committed a record of a job's output.
+pub async fn explain(
+    client: &Client,
+    catalog: &Catalog,
+    stream: &str,
+    partition: u32,
+    offset: u64,
+) -> Result<Explanation, InspectError> {
+    let unknown = InspectError::Unknown;
+    let found = catalog.stream(stream).ok_or(unknown(format!("there is no stream {stream}")))?;
+    let tag = found.tag(partition);
+    let tag = tag.ok_or(unknown(format!("{stream} has no partition {partition}")))?;
+    let job = found.owner.and_then(|job| catalog.jobs.get(&job));
+    let job = job.ok_or(unknown(format!("no job writes {stream}, so it has no markers")))?;
+    let mark = client.seek(tag.anchor(), tag, Seek::Offset(offset)).await?;
+    let mark = mark.filter(|mark| mark.offset <= offset).ok_or(unknown(format!(
+        "{stream} partition {partition} has no offset {offset}; \
+         `tagline stream describe {stream}` shows what is kept"
+    )))?;
+    let position = Position { stamp: mark.stamp, shard: tag.anchor() };
+
+    let wiring = Wiring::new(job.clone())?;
+    let writers = writers(&wiring, stream, partition);
+    let name = |index: u32| job.plan.tasks[index as usize].name.clone();
+    for &index in &writers {
+        let changelog = wiring.changelog(index);
+        let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
+        if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
+            let explanation = retrace(client, &wiring, index, mark).await;
+            return explanation.ok_or(InspectError::NotRetained { position, task: name(index) });
+        }
+    }
+    let task = Vec::from_iter(writers.into_iter().map(name)).join(" or ");
+    Err(InspectError::NotRetained { position, task })
+}
+
+/// The tasks that may write a partition.
+fn writers(wiring: &Wiring, stream: &str, partition: u32) -> Vec<u32> {
+    let stages = wiring.layout.stages.iter().zip(&wiring.layout.outline.stages);
+    let writing = stages.filter(|(_, outline)| outline.writes.iter().any(|it| it == stream));
+    let tasks = writing.flat_map(|(stage, _)| {
+        let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).contains(&partition));
+        owners.map(|task| stage.first_task + task)
+    });
+    tasks.collect()
+}
+
+/// Gives nothing if the marker's commit is not retained, or not all of it.
+async fn retrace(client: &Client, wiring: &Wiring, index: u32, mark: Mark) -> Option<Explanation> {
+    let changelog = wiring.changelog(index);
+    let (mut trail, mut marker) = (Trail::new(changelog), None);
+    let follow = replay(client, changelog, mark.stamp, |slice| {
+        match slice.mark.stamp == mark.stamp {
+            true => marker = Some(slice.clone()),
+            false => trail.pass(slice)?,
+        }
+        Ok::<_, Fault>(())
+    });
+    follow.await.ok()?;
+    let (instance, stride) = trail.finish(&marker?).ok()?;
+    let range = |((tag, shard), from, to)| {
+        let (input, partition) = name_input(wiring, tag);
+        InputRange { input, partition, shard, from, to }
+    };
+    Some(Explanation {
+        position: Position { stamp: mark.stamp, shard: changelog.anchor() },
+        logged_ms: mark.logged_ms,
+        job: wiring.job.plan.name.clone(),
+        task: wiring.job.plan.tasks[index as usize].name.clone(),
+        instance,
+        output: [mark.offset, mark.end_offset()],
+        inputs: stride.moves.into_iter().map(range).collect(),
+        complete: stride.is_whole,
+    })
+}
+
+fn name_input(wiring: &Wiring, tag: Tag) -> (String, Option<u32>) {
+    let (Job { plan, stream_spaces, .. }, outline) = (&*wiring.job, &wiring.layout.outline);
+    if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
+        return (plan.streams[at].name.clone(), Some(tag.index()));
+    }
+    let names = outline.shuffles.iter().enumerate().find_map(|(shuffle, &(from, to))| {
+        let name = format!("shuffle {shuffle} from {}", outline.stages[from].name);
+        let is_events = tag.space() == wiring.events(shuffle, to, 0).space();
+        let is_watermarks = tag == wiring.watermarks(shuffle, to);
+        is_watermarks.then(|| format!("watermarks of {name}")).or(is_events.then_some(name))
+    });
+    (names.unwrap_or_else(|| format!("tag {tag}")), None)
+}

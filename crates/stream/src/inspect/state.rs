@@ -1,0 +1,161 @@
+//! A job's committed state as of one position.
+//!
+//! A marker's position is above that of every input that it covers. So the markers at or below
+//! any position are a consistent cut: no task has seen an effect whose cause is outside it.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use tagline_control::Job;
+use tagline_log::{Client, Cursor, Failure, Position, Seek, TagInfo};
+
+use super::{InspectError, as_text, replay};
+use crate::plan::Wiring;
+use crate::task::{Fault, Task};
+use crate::{Definition, Time};
+
+/// How often the present is tried for, if the job trims it away while it is being read.
+const ATTEMPTS: usize = 3;
+
+/// Which state is wanted.
+#[derive(Clone, Debug, Default)]
+pub struct StateQuery {
+    /// Only the entries with this key, written as in JSON. A string needs no quotes.
+    pub key: Option<String>,
+    /// The stage whose tasks are read. By default the last that has state.
+    pub stage: Option<String>,
+    /// By default, a position above every commit that has been acknowledged.
+    pub at: Option<Position>,
+}
+
+/// What a stage's tasks had committed at a position.
+#[derive(Debug, Serialize)]
+pub struct StateView {
+    /// The position.
+    #[serde(serialize_with = "as_text")]
+    pub position: Position,
+    /// By store, then by the key's text, shorter first.
+    pub entries: Vec<StateEntry>,
+}
+
+/// One entry of a table, a window or a set of timers.
+#[derive(Debug, Serialize)]
+pub struct StateEntry {
+    /// The name that the job gave its state.
+    pub store: String,
+    /// The task that has it.
+    pub task: String,
+    /// Its key.
+    pub key: Box<RawValue>,
+    /// The event time at which it falls due or expires, if it does.
+    pub until_ms: Option<Time>,
+    /// Its value.
+    pub value: Box<RawValue>,
+}
+
+/// Rebuilds the state of one stage of `job`, in this process, from its markers.
+pub async fn state(
+    client: &Client,
+    definition: &Definition,
+    job: &Arc<Job>,
+    query: &StateQuery,
+) -> Result<StateView, InspectError> {
+    let wiring = Rc::new(Wiring::new(job.clone())?);
+    let stage = &wiring.layout.stages[choose_stage(&wiring, query.stage.as_deref())?];
+    let tasks = stage.first_task..stage.first_task + stage.tasks;
+    let mut attempts = 1..ATTEMPTS;
+    loop {
+        let changelogs =
+            try_join_all(tasks.clone().map(|it| describe(client, &wiring, it))).await?;
+        let position = choose_position(&changelogs, query.at)?;
+        let read = |index| read_task(client, definition, &wiring, index, position, query);
+        match try_join_all(tasks.clone().map(read)).await {
+            Ok(entries) => {
+                let mut entries: Vec<_> = entries.into_iter().flatten().collect();
+                entries.sort_by(|a, b| a.order().cmp(&b.order()));
+                return Ok(StateView { position, entries });
+            }
+            Err(InspectError::NotRetained { .. })
+                if query.at.is_none() && attempts.next().is_some() => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+impl StateEntry {
+    fn order(&self) -> (&str, usize, &str, Option<Time>) {
+        (&self.store, self.key.get().len(), self.key.get(), self.until_ms)
+    }
+}
+
+fn choose_stage(wiring: &Wiring, name: Option<&str>) -> Result<usize, InspectError> {
+    let stages = &wiring.layout.outline.stages;
+    let Some(name) = name else {
+        return Ok(stages.iter().rposition(|it| !it.stores.is_empty()).unwrap_or(0));
+    };
+    stages.iter().position(|stage| stage.name == name).ok_or_else(|| {
+        let names = Vec::from_iter(stages.iter().map(|stage| stage.name.as_str())).join(", ");
+        InspectError::Unknown(format!("the job has no stage {name}; it has {names}"))
+    })
+}
+
+async fn describe(client: &Client, wiring: &Wiring, index: u32) -> Result<TagInfo, Failure> {
+    let tag = wiring.changelog(index);
+    client.describe(tag.anchor(), vec![tag]).await?.pop().ok_or(Failure::Unknown)
+}
+
+fn choose_position(changelogs: &[TagInfo], at: Option<Position>) -> Result<Position, InspectError> {
+    let last = |it: &TagInfo| Some(Position { stamp: it.last?.stamp, shard: it.tag.anchor() });
+    let last = changelogs.iter().filter_map(last).max().unwrap_or_default();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    match at {
+        Some(at) if at > last && u128::from(at.stamp.0) > now.as_nanos() => {
+            Err(InspectError::Unknown(format!("position {at} is in the future")))
+        }
+        at => Ok(at.unwrap_or(last)),
+    }
+}
+
+async fn read_task(
+    client: &Client,
+    definition: &Definition,
+    wiring: &Rc<Wiring>,
+    index: u32,
+    position: Position,
+    query: &StateQuery,
+) -> Result<Vec<StateEntry>, InspectError> {
+    let name = &wiring.job.plan.tasks[index as usize].name;
+    let mut task = Task::new(definition, wiring.clone(), index)?;
+    let (changelog, mut markers) = (task.changelog(), 0);
+    let through = Cursor::after(position).on(changelog.anchor());
+    let replayed = replay(client, changelog, through, |slice| {
+        markers += 1;
+        task.replay(slice)
+    });
+    let restored = replayed.await.and_then(|()| task.resume(0, None));
+    // With no marker to go by, the task either had made none yet, or has trimmed them all.
+    let is_gone =
+        markers == 0 && has_trimmed(client, &describe(client, wiring, index).await?).await?;
+    if is_gone || matches!(restored, Err(Fault::Lost(_))) {
+        return Err(InspectError::NotRetained { position, task: name.clone() });
+    }
+    restored?;
+    let entry = |(store, (key, until_ms, value))| StateEntry {
+        store,
+        task: name.clone(),
+        key,
+        until_ms,
+        value,
+    };
+    Ok(task.view(query.key.as_deref()).into_iter().map(entry).collect())
+}
+
+async fn has_trimmed(client: &Client, changelog: &TagInfo) -> Result<bool, Failure> {
+    let tag = changelog.tag;
+    let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
+    Ok(first.map_or(changelog.end_offset(), |mark| mark.offset) > 0)
+}

@@ -1,0 +1,118 @@
+//! A worker's `/metrics`, `/healthz` and `/readyz`, made from the reports that its tasks send anyway.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::routing::get;
+use parking_lot::Mutex;
+use tagline_control::{Duties, Duty, Latencies, Phase, TaskId, TaskReport};
+use tagline_monitor::{Distribution, Health, Labels, Metrics, Site};
+use tokio::net::TcpListener;
+
+/// The worker's duties, and the last report on each. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct Board(Arc<Mutex<Notices>>);
+
+#[derive(Clone, Default)]
+struct Notices {
+    duties: Duties,
+    reports: BTreeMap<TaskId, TaskReport>,
+}
+
+struct Row {
+    job: String,
+    task: String,
+    duty: Duty,
+    report: TaskReport,
+}
+
+impl Board {
+    pub fn assign(&self, duties: &Duties) {
+        let Notices { duties: known, reports } = &mut *self.0.lock();
+        reports.retain(|task, _| duties.tasks.get(task) == known.tasks.get(task));
+        known.clone_from(duties);
+    }
+
+    pub fn post(&self, task: TaskId, report: &TaskReport) {
+        let notices = &mut *self.0.lock();
+        if notices.duties.tasks.contains_key(&task) {
+            notices.reports.insert(task, report.clone());
+        }
+    }
+
+    /// Serves on `listener` for ever.
+    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+        let routes = Router::new()
+            .route("/metrics", get(metrics))
+            .route("/healthz", get(async || Health::default()))
+            .route("/readyz", get(readiness));
+        let site = Site::start(routes.with_state(self))?;
+        loop {
+            match listener.accept().await {
+                Ok((connection, _)) => site.serve(connection),
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+
+    fn rows(&self) -> Vec<Row> {
+        let Notices { duties, mut reports } = self.0.lock().clone();
+        let row = |(id, &duty): (&TaskId, _)| {
+            let plan = &duties.jobs[&id.job].plan;
+            let (job, task) = (plan.name.clone(), plan.tasks[id.index as usize].name.clone());
+            Row { job, task, duty, report: reports.remove(id).unwrap_or_default() }
+        };
+        duties.tasks.iter().map(row).collect()
+    }
+}
+
+impl Row {
+    fn labels(&self) -> Labels {
+        vec![("name", self.job.clone()), ("task", self.task.clone())]
+    }
+
+    fn phase(&self) -> String {
+        format!("{:?}", self.report.phase).to_lowercase()
+    }
+}
+
+async fn readiness(State(board): State<Board>) -> Health {
+    let rows = board.rows().into_iter();
+    let unready = rows.filter(|it| !matches!(it.report.phase, Phase::Running | Phase::Following));
+    Health(unready.map(|it| format!("{} {}: {}", it.job, it.task, it.phase())).collect())
+}
+
+async fn metrics(State(board): State<Board>) -> Metrics {
+    let (rows, mut page) = (board.rows(), Metrics::default());
+    let mut phases = BTreeMap::<Labels, f64>::new();
+    for row in &rows {
+        *phases.entry(vec![("name", row.job.clone()), ("phase", row.phase())]).or_default() += 1.0;
+    }
+    page.gauge("worker_tasks", "The worker's tasks and standbys in each phase", phases);
+
+    let running = || rows.iter().filter(|row| row.duty != Duty::Standby);
+    let each = |of: fn(&TaskReport) -> u64| running().map(move |it| (it.labels(), of(&it.report)));
+    let level = |of| each(of).map(|(labels, value)| (labels, value as f64));
+    page.counter("task_records", "Records and shuffled events processed", each(|it| it.records));
+    page.counter("task_markers", "Markers saved", each(|it| it.markers));
+    page.gauge("task_instance", "Rises with each takeover", level(|it| it.instance));
+    page.gauge("task_lag_records", "Input that is yet to be processed", level(|it| it.lag));
+    page.gauge("task_state_bytes", "Live state, as encoded", level(|it| it.state_bytes));
+    let watermark = |it: &Row| Some((it.labels(), it.report.watermark_ms? as f64 / 1e3));
+    page.gauge("task_watermark_seconds", "Event time", running().filter_map(watermark));
+    page.histogram(
+        "task_latency_seconds",
+        "From an input's place in the log to that of the marker with its output",
+        running().map(|it| (it.labels(), distribution(&it.report.latencies))),
+    );
+    page
+}
+
+fn distribution(latencies: &Latencies) -> Distribution {
+    let bounds = Latencies::BOUNDS_MS.iter().map(|&ms| f64::from(ms) / 1e3).chain([f64::INFINITY]);
+    let buckets = bounds.zip(latencies.counts).collect();
+    Distribution { sum: latencies.sum_us as f64 / 1e6, buckets }
+}

@@ -1,0 +1,171 @@
+//! `job state` and `log explain`, on real jobs.
+
+use serde_json::{Value, json};
+use tagline_testbed::cluster::{Layout, LocalCluster, Role};
+
+use crate::rig::{TAGLINE, eventually, kill};
+
+struct Job(LocalCluster);
+
+impl Job {
+    fn start(arguments: &str) -> Self {
+        let job = Self(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
+        job.run(&format!("job start {arguments}")).unwrap();
+        job
+    }
+
+    fn run(&self, line: &str) -> Result<String, String> {
+        self.0.cli().run(&line.split(' ').collect::<Vec<_>>()).map_err(|it| format!("{it:#}"))
+    }
+
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json")).unwrap()).unwrap()
+    }
+
+    /// Waits until a stream has so many records, and gives the last one's partition and offset.
+    async fn await_output(&self, stream: &str, count: usize) -> String {
+        eventually("the output is written", async || {
+            let rows = self.run(&format!("stream read {stream} --json")).unwrap();
+            let row: Value = serde_json::from_str(rows.lines().nth(count - 1)?).unwrap();
+            Some(format!("{stream} {} {}", row["partition"], row["offset"]))
+        })
+        .await
+    }
+
+    /// Has billing make its `n`th charge, of 10, and explains it.
+    async fn charge(&self, advertiser: &str, n: usize) -> Value {
+        let id = format!("i{n}");
+        let shown = json!({"impression_id": id, "advertiser": advertiser, "cpc": 10, "ts": 1000});
+        let click = json!({"click_id": id, "impression_id": id, "ts": 1001});
+        self.run(&format!("stream write impressions -p 0 {shown}")).unwrap();
+        self.run(&format!("stream write clicks -p 0 {click}")).unwrap();
+        self.json(&format!("log explain {}", self.await_output("charges", n).await))
+    }
+
+    /// Each advertiser's total.
+    fn totals(&self, options: &str) -> Value {
+        let state = self.json(&format!("job state billing{options}"));
+        let entries = state["entries"].as_array().unwrap().iter();
+        let accounts = entries.filter(|it| it["store"] == "accounts");
+        accounts.map(|it| (it["key"].as_str().unwrap(), it["value"]["total"].clone())).collect()
+    }
+}
+
+fn position(marker: &Value) -> &str {
+    marker["position"].as_str().unwrap()
+}
+
+#[tokio::test]
+async fn state_is_shown_as_of_any_retained_position_across_all_tasks() {
+    let job = Job::start("billing --partitions 4 --tasks 8");
+    let (mut expected, mut history) = (json!({}), Vec::new());
+    assert_eq!(job.totals(""), expected);
+    for (n, advertiser) in (1..).zip(["ada", "bob", "ada", "cy", "dee", "ada"]) {
+        let marker = job.charge(advertiser, n).await;
+        expected[advertiser] = json!(expected[advertiser].as_u64().unwrap_or(0) + 10);
+        history.push((marker, expected.clone()));
+    }
+    let (first, _) = &history[0];
+    assert!(history.iter().any(|(it, _)| it["task"] != first["task"]), "one task had them all");
+    assert_eq!(job.totals(""), expected);
+    assert_eq!(job.totals(" --key ada"), json!({"ada": 30}));
+    for (marker, totals) in &history {
+        assert_eq!(job.totals(&format!(" --at {}", position(marker))), *totals);
+    }
+    let (stamp, shard) = position(first).split_once('.').unwrap();
+    let just_before = stamp.parse::<u64>().unwrap() - 1;
+    assert_eq!(job.totals(&format!(" --at {just_before}.{shard}")), json!({}));
+
+    // An effect is never in a cut without its cause.
+    let held = job.json(&format!("job state billing --stage join --key i1 --at {stamp}.{shard}"));
+    assert_eq!(held["entries"][0]["task"], "join-0", "{held}");
+    let future = job.run(&format!("job state billing --at {}.1", u64::MAX)).unwrap_err();
+    assert!(future.contains("in the future"), "{future}");
+    job.run("job stop billing").unwrap();
+    assert_eq!(job.totals(""), expected);
+}
+
+#[tokio::test]
+async fn an_output_is_explained_by_its_task_instance_and_input() {
+    let job = Job::start("tally --partitions 1");
+    job.run("stream write touches -K : a: b: c:").unwrap();
+    job.await_output("tallies", 3).await;
+    let worker = job.json("job show tally")["tasks"][0]["worker"].as_u64().unwrap();
+    kill(job.0.cli().status().unwrap().node(Role::Worker, worker).unwrap().process()).await;
+    job.run("stream write touches -K : a: d:").unwrap();
+    job.await_output("tallies", 5).await;
+
+    let markers = Vec::from_iter((0..5).map(|it| job.json(&format!("log explain tallies 0 {it}"))));
+    for (offset, marker) in (0..).zip(&markers) {
+        // Each input gives the output with its own offset.
+        let (input, output) = (&marker["inputs"][0], &marker["output"]);
+        assert_eq!(json!([input["from"], input["to"]]), *output, "{marker}");
+        assert!((output[0].as_u64().unwrap()..output[1].as_u64().unwrap()).contains(&offset));
+        assert!(input["input"] == "touches" && input["partition"] == 0, "{marker}");
+        assert!(marker["task"] == "tally-0" && marker["complete"] == true, "{marker}");
+    }
+    assert!(markers[2]["instance"].as_u64() < markers[3]["instance"].as_u64());
+    assert!(job.run("log explain tallies 0 5").unwrap_err().contains("has no offset 5"));
+    assert!(job.run("log explain touches 0 0").unwrap_err().contains("no job writes touches"));
+}
+
+#[tokio::test]
+async fn a_commit_too_large_for_one_marker_is_explained_too() {
+    let job = Job::start("tally --partitions 1 --param block-bytes=60000");
+    let records: String = (0..60).map(|key| format!(" {key}:")).collect();
+    job.run(&format!("stream write touches -K :{records}")).unwrap();
+    let marker = job.json(&format!("log explain {}", job.await_output("tallies", 60).await));
+    let input = &marker["inputs"][0];
+    assert_eq!(json!([input["from"], input["to"]]), json!([0, 60]), "{marker}");
+    let state = job.json(&format!("job state tally --key 59 --at {}", position(&marker)));
+    assert_eq!(state["entries"][0]["value"]["count"], 1);
+}
+
+#[tokio::test]
+async fn a_position_that_is_trimmed_is_refused_unless_the_job_keeps_history() {
+    let start =
+        |options| Job::start(&format!("tally --partitions 1 --param block-bytes=60000{options}"));
+    let jobs = [start(" --param history=1h"), start("")];
+    let touch = async |job: &Job, n| {
+        job.run("stream write touches -K : a:").unwrap();
+        job.await_output("tallies", n).await
+    };
+    let mut firsts = Vec::new();
+    for job in &jobs {
+        let marker = job.json(&format!("log explain {}", touch(job, 1).await));
+        firsts.push(format!("job state tally --at {}", position(&marker)));
+    }
+    let ([keeper, trimmer], mut touches) = (&jobs, 1);
+    let refusal = eventually("the changelog is trimmed", async || {
+        touches += 1;
+        touch(keeper, touches).await;
+        touch(trimmer, touches).await;
+        trimmer.run(&firsts[1]).err()
+    })
+    .await;
+    assert!(refusal.contains("no longer retained by task tally-0"), "{refusal}");
+    assert!(trimmer.run("log explain tallies 0 0").unwrap_err().contains("no longer retained"));
+    assert_eq!(trimmer.json("job state tally")["entries"][0]["value"]["count"], touches);
+    assert_eq!(keeper.json(&firsts[0])["entries"][0]["value"]["count"], 1);
+}
+
+#[tokio::test]
+async fn the_partition_that_keeps_a_window_open_is_named() {
+    let job = Job::start("billing --partitions 2");
+    let beat = |stream: &str, partition: u32, ts: u64| {
+        let heartbeat = json!({"heartbeat": true, "ts": ts});
+        job.run(&format!("stream write {stream} -p {partition} {heartbeat}")).unwrap();
+    };
+    for (stream, partition) in [("bids", 0), ("impressions", 0), ("impressions", 1)] {
+        beat(stream, partition, 900_000);
+    }
+    beat("bids", 1, 100_000);
+    beat("clicks", 0, 900_000);
+    let is_named = async |text: &str| {
+        let shown = async || job.run("job show billing").unwrap().contains(text).then_some(());
+        eventually(text, shown).await;
+    };
+    is_named("held back by clicks partition 1\n").await;
+    beat("clicks", 1, 900_000);
+    is_named("held back by bids partition 1, at 1970-01-01T00:01:35.000Z").await;
+}
