@@ -75,6 +75,7 @@ fn measure(folder: &Path, flows: &[Flow], time: Duration) {
     node.read("at once");
     drop(node);
 
+    // The entries after the last checkpoint are not applied again, so the next read lacks theirs.
     let started = Instant::now();
     let mut node = Node::open(folder);
     println!("reopened in {:.0?}", started.elapsed());
