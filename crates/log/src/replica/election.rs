@@ -174,7 +174,8 @@ impl Replica {
             // A log that cannot campaign must not be one that candidates have to match. Whatever
             // has committed of it is on enough of the voters.
             let end = if self.raft.raft.promotable() { self.log_end() } else { self.applied };
-            let (is_sound, has_lost) = (self.is_sound(), self.standing.lost.is_some());
+            let is_sound = self.is_sound() || self.standing.is_vouched;
+            let has_lost = self.standing.lost.is_some();
             let topology_version = cx.topology.version;
             let report =
                 Report { term, is_leader, is_sound, has_lost, end, members, topology_version };

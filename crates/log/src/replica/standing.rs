@@ -27,7 +27,7 @@ pub(super) struct Standing {
     /// Whether the first poll is over.
     is_cleared: bool,
     /// Whether an operator has said not to wait for silent peers.
-    is_vouched: bool,
+    pub is_vouched: bool,
     /// The best log reported.
     reported: LogEnd,
     /// The newest entry known to have been lost to damage on this disk.
