@@ -1,6 +1,9 @@
 //! Each checker finds a bug that was planted for it.
 
-use tagline_sim::{Bug, Promise, Subject, Trial};
+use tagline_log::store::MemoryDisk;
+use tagline_sim::{Bug, Promise, Shape, Stop, Subject, Trial};
+
+use crate::stage::{HOME, ORDERS, Stage};
 
 fn is_found(bug: Bug, promise: Promise) {
     let is_of_jobs =
@@ -13,7 +16,20 @@ fn is_found(bug: Bug, promise: Promise) {
 
 #[test]
 fn a_lying_fsync_loses_what_was_acknowledged() {
-    is_found(Bug::LyingFsync, Promise::Durability);
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(Bug::LyingFsync));
+    let writer = stage.writer(HOME);
+    for _ in 0..10 {
+        stage.save(writer, ORDERS);
+    }
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    // The nodes notice that synced writes are missing, so it takes an operator to get them going.
+    for node in stage.nodes() {
+        if stage.start(node).is_err() {
+            stage.restart(node, MemoryDisk::wipe);
+        }
+        stage.vouch(node);
+    }
+    assert!(stage.breaches().iter().any(|breach| breach.promise == Promise::Durability));
 }
 
 #[test]
