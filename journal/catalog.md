@@ -36,4 +36,5 @@ worker on the other racks.
 At about 100 MB/s of input and three copies, Kafka's seven days fill 70 GB in four minutes. Kafka's other limit is for each partition,
 which suits `charges` badly: one advertiser has 15% of it, so an even share of a budget over 400 partitions would cut the most
 important one first. So a stream can also have one budget, divided among its shards, and on each shard the largest partitions give way first.
-Streams that a job creates get 1 GiB for an input and 4 GiB for an output. Other streams keep Kafka's defaults. No limit overtakes a job.
+An input that a job creates gets 1 GiB, and no limit overtakes a job. Outputs got 4 GiB at first, but nothing holds them for their consumers:
+at full rate, an invoicing service that was down for ten minutes would have lost charges. They keep Kafka's defaults, like other streams.

@@ -298,7 +298,7 @@ impl Catalog {
         let (name, homes) = (used.name.clone(), used.homes.clone());
         let (owner, retention) = match used.access {
             Access::Read => (None, Retention::JOB_INPUT),
-            Access::Write => (Some(id), Retention::JOB_OUTPUT),
+            Access::Write => (Some(id), Retention::DEFAULT),
         };
         let Some(stream) = self.stream(&name) else {
             return Ok(Stream { name, space, homes, retention, owner });

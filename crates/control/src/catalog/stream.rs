@@ -57,8 +57,6 @@ impl Retention {
         Self { ms: Some(7 * 24 * 3_600_000), partition_bytes: None, stream_bytes: None };
     /// For an input that a job creates: what the job has read is only kept for the curious.
     pub const JOB_INPUT: Self = Self { stream_bytes: Some(1 << 30), ..Self::DEFAULT };
-    /// For an output that a job creates.
-    pub const JOB_OUTPUT: Self = Self { stream_bytes: Some(4 << 30), ..Self::DEFAULT };
 }
 
 impl Default for Retention {
