@@ -36,6 +36,9 @@ pub(super) struct Setup {
     /// Standbys of each task
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub standbys: u32,
+    /// A further parameter of the job, such as marker-interval=10ms; may be repeated
+    #[arg(long = "param", value_name = "NAME=VALUE")]
+    pub params: Vec<String>,
     /// How long input is kept once the job has consumed it
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
     pub input_retention: Duration,
@@ -66,6 +69,7 @@ impl Setup {
             tasks: 12,
             partitions: None,
             standbys: 0,
+            params: Vec::new(),
             input_retention: Duration::from_secs(120),
         }
     }
@@ -89,6 +93,7 @@ impl Setup {
         );
         line.extend(params.iter().map(|param| format!(" --param {param}")));
         line.extend(self.partitions.map(|count| format!(" --partitions {count}")));
+        line.extend(self.params.iter().map(|param| format!(" --param {param}")));
         cli.run(&line.split(' ').collect::<Vec<_>>()).map(drop)
     }
 }
