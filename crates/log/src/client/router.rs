@@ -10,13 +10,15 @@ use crate::protocol::{Request, RequestId};
 use crate::{NodeId, ShardId, Topology};
 
 /// A node that owes us something is pinged after this many silent ticks.
-const PING_TICKS: u32 = 12;
+const PING_TICKS: i32 = 12;
+/// After a pong it may be silent this much longer, unless it is sent something new.
+const RESPITE_TICKS: i32 = 18;
 /// It is suspected if the ping stays unanswered for this long. Doubles while it stays silent, so
 /// that a very slow network still works.
-const PATIENCE_TICKS: u32 = 20;
-const MAX_PATIENCE_TICKS: u32 = 320;
+const PATIENCE_TICKS: i32 = 20;
+const MAX_PATIENCE_TICKS: i32 = 160;
 /// The pause before a node whose connection broke is tried again.
-const REDIAL_TICKS: u32 = 5;
+const REDIAL_TICKS: i32 = 5;
 
 pub(super) struct Router {
     topology: Topology,
@@ -31,7 +33,7 @@ pub(super) struct Router {
 struct Link {
     /// Requests and subscriptions that are open on it.
     open: usize,
-    silent_ticks: u32,
+    silent_ticks: i32,
     /// How often it fell silent since it was last heard.
     timeouts: u32,
     /// It gets nothing but pings until it answers one.
@@ -110,7 +112,8 @@ impl Router {
     pub fn open(&mut self, node: NodeId, request: impl FnOnce(RequestId) -> Request) -> RequestId {
         self.last_id += 1;
         let id = RequestId(self.last_id);
-        self.links.entry(node).or_default().open += 1;
+        let link = self.links.entry(node).or_default();
+        (link.open, link.silent_ticks) = (link.open + 1, link.silent_ticks.max(0));
         self.send(node, request(id));
         id
     }
@@ -127,9 +130,10 @@ impl Router {
         self.outbox.pop_front()
     }
 
-    pub fn heard(&mut self, node: NodeId) {
+    pub fn heard(&mut self, node: NodeId, is_pong: bool) {
         if let Some(link) = self.links.get_mut(&node) {
-            *link = Link { open: link.open, ..Link::default() };
+            let silent_ticks = if is_pong { -RESPITE_TICKS } else { 0 };
+            *link = Link { open: link.open, silent_ticks, ..Link::default() };
         }
     }
 

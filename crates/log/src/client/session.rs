@@ -122,7 +122,7 @@ impl Session {
 
     /// Takes in a message from `node`.
     pub fn handle_response(&mut self, node: NodeId, response: Response) {
-        self.router.heard(node);
+        self.router.heard(node, matches!(response, Response::Pong));
         match response {
             Response::Pong => {}
             Response::Deliver(id, delivery) => {

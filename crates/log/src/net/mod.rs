@@ -6,6 +6,7 @@ mod frame;
 mod guard;
 mod lanes;
 mod link;
+mod metronome;
 mod peers;
 mod server;
 mod socket;

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::mpsc;
-use tokio::time::{Interval, MissedTickBehavior};
 
 use super::link::{Backlog, ConnectError, Greeting, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
-use crate::protocol::Response;
-use crate::{Contact, Credentials, NodeId, Session, TICK, Topology, Transmit, WireError};
+use super::metronome::Metronome;
+use crate::protocol::{Request, Response};
+use crate::{Contact, Credentials, NodeId, Session, Topology, Transmit, WireError};
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
 const INBOX_FRAMES: usize = 256;
@@ -21,9 +21,7 @@ pub struct Transport {
     links: BTreeMap<NodeId, (u64, Link)>,
     last_serial: u64,
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
-    ticks: Interval,
-    /// How many of the session's ticks pass at each of the timer's.
-    stride: u32,
+    metronome: Metronome,
 }
 
 /// The way to a node in this process.
@@ -52,7 +50,6 @@ impl Transport {
 
     /// For an unsecured cluster whose name and shape are known already. Needs a tokio runtime.
     pub fn new(cluster: String, topology: Topology) -> (Self, Session) {
-        let (ticks, stride) = (timer(1), 1);
         let (links, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
         let transport = Self {
             cluster,
@@ -61,8 +58,7 @@ impl Transport {
             links,
             last_serial: 0,
             inbox,
-            ticks,
-            stride,
+            metronome: Metronome::new(),
         };
         (transport, Session::new(topology, rand::random()))
     }
@@ -72,13 +68,11 @@ impl Transport {
         &self.cluster
     }
 
-    /// Wakes only once for every `stride` ticks, which are then passed together. An idle session
+    /// Wakes at most once for every `stride` ticks, which are then passed together. The session
     /// costs that much less, and its timeouts and retries are that much coarser. Messages are not
-    /// delayed. It is 1 at first.
+    /// delayed. A session that has had no traffic for a while is treated so anyway.
     pub fn set_stride(&mut self, stride: u32) {
-        if stride != self.stride {
-            (self.ticks, self.stride) = (timer(stride), stride);
-        }
+        self.metronome.least_stride = stride;
     }
 
     pub(super) fn set_shortcut(&mut self, shortcut: Shortcut) {
@@ -93,11 +87,9 @@ impl Transport {
         self.flush(session);
         tokio::select! {
             biased;
-            _ = self.ticks.tick() => {
-                // Let the sockets be read first, lest our own delay pass for a node's silence.
-                tokio::task::yield_now().await;
+            ticks = self.metronome.beat() => {
                 self.take_news(session);
-                (0..self.stride).for_each(|_| session.handle_tick());
+                (0..ticks).for_each(|_| session.handle_tick());
             }
             Some(news) = self.inbox.1.recv() => self.pass_on(news, session),
             () = tokio::task::yield_now(), if session.has_events() => {}
@@ -127,7 +119,10 @@ impl Transport {
         }
         match responses {
             Some(all) => {
-                all.into_iter().for_each(|response| session.handle_response(node, response))
+                if !matches!(all[..], [Response::Pong]) {
+                    self.metronome.note_traffic();
+                }
+                all.into_iter().for_each(|response| session.handle_response(node, response));
             }
             None => {
                 self.links.remove(&node);
@@ -141,6 +136,9 @@ impl Transport {
             match transmit {
                 Transmit::HangUp(node) => drop(self.links.remove(&node)),
                 Transmit::Send(node, request) => {
+                    if !matches!(request, Request::Ping) {
+                        self.metronome.note_traffic();
+                    }
                     if !self.links.contains_key(&node) {
                         self.open(node, session.topology().nodes.get(&node).cloned());
                     }
@@ -180,12 +178,6 @@ impl Transport {
         });
         self.links.insert(node, (serial, link));
     }
-}
-
-fn timer(stride: u32) -> Interval {
-    let mut ticks = tokio::time::interval(TICK * stride);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    ticks
 }
 
 async fn carry(

@@ -20,9 +20,6 @@ use crate::{Definition, Worker};
 /// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
 const REPORTS: usize = 1024;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// A thread to which nothing has happened for so long wakes only once in [`QUIET_STRIDE`] ticks.
-const QUIET: Duration = Duration::from_millis(500);
-const QUIET_STRIDE: u32 = 5;
 
 type Reports = mpsc::Sender<(TaskId, TaskReport)>;
 
@@ -149,13 +146,8 @@ async fn drive(
         }
     };
     let start = Instant::now();
-    let mut quiet_at = Duration::ZERO;
     while let Ok(has_changed) = duties.has_changed() {
         let now = start.elapsed();
-        if has_changed || session.has_events() {
-            quiet_at = now + QUIET;
-        }
-        transport.set_stride(if now < quiet_at { 1 } else { QUIET_STRIDE });
         if has_changed {
             let duties = duties.borrow_and_update().clone();
             worker.assign(&mut session, &duties);
