@@ -1,10 +1,13 @@
 """confluent-kafka, wrapped as README.md describes."""
 
+import os
 import signal
 import sys
 import threading
 
 from confluent_kafka import Consumer, Producer
+
+EXTRA = dict(line.split("=", 1) for line in os.environ.get("CLIENT_SETTINGS", "").splitlines())
 
 
 def show(record):
@@ -12,7 +15,7 @@ def show(record):
 
 
 def produce(bootstrap, topic, codec, idempotent=None):
-    settings = {"bootstrap.servers": bootstrap}
+    settings = {"bootstrap.servers": bootstrap} | EXTRA
     if codec != "default":
         settings["compression.type"] = codec
     if idempotent:
@@ -33,7 +36,7 @@ def produce(bootstrap, topic, codec, idempotent=None):
 def consume(bootstrap, topic, group):
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group, "auto.offset.reset": "earliest"})
+    consumer = Consumer({"bootstrap.servers": bootstrap, "group.id": group, "auto.offset.reset": "earliest"} | EXTRA)
     consumer.subscribe([topic])
     while not stop.is_set():
         record = consumer.poll(0.1)

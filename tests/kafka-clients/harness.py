@@ -39,11 +39,11 @@ def free_ports(count):
 class Tagline:
     """`tagline up`, which restarts the nodes that die."""
 
-    def __init__(self, executable):
+    def __init__(self, executable, options="--workers 0"):
         self.executable, self.home, port = executable, tempfile.TemporaryDirectory(), free_ports(8)
         self.addresses = [f"127.0.0.1:{port + node}" for node in range(3)]
         self.log = Path(self.home.name, "output.log")
-        command = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 --workers 0"
+        command = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 {options}"
         with self.log.open("w") as log:
             self.up = subprocess.Popen([executable, *command.split()], stdout=log, stderr=log, start_new_session=True)
 

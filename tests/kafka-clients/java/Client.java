@@ -15,6 +15,8 @@ import org.apache.kafka.common.serialization.*;
 public class Client {
     public static void main(String[] args) throws Exception {
         Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[1]));
+        System.getenv().getOrDefault("CLIENT_SETTINGS", "").lines().map(line -> line.split("=", 2))
+            .forEach(pair -> settings.put(pair[0], pair[1]));
         switch (args[0]) {
             case "produce" -> produce(settings, args[2], args[3]);
             case "consume" -> consume(settings, args[2], args[3]);
