@@ -22,6 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tagline_control::{Admin, Catalog};
 use tagline_log::{Failure, NodeId};
+use tagline_security::Gatekeeper;
 use tagline_stream::inspect::InspectError;
 use tokio::sync::{Mutex, watch};
 
@@ -45,6 +46,8 @@ pub struct Host {
     pub catalog: watch::Receiver<Catalog>,
     /// Whether it listens only on loopback.
     pub is_local: bool,
+    /// If there is one, visitors must log in, and see only the streams that they may read.
+    pub gatekeeper: Option<Gatekeeper>,
 }
 
 struct Console {

@@ -8,37 +8,57 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
-use tagline_control::{Catalog, Stream};
+use axum::response::{IntoResponse, Response};
+use tagline_control::{Catalog, Right, Stream};
+use tagline_monitor::Challenge;
+use tagline_security::Login;
 
 use crate::{Problem, Shared};
 
 pub struct Visitor {
     catalog: Catalog,
+    /// None only if the node is not secured.
+    login: Option<Login>,
 }
 
 impl Visitor {
     /// The streams that they may read.
     pub fn streams(&self) -> impl Iterator<Item = &Arc<Stream>> {
-        self.catalog.streams.values()
+        self.catalog.streams.values().filter(|it| self.may_read(&it.name))
     }
 
     /// A stream that they may read.
     pub fn stream(&self, name: &str) -> Result<&Arc<Stream>, Problem> {
+        if !self.may_read(name) {
+            return Err(Problem(
+                StatusCode::FORBIDDEN,
+                format!("you have no right to read {name}"),
+            ));
+        }
         let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no stream {name}"));
         self.catalog.stream(name).ok_or_else(unknown)
+    }
+
+    fn may_read(&self, name: &str) -> bool {
+        self.login.as_ref().is_none_or(|login| login.may(Right::Read, name))
     }
 }
 
 impl FromRequestParts<Shared> for Visitor {
-    type Rejection = Problem;
+    type Rejection = Response;
 
-    async fn from_request_parts(request: &mut Parts, console: &Shared) -> Result<Self, Problem> {
-        let host = request.headers.get(header::HOST).and_then(|it| it.to_str().ok());
-        if console.host.is_local && !host.is_none_or(is_unforgeable) {
-            let advice = "this node listens on loopback; call it localhost, or use its IP address";
-            return Err(Problem(StatusCode::FORBIDDEN, advice.into()));
+    async fn from_request_parts(request: &mut Parts, console: &Shared) -> Result<Self, Response> {
+        let header = |name| request.headers.get(name).and_then(|it| it.to_str().ok());
+        if let Some(gatekeeper) = &console.host.gatekeeper {
+            let login = gatekeeper.check_basic(header(header::AUTHORIZATION).unwrap_or_default());
+            let login = login.await.map_err(|_| Challenge.into_response())?;
+            return Ok(Self { catalog: console.catalog(), login: Some(login) });
         }
-        Ok(Self { catalog: console.catalog() })
+        if console.host.is_local && !header(header::HOST).is_none_or(is_unforgeable) {
+            let advice = "this node listens on loopback; call it localhost, or use its IP address";
+            return Err(Problem(StatusCode::FORBIDDEN, advice.into()).into_response());
+        }
+        Ok(Self { catalog: console.catalog(), login: None })
     }
 }
 

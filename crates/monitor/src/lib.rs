@@ -9,4 +9,4 @@ mod site;
 
 pub use logs::LogArgs;
 pub use metrics::{Distribution, Labels, Metrics};
-pub use site::{Health, Site};
+pub use site::{Challenge, Health, Site};

@@ -8,6 +8,7 @@ mod certificates;
 mod gatekeeper;
 mod options;
 mod password;
+mod referral;
 mod sasl;
 mod screen;
 
@@ -15,4 +16,5 @@ pub use certificates::Authority;
 pub use gatekeeper::{Denied, Gatekeeper, Login};
 pub use options::{ClusterArg, check_exposure, read_password};
 pub use password::hash_password;
+pub use referral::refer_basic;
 pub use sasl::{Exchange, MECHANISMS, Step};

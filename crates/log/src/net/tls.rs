@@ -39,6 +39,8 @@ pub struct TlsError {
 pub struct Membership {
     server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
+    /// Trusts the same authority, but shows no certificate.
+    anonymous: Arc<ClientConfig>,
 }
 
 impl Membership {
@@ -54,6 +56,7 @@ impl Membership {
             let key = PrivateKeyDer::from_pem_file(path)?;
             let client = client_trusting(Arc::clone(&roots))
                 .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            let anonymous = Arc::new(client_trusting(Arc::clone(&roots)).with_no_client_auth());
             let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider())
                 .allow_unauthenticated()
                 .build()?;
@@ -64,13 +67,18 @@ impl Membership {
             // Connections are long-lived, so each may as well prove itself afresh.
             server.session_storage = Arc::new(NoServerSessionStorage {});
             server.send_tls13_tickets = 0;
-            Ok(Self { server: Arc::new(server), client: Arc::new(client) })
+            Ok(Self { server: Arc::new(server), client: Arc::new(client), anonymous })
         })
     }
 
     /// For connecting as a member.
     pub(super) fn credentials(&self) -> Credentials {
         Credentials { tls: Some(Arc::clone(&self.client)), login: None }
+    }
+
+    /// For connecting with `login` instead, as [`Credentials::visitor`] does.
+    pub fn as_visitor(&self, login: Bytes) -> Credentials {
+        Credentials { tls: Some(Arc::clone(&self.anonymous)), login: Some(login) }
     }
 
     /// The server's side of a handshake, and whether the client is a member. A client may show no

@@ -5,11 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use axum::routing::get;
 use parking_lot::Mutex;
 use tagline_control::{Duties, Duty, Latencies, Phase, TaskId, TaskReport};
-use tagline_monitor::{Distribution, Health, Labels, Metrics, Site};
+use tagline_log::Membership;
+use tagline_monitor::{Challenge, Distribution, Health, Labels, Metrics, Site};
+use tagline_security::refer_basic;
 use tokio::net::TcpListener;
 
 /// The worker's duties, and the last report on each. Clones share them.
@@ -43,17 +48,26 @@ impl Board {
         }
     }
 
-    /// Serves on `listener` for ever.
-    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+    /// Serves on `listener` for ever. A member speaks only TLS, and has `nodes` check passwords.
+    pub async fn serve(
+        self,
+        listener: TcpListener,
+        nodes: String,
+        membership: Option<Membership>,
+    ) -> std::io::Result<()> {
+        let guard = from_fn_with_state(Arc::new((nodes, membership.clone())), admit);
         let routes = Router::new()
-            .route("/metrics", get(metrics))
+            .route("/metrics", get(metrics).layer(guard))
             .route("/healthz", get(async || Health::default()))
             .route("/readyz", get(readiness));
         let site = Site::start(routes.with_state(self))?;
         loop {
-            match listener.accept().await {
-                Ok((connection, _)) => site.serve(connection),
-                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            match (listener.accept().await, membership.clone()) {
+                (Ok((socket, from)), None) => site.serve(from.ip(), async { Ok(socket) }),
+                (Ok((socket, from)), Some(member)) => {
+                    site.serve(from.ip(), async move { Ok(member.accept(socket).await?.0) })
+                }
+                (Err(_), _) => tokio::time::sleep(Duration::from_millis(100)).await,
             }
         }
     }
@@ -77,6 +91,18 @@ impl Row {
     fn phase(&self) -> String {
         format!("{:?}", self.report.phase).to_lowercase()
     }
+}
+
+async fn admit(
+    State(cluster): State<Arc<(String, Option<Membership>)>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Challenge> {
+    if let (nodes, Some(member)) = &*cluster {
+        let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+        refer_basic(nodes, member, header.unwrap_or_default()).await.or(Err(Challenge))?;
+    }
+    Ok(next.run(request).await)
 }
 
 async fn readiness(State(board): State<Board>) -> Health {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Transport};
+use tagline_security::check_exposure;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 
@@ -41,6 +42,9 @@ pub struct WorkerArgs {
     /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    /// Serve those beyond this machine, although the cluster is not secured
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl WorkerArgs {
@@ -54,6 +58,9 @@ impl WorkerArgs {
     ) -> anyhow::Result<()> {
         let cluster = Contact::of_member(cluster, membership.as_ref());
         self.dir.iter().try_for_each(std::fs::create_dir_all)?;
+        if let Some(at) = &self.listen {
+            check_exposure(at, membership.is_some(), self.insecure)?;
+        }
         let listener = match &self.listen {
             Some(at) => Some(TcpListener::bind(at).await.context(format!("listening on {at}"))?),
             None => None,
@@ -89,7 +96,8 @@ impl WorkerArgs {
                 threads.iter().zip(shares).for_each(|(it, share)| drop(it.send_replace(share)));
             }
         };
-        let serve = async { Some(board.clone().serve(listener?).await) };
+        let nodes = cluster.addresses.clone();
+        let serve = async { Some(board.clone().serve(listener?, nodes, membership).await) };
         tokio::select! {
             Some(Err(error)) = serve => return Err(error.into()),
             () = Attendant::attend(cluster, worker, duties, all_reports) => {}

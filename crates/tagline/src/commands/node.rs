@@ -150,14 +150,15 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
     }
-    let catalog = agent.catalog();
-    let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
     let console = tagline_console::Host {
         node: id,
         admin: admin.clone(),
         catalog: agent.catalog(),
         is_local,
+        gatekeeper: gatekeeper.clone(),
     };
+    let catalog = agent.catalog();
+    let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
     let site = Site::start(tagline_console::routes(console))?;
     kafka.spawn(serve_foreigners(host, site, connections));
 
@@ -174,7 +175,7 @@ async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receive
     let door = Door::open(host);
     while let Some(client) = connections.recv().await {
         match Site::recognises(client.first_byte) {
-            true => site.serve(client.socket),
+            true => site.serve(client.from.ip(), async { Ok(client.socket) }),
             false => drop(tokio::spawn(door.clone().serve(client))),
         }
     }

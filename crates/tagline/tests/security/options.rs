@@ -16,7 +16,7 @@ fn tagline_in(dir: &tempfile::TempDir) -> Command {
 }
 
 #[test]
-fn a_node_listens_beyond_its_machine_only_if_it_is_secured_or_told_to() {
+fn a_process_listens_beyond_its_machine_only_if_it_is_secured_or_told_to() {
     let dir = tempfile::tempdir().unwrap();
     let node =
         |rest| run(&mut tagline_in(&dir), &format!("node --id 1 --dir d --advertise n1:1 {rest}"));
@@ -31,6 +31,7 @@ fn a_node_listens_beyond_its_machine_only_if_it_is_secured_or_told_to() {
     assert_refused(node("--listen 0.0.0.0:0 --insecure"), PASSED);
     assert_refused(node("--listen 0.0.0.0:0 --tls pki/n1"), PASSED);
     assert_refused(node("--listen 0.0.0.0:0 --tls pki"), "member.pem");
+    assert_refused(run(&mut tagline_in(&dir), "worker --listen 192.0.2.1:0"), EXPOSED);
 }
 
 #[test]

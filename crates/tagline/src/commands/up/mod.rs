@@ -114,9 +114,10 @@ async fn start_and_tend(
     .await?;
     drop(admin);
     let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
+    let scheme = if shape.is_secure { "https" } else { "http" };
     line(format_args!(
         "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers), \
-         console at http://{address}/"
+         console at {scheme}://{address}/"
     ))?;
     try_join_all(children.iter_mut().map(|child| child.tend(!args.no_restart))).await?;
     std::future::pending().await

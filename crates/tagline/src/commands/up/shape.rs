@@ -58,7 +58,7 @@ pub struct Shape {
     replicas: u16,
     pub workers: u16,
     racks: u16,
-    is_secure: bool,
+    pub is_secure: bool,
 }
 
 impl Shape {
