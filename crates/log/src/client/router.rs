@@ -13,10 +13,10 @@ use crate::{NodeId, ShardId, Topology};
 const PING_TICKS: i32 = 12;
 /// After a pong it may be silent this much longer, unless it is sent something new.
 const RESPITE_TICKS: i32 = 18;
-/// It is suspected if the ping stays unanswered for this long. Doubles while it stays silent, so
-/// that a very slow network still works.
+/// It is suspected if the ping stays unanswered for this long, or for a few of its round trips if
+/// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: i32 = 20;
-const MAX_PATIENCE_TICKS: i32 = 160;
+const MAX_PATIENCE_TICKS: i32 = 320;
 /// The pause before a node whose connection broke is tried again.
 const REDIAL_TICKS: i32 = 5;
 
@@ -34,8 +34,10 @@ struct Link {
     /// Requests and subscriptions that are open on it.
     open: usize,
     silent_ticks: i32,
-    /// How often it fell silent since it was last heard.
-    timeouts: u32,
+    /// The age of the ping that is on its way.
+    ping_ticks: Option<i32>,
+    /// How long an answer is thought to take at worst.
+    slowness_ticks: i32,
     /// It gets nothing but pings until it answers one.
     suspect: bool,
 }
@@ -131,9 +133,15 @@ impl Router {
     }
 
     pub fn heard(&mut self, node: NodeId, is_pong: bool) {
-        if let Some(link) = self.links.get_mut(&node) {
-            let silent_ticks = if is_pong { -RESPITE_TICKS } else { 0 };
-            *link = Link { open: link.open, silent_ticks, ..Link::default() };
+        let Some(link) = self.links.get_mut(&node) else { return };
+        link.silent_ticks = if is_pong { -RESPITE_TICKS } else { 0 };
+        if let Some(round_trip_ticks) = link.ping_ticks.take_if(|_| is_pong) {
+            link.slowness_ticks = 4 * round_trip_ticks;
+        }
+        // That round trip may have been the end of an outage, so another is timed.
+        if std::mem::take(&mut link.suspect) && link.ping_ticks.is_none() {
+            link.ping_ticks = Some(0);
+            self.send(node, Request::Ping);
         }
     }
 
@@ -141,7 +149,7 @@ impl Router {
     pub fn lost(&mut self, node: NodeId) {
         self.outbox.retain(|transmit| !matches!(transmit, Transmit::Send(to, _) if *to == node));
         let link = self.links.entry(node).or_default();
-        link.suspect = true;
+        (link.suspect, link.ping_ticks) = (true, None);
         link.silent_ticks = PING_TICKS - REDIAL_TICKS;
     }
 
@@ -149,16 +157,18 @@ impl Router {
     pub fn tick(&mut self) -> Vec<NodeId> {
         let mut silent = Vec::new();
         for (&node, link) in &mut self.links {
-            if link.open == 0 && !link.suspect && link.silent_ticks < PING_TICKS {
+            if link.open == 0 && !link.suspect && link.ping_ticks.is_none() {
                 link.silent_ticks = 0;
                 continue;
             }
             link.silent_ticks += 1;
-            let patience = (PATIENCE_TICKS << link.timeouts.min(8)).min(MAX_PATIENCE_TICKS);
-            if link.silent_ticks == PING_TICKS {
+            link.ping_ticks = link.ping_ticks.map(|ticks| ticks + 1);
+            let patience = link.slowness_ticks.clamp(PATIENCE_TICKS, MAX_PATIENCE_TICKS);
+            if link.silent_ticks >= PING_TICKS && link.ping_ticks.is_none() {
+                link.ping_ticks = Some(0);
                 self.outbox.push_back(Transmit::Send(node, Request::Ping));
             } else if link.silent_ticks >= PING_TICKS + patience {
-                link.timeouts += 1;
+                link.slowness_ticks = 2 * patience;
                 self.outbox.push_back(Transmit::HangUp(node));
                 silent.push(node);
             }

@@ -110,8 +110,14 @@ impl Replica {
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
-        self.raft.tick();
         let raft = &mut self.raft.raft;
+        self.patience.handle_tick(raft.term, raft.leader_id != raft::INVALID_ID);
+        // Raft's own waits are fixed, so it is their clock that is slowed. Heartbeats keep theirs.
+        if !cx.ticks.is_multiple_of(self.patience.factor() as u64) {
+            let Some(earlier) = raft.election_elapsed.checked_sub(1) else { return };
+            raft.election_elapsed = earlier;
+        }
+        raft.tick();
         let is_alone = self.state.members.voters == [cx.me];
         if raft.state == StateRole::Leader
             || (raft.election_elapsed < self.election_ticks && !is_alone)

@@ -10,6 +10,7 @@ mod feed;
 mod leader;
 mod mail;
 mod message;
+mod patience;
 mod reading;
 mod ready;
 mod standing;
@@ -26,6 +27,7 @@ use feed::Feed;
 use leader::Leadership;
 pub(crate) use message::Letter;
 use message::Life;
+use patience::Patience;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
 use standing::Standing;
@@ -45,6 +47,7 @@ pub(crate) struct Replica {
     raft: RawNode<Tail>,
     /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
     election_ticks: usize,
+    patience: Patience,
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
@@ -89,6 +92,7 @@ impl Replica {
             standing: Standing::new(cx.me, disk.lost_through),
             raft,
             election_ticks: election::draw_timeout(cx),
+            patience: Patience::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             ballot: (ballot, WriteMark::default()),

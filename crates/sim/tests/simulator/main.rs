@@ -4,5 +4,6 @@ mod holes;
 mod planted;
 mod returning;
 mod sample;
+mod sluggish;
 mod stage;
 mod tasks;
