@@ -111,6 +111,20 @@ fn a_kafka_client_has_its_users_rights_and_no_more() {
 }
 
 #[test]
+fn an_old_client_can_log_in_with_a_message_that_has_no_header() {
+    let rig = Rig::start(1, 0);
+    let attempt = |password| {
+        let mut tls = rig.tls(&rig.addresses[0], None);
+        call(&mut tls, 0, &SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
+        let login = format!("\0ann\0{password}");
+        tls.write_all(&[&(login.len() as u32).to_be_bytes(), login.as_bytes()].concat())?;
+        tls.read_exact(&mut [0; 4]).map(|()| produce(&mut tls, "ads.clicks"))
+    };
+    assert!(attempt("guess").is_err());
+    assert_eq!(attempt(PASSWORD).unwrap(), 0);
+}
+
+#[test]
 fn a_kafka_connection_ends_with_its_account() {
     let rig = Rig::start(1, 0);
     let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
