@@ -54,6 +54,7 @@ fn a_new_leader_announces_no_frontier_that_its_predecessor_could_still_commit_be
         if has_moved_on(&stage, second) { (second, third) } else { (third, second) };
     stage.step_until(|it| has_moved_on(it, voter));
     stage.cut(candidate, voter);
+    stage.step_until(|it| it.role(candidate) == Role::Leader);
     let reader = stage.user_at(candidate);
     let spec = ReadSpec { through: Some(through), ..ReadSpec::new([ORDERS]) };
     let read = stage.client(reader).read(spec);

@@ -46,6 +46,37 @@ fn without_the_rule_that_record_is_lost() {
 }
 
 #[test]
+fn a_replica_that_has_forgotten_its_vote_does_not_vote_again_in_that_term() {
+    let (mut stage, [rival, second, third, ..]) = (Stage::group(3), NODES);
+    let term = |stage: &Stage, node| stage.replica(node, HOME).unwrap().term;
+    let (writer, first_term) = (stage.writer(HOME), term(&stage, rival));
+    stage.nodes().for_each(|node| stage.isolate(node));
+    stage.append(writer, ORDERS);
+    stage.run_for(ms(1000));
+
+    // One of two stands for election, and the other's vote is still on its way.
+    stage.mend(second, third);
+    stage.mend(third, second);
+    stage.step_until(|it| term(it, second) > first_term || term(it, third) > first_term);
+    let (candidate, voter) =
+        if term(&stage, second) > first_term { (second, third) } else { (third, second) };
+    let backup = stage.disk(voter).snapshot();
+    stage.cut(voter, candidate);
+    stage.run_for(ms(10));
+
+    stage.restart(voter, |disk| disk.restore(&backup));
+    for (from, to) in [(voter, candidate), (voter, rival), (rival, voter)] {
+        stage.mend(from, to);
+    }
+    stage.step_until(|it| it.role(voter) != Role::Returning);
+    stage.pause(candidate);
+    stage.wait_for("the rival to win", |it| it.leader(HOME) == Some(rival));
+    assert!(term(&stage, rival) > term(&stage, candidate));
+    stage.resume(candidate);
+    stage.finish();
+}
+
+#[test]
 fn a_returning_replica_answers_no_read() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);

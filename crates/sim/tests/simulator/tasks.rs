@@ -198,8 +198,10 @@ fn a_worker_that_fences_only_after_it_was_replaced_does_not_unseat_its_successor
     scene.world.resume(sleeper);
     scene.wait_until(|it| it.zombies_refused() >= 4);
     scene.pay_and_wait(4);
-    let task = scene.job.tasks()[0];
-    assert_eq!(scene.job.report(&mut scene.world, successor, task).unwrap().instance, 2);
+    for task in scene.job.tasks() {
+        let instance = |worker| scene.job.report(&mut scene.world, worker, task).unwrap().instance;
+        assert_eq!([sleeper, successor].map(instance), [0, 2]);
+    }
     scene.finish();
 }
 
@@ -234,6 +236,25 @@ fn a_standby_that_slept_through_a_trim_starts_again_rather_than_skip_the_gap() {
     scene.world.heal();
     scene.pay_and_wait(6);
     assert!(scene.world.coverage().count("trimmed past") > 0);
+    scene.finish();
+}
+
+#[test]
+fn a_task_lets_its_input_be_trimmed_only_once_its_marker_is_saved() {
+    let mut scene = Scene::new(SETUP);
+    scene.world.run_for(ms(3000));
+    // The worker's tasks on the second shard can still read from the first, but not commit.
+    scene.world.cut(scene.first, NodeId(3));
+    for _ in 0..2 {
+        (0..4).for_each(|account| scene.job.pay(&mut scene.world, 0, account));
+        scene.world.run_for(ms(20));
+    }
+    scene.world.run_for(ms(3000));
+    assert!(scene.entries() < 16);
+
+    scene.job.kill(&mut scene.world, scene.first);
+    scene.replace();
+    scene.wait_until(|it| it.entries() == 16);
     scene.finish();
 }
 
