@@ -173,6 +173,8 @@ impl Scene<'_> {
         (self.announce)(format!("{} at {used} bytes", self.names(&victim)));
         stage.kill(&victim)?;
         stage.revive(&victim, &["--disk-quota".into(), used.to_string()])?;
+        let is_full = |it: &Status| it.node(Role::Log, node.into()).is_some_and(|it| it.disk_full);
+        stage.cli().wait_until("the node finds its disk full", PATIENCE, is_full)?;
         sleep(self.lasts);
         stage.kill(&victim)?;
         stage.revive(&victim, &[])

@@ -100,11 +100,14 @@ impl Stage {
         })
     }
 
-    /// Copies what the processes have printed to a folder that outlives them.
+    /// Copies what the processes have printed, and the status, to a folder that outlives them.
     pub fn save_logs(&self) -> Result<PathBuf> {
         let saved = tempfile::Builder::new().prefix("tagline-logs-").tempdir()?.keep();
         for (member, (node, _)) in self.cast.iter().enumerate() {
             fs::copy(self.log(member), saved.join(format!("{}.log", node.name())))?;
+        }
+        if let Ok(status) = self.cli.run(&["status", "--json"]) {
+            fs::write(saved.join("status.json"), status)?;
         }
         Ok(saved)
     }

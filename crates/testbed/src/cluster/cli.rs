@@ -64,7 +64,7 @@ impl Cli {
         loop {
             let last = match self.status() {
                 Ok(status) if wanted(&status) => return Ok(status),
-                Ok(status) => anyhow!("the shards were {:?}", status.shards),
+                Ok(status) => anyhow!("amiss at the end: [{}]", status.ailments().join("; ")),
                 Err(error) => error,
             };
             if Instant::now() > deadline {

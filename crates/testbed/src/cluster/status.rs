@@ -16,6 +16,8 @@ pub struct Status {
     /// The tasks of every job.
     #[serde(default)]
     pub tasks: Vec<Task>,
+    /// What needs a person's attention.
+    pub warnings: Vec<String>,
 }
 
 /// What a process is for.
@@ -47,6 +49,8 @@ pub struct Node {
     pub up: bool,
     /// What a log node's files take.
     pub disk_bytes: u64,
+    /// Whether it refuses producers for lack of room.
+    pub disk_full: bool,
 }
 
 /// One replicated shard of the log.
@@ -113,6 +117,15 @@ impl Status {
     /// Whether every log node is up, and every shard has a leader and all its replicas.
     pub fn is_log_whole(&self) -> bool {
         self.nodes_of(Role::Log).all(|node| node.up) && self.shards.iter().all(Shard::is_whole)
+    }
+
+    /// Whatever is not as it should be, for an error message.
+    pub fn ailments(&self) -> Vec<String> {
+        let down = self.nodes.iter().filter(|it| !it.up).map(|it| format!("{} is down", it.name()));
+        let shards = self.shards.iter().filter(|it| !it.is_whole()).map(|it| format!("{it:?}"));
+        let tasks = self.tasks.iter().filter(|task| !task.is_running()).take(5);
+        let tasks = tasks.map(|task| format!("{} is {}", task.name, task.phase));
+        down.chain(shards).chain(tasks).chain(self.warnings.iter().cloned()).collect()
     }
 
     /// How many appends and fences of replaced instances the log has refused.

@@ -20,7 +20,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 /// Runs billing while processes, network and disks fail, and checks every promise.
 #[derive(Debug, clap::Args)]
 pub struct Chaos {
-    /// How long load and faults go on. Every kind of fault comes within about 90 s
+    /// How long load and faults go on. Every kind of fault comes in about 90 s
     #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u64).range(5..))]
     seconds: u64,
     /// Decides the load and the faults [default: a fresh one]
@@ -88,12 +88,12 @@ impl Chaos {
         let mut trial =
             Trial::start(stage.cli().address(), Plan { audits: true, ..Plan::new(load) })?;
         let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
-        let healed = run.play(&schedule);
+        run.play(&schedule);
         let faults = run.faults.into_inner();
         let report = trial.finish();
 
         println!("\n{report}\n");
-        let refused = healed.map_or(0, |status| status.fenced_appends());
+        let refused = stage.cli().status().map_or(0, |status| status.fenced_appends());
         println!(
             "{faults} faults; the log refused {refused} appends and fences of replaced instances"
         );
@@ -120,8 +120,8 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Returns the cluster's status once it has healed, if it does.
-    fn play(&self, schedule: &Schedule) -> Option<Status> {
+    /// Returns once the cluster has healed, or has had its chance to.
+    fn play(&self, schedule: &Schedule) {
         thread::scope(|scope| {
             let follow = |track| scope.spawn(move || self.or_object(self.follow(track)));
             let tracks: Vec<_> = schedule.tracks.iter().map(|track| follow(track)).collect();
@@ -135,9 +135,8 @@ impl Run<'_> {
                 thread::sleep(Duration::from_millis(200));
             }
         });
-        let healed = self.or_object(self.stage.wait_for_everything());
+        self.or_object(self.stage.wait_for_everything());
         self.or_object(self.tend());
-        healed
     }
 
     fn follow(&self, track: &[Step]) -> Result<()> {
@@ -205,13 +204,12 @@ impl Run<'_> {
         );
     }
 
-    fn or_object<T>(&self, outcome: Result<T>) -> Option<T> {
-        let object = |error: &anyhow::Error| {
+    fn or_object<T>(&self, outcome: Result<T>) {
+        if let Err(error) = outcome {
             let what = format!("at {:.2} s, {error:#}", self.trial.now().as_secs_f64());
             println!("  FAILED   {what}");
             self.trial.oracle().findings.add(Rule::Recovery, what);
-        };
-        outcome.inspect_err(object).ok()
+        }
     }
 }
 

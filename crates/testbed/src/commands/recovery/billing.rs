@@ -40,6 +40,8 @@ enum Victim {
     Rack,
     /// The log node that leads shard 1. Recovery is the longest that a charge waited
     LogNode,
+    /// Two of the control shard's three replicas, for good. Recovery is as for a log node
+    ControlShard,
 }
 
 #[derive(Serialize)]
@@ -75,6 +77,7 @@ impl Options {
         let crash = match self.kill {
             Victim::Rack => Crash::of_rack(&status),
             Victim::LogNode => Crash::of_leader(&status)?,
+            Victim::ControlShard => Crash::of_control_shard(&status)?,
         };
         trial.oracle().struck = Some(struck(&status, &crash));
         let killed_at = trial.now();
@@ -85,7 +88,7 @@ impl Options {
         let report = trial.finish();
         let timings = &trial.oracle().timings;
         let longest_wait_ms = timings.charges.summary(first..u64::MAX).max_ms;
-        if self.kill == Victim::LogNode {
+        if self.kill != Victim::Rack {
             recovery.recovery_ms = longest_wait_ms;
         }
         let last = (killed_at + Duration::from_secs_f64(recovery.recovery_ms / 1e3)).as_secs();

@@ -85,6 +85,20 @@ impl<'a> Crash<'a> {
         })
     }
 
+    /// Of two replicas of the control shard that leave every data shard its majority.
+    fn of_control_shard(status: &'a Status) -> Result<Self> {
+        let (control, data) = status.shards.split_first().context("the cluster has no shards")?;
+        let pairs =
+            control.replicas.iter().flat_map(|&a| control.replicas.iter().map(move |&b| [a, b]));
+        let is_spared = |pair: &[u64; 2]| {
+            data.iter().all(|shard| !pair.iter().all(|node| shard.replicas.contains(node)))
+        };
+        let pair = pairs.filter(|[a, b]| a < b).find(is_spared);
+        let pair = pair.context("a data shard would go down too; try --log-nodes 6 --shards 2")?;
+        let victims = pair.iter().filter_map(|&id| status.node(Role::Log, id)).collect();
+        Ok(Self { victims, lost: vec![] })
+    }
+
     /// Kills the victims, and waits until every lost task has committed again. Tasks report with
     /// their worker's next beat, and the status is polled, so the time errs on the long side.
     fn cause(&self, cli: &Cli) -> Result<Recovery> {
