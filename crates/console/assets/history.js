@@ -100,7 +100,11 @@ function follow(task, old, at_ms) {
   const isSame = isCounted(task) && isCounted(old) && old.instance === task.instance;
   const seconds = isSame ? (task.counted_at_ms - old.counted_at_ms) / 1000 : null;
   task.rate = seconds > 0 ? (task.records - old.records) / seconds : isSame ? old.rate : null;
-  task.fresh = task.latencies.counts.map((n, at) => (isSame ? n - old.latencies.counts[at] : 0));
+  // All of a new instance's markers are fresh, and the first are those that the takeover delayed.
+  const { instance, latencies: { counts } } = task;
+  const seen = old?.seen?.instance === instance ? old.seen.counts : [];
+  task.fresh = counts.map((n, at) => (isCounted(task) && old?.seen ? n - (seen[at] ?? 0) : 0));
+  task.seen = isCounted(task) ? { instance, counts } : old?.seen;
   task.ran = task.instance > 0 ? { instance: task.instance, worker: task.worker } : old?.ran;
   task.moved_ms = old?.ran && task.ran.instance > old.ran.instance ? at_ms : old?.moved_ms;
 }
