@@ -34,3 +34,8 @@ vouch for the disk. `status` says so.
   topology names now, and the newest membership that any peer reports.
 - **Damage in the middle of the tail** is the same problem, known to be there. The store reports the newest entry seen beyond the
   damage, and the replica backs no log behind that. If a majority is damaged, the shard stops rather than forgets.
+
+The [simulator](simulator.md) then broke this rule in three ways that lost data, and added to it: a poll that no leader answers must
+cover any group that the shard's holders could form; a peer that is itself returning counts only once all have answered; and
+vouching ends the wait for silent peers, but does not overrule those that spoke. So a group of five, like one of three, needs an
+operator when one replica is gone and a majority has not stayed up.

@@ -1,0 +1,102 @@
+# The simulator
+
+## The problem
+
+The promises are about what happens when several things go wrong within the same few milliseconds. Tests on real processes get
+there by luck, take seconds each, and cannot be run again the same way. The log had passed its tests on real sockets when the
+simulator first ran it: 89 of the first 1,000 seeds failed.
+
+## The choices
+
+**What is simulated.** The cores (`Node`, `Session`, `Worker`) take input and give output, so the simulator is one more driver: a
+queue of timed events in one thread. An async runtime on simulated time would also have covered the real drivers, but every crate
+would have had to be built against it. So the drivers, the Kafka door and the controller are *not* simulated; `tagline chaos` covers
+them on real processes. The simulator plays the controller itself, and plays it worse than the real one on purpose.
+
+**What the checkers see.** Only what clients sent and got. They cannot be fooled by a node that is wrong about itself, and they
+survive any rewrite of its insides. Trims destroy evidence, so truth is what was acknowledged or read by anyone, and every run ends
+with an audit that reads every tag from every replica.
+
+**How much goes wrong.** Each seed switches some faults off and makes others frequent. Processes, wires and clocks may all fail at
+once. Disks are the exception: at most a minority of a group may be wiped, rolled back, rotten or gone, counted until the node has
+caught up and synced. A node with a flipped bit counts until it is wiped, because nobody can know that scrubbing has found all.
+
+**Marks.** The product's log lines are counted as its marks of rare branches, and a test asserts that the fixed sample reaches
+them. That needs no hooks in the product, and a replay prints the same lines as a story.
+
+**Planted bugs.** A layer between a correct node and the world makes it look wrong in one way for each checker (`--bug`). There are
+no switches in the product.
+
+**The job.** `tally`, not `billing`: it is a page long, uses every kind of state, and has exactly one right answer up to
+interleaving, so its checker is short too. It signs each row with the worker that made it, which lets P4 be checked directly
+against the fences that the nodes granted. Commits large enough to be staged are out of its reach.
+
+## What it found
+
+A seed replays a run only on the commit that it was found on. Each fix names its seed.
+
+| seed | what went wrong | the rule now |
+| --- | --- | --- |
+| 6, 105, 903 | **Data loss.** A shard moved away and back. Its founders, now empty, knew only themselves as voters, answered each other's polls and elected a leader. | Without a leader's answer, a poll covers any group that the shard's holders could form. |
+| 4090 | **Data loss.** Of five replicas, two were wiped and two lagged. They were four answers, and the one with the record was silent. | A peer that is returning itself counts only once all have answered. |
+| 8288 | **Data loss.** Vouching for a node also cleared a new, empty replica on it, which elected a stale peer over one that had just reported more. | Vouching ends the wait for silent peers only. |
+| 402, 10653 | **Wrong time, for good.** With one replica dead, its unheard clock counted as agreeing with a leader that was hours off. | Only heard clocks count, learners' too, and the last logged time breaks a tie. |
+| 58 | A learner that caught up by snapshot on a quiet shard was never promoted. | Having everything counts as keeping up. |
+| 151 | After a power cut, followers waited for a copy from a leader that would not serve one before its first commit. | A new leader serves copies. |
+| 151 again | Followers clung to an earlier leader's snapshot, which nobody had applied as far as. | A later leader's offer replaces it. |
+| 2911 | A restarted leader's store had trimmed further than its state, so every copy failed. | Copies start at the store's trim point. |
+| 224 | A restart forgot that a voter's removal had committed, and waited for the deleted replica. By the same cause a replica could count majorities in a group two changes old. | A change in the log proves the one before it, and a voter leaves in two steps. |
+| 428 | Only a learner had the end of a lost log, so no voter could match it. | A learner reports only what it has applied. |
+| 106, 551 | The one replica with the best log asked for ever for a term that the others were sitting out. | They tell it so. |
+| 506 | An heir that was sitting out the next term ignored every handover. | It ends the present term. |
+| 1507 | A replica would not campaign until it got back a damaged entry that only it had ever had. | What no undamaged peer has was never committed. |
+| 2891 | A replica waited for a log that only a destroyed peer had, and `status` did not say what to do. | It advises vouching then too. |
+| a scenario | A spare that polled before the election never heard who won. Brought in by the first fix above. | An open poll keeps asking everyone. |
+| 4418 | Three vouched replicas waited for a doubtful one with the best log, and it for them. Brought in by the fixes for 4090 and 8288. | A vouched replica's answer counts. |
+| job 107, 121, 290 | A zombie whose successor had trimmed its input reported that data was lost. | It fences again first, and learns that it was replaced. |
+
+Nearly all are in the rule for returning replicas or where that meets a change of members. None was in the store, the client or the
+path of an append, and no seed made a job give a wrong answer.
+
+## Where the simulator was wrong
+
+- The audit could start on a replica that had yet to apply a trim, and was then rightly refused (seeds 21 and 123). It now waits
+  until every replica has applied what its leader has.
+- Its operator vouched only for replicas shown as returning, and missed those that poll again (seed 2891). Then it vouched too
+  freely, which hid the spare's bug until a scenario met it. It now vouches only for shards that have no leader.
+- A lying fsync seldom got as far as the durability checker: the store notices and refuses to start. That test is scripted.
+
+## Would it notice?
+
+Planted bugs test the checkers, not the faults. So ten rules were taken out of the product by hand, one at a time, and the quick
+tests run.
+
+| rule taken out | first failing seed of the sample | a scenario fails |
+| --- | --- | --- |
+| no frontier before an entry of the leader's own term | log 3 | only after it was sharpened |
+| a new leader stamps above the ceiling | log 25 | |
+| a joining shard stamps above its admission | log 10 | yes |
+| acknowledge only after the sync | log 6, job 6 | |
+| back no log behind the best one reported | log 1, job 9 | yes |
+| sit out a term that may have been voted in | not tried in full | one was written for it |
+| refuse an overtaken claim | log 0 | yes |
+| restore exactly through the last marker | job 0 | yes |
+| trim input only once the marker is saved | none of 25 | one was written for it |
+| a watermark comes after the events of its record | none of 25 | yes |
+
+Two scenarios passed without the rule that they were named for. A scenario that has never been seen to fail proves little.
+
+## Cost
+
+Figures are from a 32-core machine that was busy with other work (load average 70 to 130). A seed is 2 to 7 simulated seconds of
+faults, and then recovery and the audit.
+
+| | seeds | threads | time | for each seed |
+| --- | --- | --- | --- | --- |
+| the log | 40,000 | 11 | 375 s | 103 ms |
+| the job | 20,000 | 10 | 333 s | 166 ms |
+
+```sh
+cargo run --release -p tagline-sim -- log --count 100000            # fresh seeds, on every core
+cargo run --release -p tagline-sim -- job --seed 107 --show story   # or --show messages
+```
