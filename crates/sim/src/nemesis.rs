@@ -117,13 +117,17 @@ impl Nemesis {
 
     /// Ends the faults, and waits until the cluster has the shape that it should.
     pub fn calm_down(&mut self, world: &mut World) -> Result<(), Breach> {
-        let vouch_from = world.now() + VOUCH_AFTER;
+        let (vouch_from, mut content_from) = (world.now() + VOUCH_AFTER, world.now());
         expect(world, "the cluster to recover", |world| {
             self.relent(world);
             if world.now() >= vouch_from {
                 self.operator.vouch_where_needed(world);
             }
-            self.operator.is_content(world)
+            // It has to last: a node may be about to exit over an fsync that has just failed.
+            if !self.operator.is_content(world) {
+                content_from = world.now();
+            }
+            world.now() >= content_from + ms(50)
         })
     }
 
