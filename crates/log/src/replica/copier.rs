@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, MessageType};
 
-use super::message::{CopiedPage, Message};
+use super::message::{CopiedPage, Life, Message};
 use super::{Replica, tail};
 use crate::node::Context;
 use crate::shard::ShardState;
@@ -55,6 +55,12 @@ struct Offer {
 }
 
 impl Copier {
+    /// A peer addresses a page to whichever life it knows when the read ends, so requests are
+    /// numbered on from the life: an earlier life's page must not pass for this one's.
+    pub fn new(life: Life) -> Self {
+        Self { last_id: life.0 / 2, ..Self::default() }
+    }
+
     pub fn is_catching_up(&self) -> bool {
         self.offer.is_some()
     }

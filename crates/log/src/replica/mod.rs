@@ -85,9 +85,10 @@ impl Replica {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
 
+        let life = Life(cx.rng.random());
         let mut replica = Self {
             shard,
-            life: Life(cx.rng.random()),
+            life,
             lives: BTreeMap::new(),
             standing: Standing::new(cx.me, disk.lost_through),
             raft,
@@ -100,7 +101,7 @@ impl Replica {
             applied,
             leadership: None,
             feed: Feed::new(shard),
-            copier: Copier::default(),
+            copier: Copier::new(life),
         };
         // The store may have acted on trims that are still to be applied again.
         replica.copier.trusted_from = replica.log_end();
