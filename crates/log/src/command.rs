@@ -119,6 +119,8 @@ pub enum Query {
     Seek(Tag, Seek),
     /// Gives [`Answer::Last`].
     Last(Tag),
+    /// Gives [`Answer::Time`].
+    Time,
 }
 
 /// Anything that a shard can be asked.
@@ -161,6 +163,8 @@ pub enum Answer {
     Found(Option<Mark>),
     /// The tag's last slice on this shard, unless it has none or that one was trimmed.
     Last(Option<Slice>),
+    /// The shard's wall clock, as in [`Mark::logged_ms`]. No one replica's bad clock can move it.
+    Time(u64),
 }
 
 /// The start of a writer's instance.

@@ -6,9 +6,9 @@
 //! deletions, and never invents one.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use tagline_log::{Client, Command, Failure, HolderId, Mark, Seek, ShardId, Stamp, Tag, TagInfo};
 use tokio::sync::watch;
 
@@ -31,15 +31,25 @@ pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, l
         let (catalog, led) = (catalog.borrow().clone(), leading.borrow().clone());
         let data = catalog.data_shards().into_iter().filter(|shard| led.contains_key(shard));
         shards = data.map(|shard| (shard, shards.remove(&shard).unwrap_or_default())).collect();
-        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let (client, catalog, now_ms) = (&client, &catalog, now.as_millis() as u64);
+        let (client, catalog) = (&client, &catalog);
         let rounds = shards.iter_mut().map(|(&shard, floors)| async move {
-            if let Err(failure) = (Round { client, catalog, shard, now_ms }).run(floors).await {
+            if let Err(failure) = trim_shard(client, catalog, shard, floors).await {
                 tracing::debug!(%shard, %failure, "retention waits for the next round");
             }
         });
         join_all(rounds).await;
     }
+}
+
+/// Age is by the shard's clock. By this node's, one jump ahead would delete what should be kept.
+async fn trim_shard(
+    client: &Client,
+    catalog: &Catalog,
+    shard: ShardId,
+    floors: &mut Floors,
+) -> Result<(), Failure> {
+    let (now_ms, tags) = try_join(client.time_ms(shard), client.list(shard)).await?;
+    Round { client, catalog, shard, now_ms }.run(&tags, floors).await
 }
 
 /// One look at one shard.
@@ -59,8 +69,7 @@ struct Partition<'a> {
 }
 
 impl Round<'_> {
-    async fn run(&self, floors: &mut Floors) -> Result<(), Failure> {
-        let tags = self.client.list(self.shard).await?;
+    async fn run(&self, tags: &[TagInfo], floors: &mut Floors) -> Result<(), Failure> {
         let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
         if !releases.is_empty() {
             self.client.call(self.shard, Command::Release(releases)).await?;

@@ -118,6 +118,14 @@ impl Client {
         }
     }
 
+    /// The time by `shard`'s clock, in milliseconds since the Unix epoch.
+    pub async fn time_ms(&self, shard: ShardId) -> Result<u64, Failure> {
+        match self.call(shard, Query::Time).await? {
+            Answer::Time(time_ms) => Ok(time_ms),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
     /// The shards that may have slices of `tag`, its anchor first.
     pub async fn shards_of(&self, tag: Tag) -> Result<Vec<ShardId>, Failure> {
         let mut shards = vec![tag.anchor()];

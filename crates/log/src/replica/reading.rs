@@ -60,6 +60,7 @@ impl Replica {
             Query::Describe(wanted) => {
                 Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect())
             }
+            Query::Time => Answer::Time(self.state.logged_ms),
             Query::List => Answer::Tags(tags.list()),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),

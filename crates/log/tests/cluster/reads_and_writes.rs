@@ -104,3 +104,13 @@ async fn reading_below_a_trim_point_is_an_error_and_a_hold_stops_the_trim() {
     let first = cluster.client.seek(SHARDS[0], LOCAL, Seek::Offset(0)).await.unwrap();
     assert_eq!(first.map(|mark| mark.offset), Some(30));
 }
+
+#[tokio::test]
+async fn a_shard_tells_the_time_by_the_clock_that_its_records_are_logged_with() {
+    let cluster = Cluster::start().await;
+    let before_ms = cluster.client.time_ms(SHARDS[0]).await.unwrap();
+    save_all(&cluster.writer(1, SHARDS[0]).await, LOCAL, 0..1).await;
+    let logged_ms = cluster.client.last(LOCAL).await.unwrap().unwrap().mark.logged_ms;
+    let after_ms = cluster.client.time_ms(SHARDS[0]).await.unwrap();
+    assert!(0 < before_ms && before_ms <= logged_ms && logged_ms <= after_ms);
+}
