@@ -27,6 +27,8 @@ pub(super) struct Pinning {
     prepared_at: Option<u64>,
     /// Pins are to be prepared at the next commit.
     is_wanted: bool,
+    /// The offset up to which each tag of watermarks has been pinned, on each shard.
+    watermarks: BTreeMap<(Tag, ShardId), u64>,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
     delayed: VecDeque<(Duration, Stamp)>,
 }
@@ -64,24 +66,26 @@ impl Task {
         let (stage, number) = self.wiring.locate(self.id.index);
         let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
         let mut pins = Pins::default();
-        self.inputs.reached.for_each(|(tag, shard), _| {
+        self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
             let stamp = cursors[&feed].on(shard);
-            if !matches!(input, Input::Events(_)) {
-                pins.holds.push((shard, self.id.holder(), tag, stamp));
-            }
+            let own = (shard, self.id.holder(), tag, stamp);
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.
-                Input::Source { .. } => {}
+                Input::Source { .. } => pins.holds.push(own),
                 Input::Events(_) => pins.trims.push((shard, tag, stamp)),
-                // The first reader trims for all, having made sure that each of them has a hold.
-                Input::Watermarks(_) if number == 0 => {
-                    let others = (1..self.wiring.layout.stages[stage].tasks)
-                        .map(|other| TaskId { index: self.id.index + other, ..self.id });
-                    pins.holds.extend(others.map(|it| (shard, it.holder(), tag, Stamp::ZERO)));
-                    pins.trims.push((shard, tag, stamp));
+                // Each reader trims, having made sure that all have a hold, so the slowest decides.
+                Input::Watermarks(_) => {
+                    let before = self.pinning.watermarks.insert((tag, shard), reached.offset);
+                    if before != Some(reached.offset) {
+                        let first = self.id.index - number;
+                        let readers = first..first + self.wiring.layout.stages[stage].tasks;
+                        let holders = readers.map(|index| TaskId { index, ..self.id }.holder());
+                        pins.holds
+                            .extend(holders.map(|it| (shard, it, tag, Stamp::ZERO)).chain([own]));
+                        pins.trims.push((shard, tag, stamp));
+                    }
                 }
-                Input::Watermarks(_) => {}
             }
         });
         let (tag, stamp) =
