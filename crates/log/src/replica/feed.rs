@@ -18,6 +18,8 @@ use crate::{Mark, NodeId, ShardId, Slice, Stamp, Tag};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;
+/// How much room a subscriber keeps between deliveries, so as not to grow it again each time.
+const KEPT_SLICES: usize = 64;
 
 pub(super) struct Feed {
     shard: ShardId,
@@ -144,6 +146,7 @@ impl Feed {
     }
 
     /// Offers a slice that has just been applied.
+    #[inline]
     pub fn push(&mut self, tag: Tag, mark: Mark, data: impl Fn() -> Bytes) {
         for &(asker, after) in self.listeners.get(&tag).into_iter().flatten() {
             let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
@@ -281,11 +284,8 @@ impl Subscriber {
             let reached = self.live_through.take();
             self.cursor = self.cursor.max(reached.unwrap_or(frontier));
             if !self.live.is_empty() || reached.is_some() {
-                let slices = &mut self.news.get_or_insert_default().slices;
-                match slices.is_empty() {
-                    true => *slices = std::mem::take(&mut self.live),
-                    false => slices.append(&mut self.live),
-                }
+                self.news.get_or_insert_default().slices.append(&mut self.live);
+                self.live.shrink_to(KEPT_SLICES);
             }
             if reached.is_some() || is_congested && self.news.is_some() {
                 self.pace = Pace::Behind;

@@ -69,6 +69,7 @@ impl Tags {
         has_room.then_some(()).ok_or(Refusal::TooManyTags)
     }
 
+    #[inline]
     pub(super) fn check_write(&self, tag: Tag, shard: ShardId) -> Result<(), Refusal> {
         if tag.anchor() == shard {
             return self.check_room(tag);
@@ -78,16 +79,18 @@ impl Tags {
     }
 
     /// Adds a slice of `len` bytes, and fills in the running figures of its mark.
+    #[inline(always)]
     pub(super) fn extend(&mut self, tag: Tag, mark: Mark, len: usize) -> Mark {
         let state = self.0.entry(tag).or_default();
-        state.last = Mark {
+        let mark = Mark {
             offset: state.last.end_offset(),
             peak_ms: state.last.peak_ms.max(mark.peak_ms),
             bytes_before: state.total_bytes,
             ..mark
         };
+        state.last = mark;
         state.total_bytes += len as u64;
-        state.last
+        mark
     }
 
     /// True if `guest` is new to the tag.

@@ -56,7 +56,7 @@ pub(super) struct Packer {
 }
 
 impl Packer {
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, item: &Item, output: &mut Vec<u8>) {
         let (fields, mask_at, mut mask) = (item.fields(), output.len(), 0);
         output.push(0);
