@@ -19,7 +19,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            proposals_in_flight: 3,
+            proposals_in_flight: 8,
             proposal_bytes: 2 << 20,
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
