@@ -26,7 +26,7 @@ pub struct Args {
     /// Log nodes. More can be added when resuming [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     log_nodes: Option<u16>,
-    /// Data shards [default: by the number of cores]
+    /// Data shards [default: by the numbers of cores and log nodes]
     #[arg(long, value_name = "S")]
     shards: Option<u16>,
     /// Copies of each shard: 1, 3 or 5 [default: 3, or 1 with fewer log nodes]
@@ -82,14 +82,14 @@ impl Shape {
 
     fn new(args: &Args) -> Self {
         let (port, log_nodes) = (args.port.unwrap_or(9092), args.log_nodes.unwrap_or(3));
-        let by_cores = (cores() / 4).clamp(2, 6) as u16;
+        let by_cores = (cores() / 4).clamp(2, 8) as u16;
         Self {
             name: format!("local-{:08x}", rand::random::<u32>()),
             port,
             advertise_port: args.advertise_port.unwrap_or(port),
             founders: log_nodes,
             log_nodes,
-            shards: args.shards.unwrap_or(by_cores),
+            shards: args.shards.unwrap_or(by_cores.min(log_nodes.max(2))),
             replicas: args.replicas.unwrap_or(if log_nodes < 3 { 1 } else { 3 }),
             workers: args.workers.unwrap_or(by_cores),
             racks: args.racks.unwrap_or(3),
@@ -198,8 +198,9 @@ impl Shape {
         dir: &Path,
         threads: Option<usize>,
     ) -> impl Iterator<Item = CommandLine> {
-        // Half of the cores are left to the log and to clients.
-        let share = cores() / 2 / usize::from(self.workers).max(1);
+        // Most cores are left to the log and to clients. A few busy threads cost less than many
+        // that keep waking.
+        let share = cores() / 4 / usize::from(self.workers).max(1);
         let threads = threads.unwrap_or(share.clamp(1, 4));
         (0..self.workers).map(move |index| {
             let name = format!("worker-{}", index + 1);
