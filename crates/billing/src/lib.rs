@@ -50,12 +50,13 @@ fn billing(job: &mut Job) {
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id));
 
-    // Rules 3 and 4: the ledger, and cutoffs.
+    // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
     let (billable, charged) = billable.branch(Activity::of_charge);
     let (charges, cutoffs) = billable
         .map(Entry::Click)
         .merge(budgets.map(Entry::Budget))
         .key_by(Entry::advertiser)
+        .ahead()
         .scan("accounts", Account::post)
         .split();
     charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser));
