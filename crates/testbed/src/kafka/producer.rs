@@ -28,7 +28,7 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const RETRY_GAP: Duration = Duration::from_millis(10);
 /// A request this old starts a search for a new leader.
 const SUSPICIOUS: Duration = Duration::from_millis(150);
-/// A request this old ends its connection.
+/// Silence this long ends a connection. A slow one is kept: resending would only add to the load.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A batch this old ends the producer.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -76,6 +76,7 @@ struct Link {
     partitions: VecDeque<usize>,
     state: LinkState,
     requests: VecDeque<Sent>,
+    answered_at: Instant,
 }
 
 enum LinkState {
@@ -332,7 +333,13 @@ impl Partition {
 impl Link {
     fn new(address: Address, partition: usize, now: Instant) -> Self {
         let state = LinkState::Down { retry_at: now };
-        Self { address, partitions: [partition].into(), state, requests: VecDeque::new() }
+        Self {
+            address,
+            partitions: [partition].into(),
+            state,
+            requests: VecDeque::new(),
+            answered_at: now,
+        }
     }
 
     /// Keeps the connection up, and collects the answers that have come on it.
@@ -351,9 +358,11 @@ impl Link {
             && let Some(oldest) = self.requests.front()
         {
             let Some(response) = connection.poll::<ProduceRequest>()? else {
-                ensure!(now - oldest.at < REQUEST_TIMEOUT, "{} does not answer", self.address);
+                let silence = now - oldest.at.max(self.answered_at);
+                ensure!(silence < REQUEST_TIMEOUT, "{} does not answer", self.address);
                 break;
             };
+            self.answered_at = now;
             answers.extend(self.requests.pop_front().map(|sent| (sent, response)));
         }
         Ok(())
