@@ -1,9 +1,7 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Expiring, Out, Process, Side, State, Table, Time, Timers};
+use tagline_stream::{Either, Expiring, Out, Process, Queues, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
 
@@ -56,7 +54,7 @@ pub struct Join {
     /// still waiting, so an impression that is sent again later cannot be charged again.
     held: Expiring<Id, Held>,
     /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
-    waiting: Table<Id, VecDeque<Waiting>>,
+    waiting: Queues<Id, Waiting>,
     /// These follow the watermark of `impressions` alone.
     deadlines: Timers<Id>,
 }
@@ -66,7 +64,7 @@ impl Join {
         Self {
             attribution,
             held: state.expiring("impressions"),
-            waiting: state.table("waiting clicks"),
+            waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
         }
     }
@@ -80,13 +78,12 @@ impl Join {
         let expiry = out.time().saturating_add(self.attribution);
         // Rule 6: a click that the watermark has passed stays `no_impression`.
         let matching = out.time().max(self.deadlines.watermark())..=expiry;
-        let Some(mut clicks) = self.waiting.get_mut(id) else {
-            return self.held.insert(id, &held, expiry);
-        };
-        clicks.retain_mut(|it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
-        drop(clicks);
+        self.waiting
+            .retain(id, |it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
         self.held.insert(id, &held, expiry);
-        self.release(id, out);
+        if held.charged {
+            self.release(id, out);
+        }
     }
 
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
@@ -100,21 +97,16 @@ impl Join {
         if click.reason == Reason::NoImpression {
             self.deadlines.set(id, click.ts + 1);
         }
-        self.waiting.entry(id).push_back(click);
+        self.waiting.push(id, click);
         self.release(id, out);
     }
 
     /// Writes the impression's `unbilled` rows, in order, up to the first that is not due.
     fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        let Some(mut clicks) = self.waiting.get_mut(id) else { return };
         let watermark = self.deadlines.watermark();
-        let is_due = |it: &mut Waiting| it.reason == Reason::Duplicate || watermark > it.ts;
-        while let Some(Waiting { click_id, ts, reason }) = clicks.pop_front_if(is_due) {
+        let is_due = |it: &Waiting| it.reason == Reason::Duplicate || watermark > it.ts;
+        while let Some(Waiting { click_id, ts, reason }) = self.waiting.pop_if(id, is_due) {
             out.emit_at(ts, Either::Right(Unbilled { click_id, impression_id: *id, reason, ts }));
-        }
-        if clicks.is_empty() {
-            drop(clicks);
-            self.waiting.remove(id);
         }
     }
 }

@@ -300,3 +300,18 @@ fn a_flood_of_clicks_on_one_impression_is_too_large_for_a_marker_and_still_comes
     assert_eq!(job.charged(), [format!("{:064}", 0)]);
     assert!(job.unbilled().into_iter().eq((1..60_000).map(|n| format!("{n:064} duplicate"))));
 }
+
+#[test]
+fn a_click_costs_the_same_however_many_are_waiting_on_its_impression() {
+    let mut job = Exchange::new();
+    for ts in 0..2_000 {
+        job.click(&ts.to_string(), "unknown", ts);
+        job.0.run();
+    }
+    for watermark in 1..=2_000 {
+        job.watermark(&["impressions"], watermark);
+        assert_eq!(job.unbilled(), [format!("{} no_impression", watermark - 1)]);
+    }
+    let written = job.0.changelog_bytes_written();
+    assert!(written < 2_000 * 500, "{written} bytes");
+}

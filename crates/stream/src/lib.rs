@@ -29,7 +29,7 @@ pub use flow::{
 pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Written};
-pub use state::{Expiring, Table};
+pub use state::{Expiring, Queues, Table};
 pub use time::{Time, millis};
 pub use worker::Worker;
 

@@ -213,6 +213,12 @@ impl Rehearsal {
         tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
     }
 
+    /// How many bytes of changelog the tasks have written in all, trimmed or not.
+    pub fn changelog_bytes_written(&self) -> u64 {
+        let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
+        tails.map(|tail| tail.total_bytes).sum()
+    }
+
     fn tag(&self, stream: &str, partition: u32) -> Tag {
         let tag = self.wiring.job.tag(stream, partition);
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use super::graph::{Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, SharedStore, View};
 use crate::time::Clock;
-use crate::{Data, Expiring, Key, Keyed, Stream, Table, Time};
+use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
 
 /// The fuel that freeing one chunk of expiring state takes.
 const CHUNK_FUEL: usize = 256;
@@ -98,6 +98,14 @@ impl<K: Key> State<K> {
         let table = Table::new();
         self.keep(name, table.store(), table.view());
         table
+    }
+
+    /// A queue for each key, whose items stay until they are taken.
+    pub fn queues<V: Data>(&mut self, name: &str) -> Queues<K, V> {
+        let queues = Queues::new();
+        self.keep(name, queues.items.store(), queues.view());
+        self.keep(&format!("{name} spans"), queues.spans.store(), queues.spans.view());
+        queues
     }
 
     /// A compact map whose entries expire with the watermark of all the process's input.

@@ -9,6 +9,7 @@ mod agenda;
 mod changelog;
 mod expiring;
 mod index;
+mod queues;
 mod table;
 mod view;
 
@@ -19,6 +20,7 @@ pub(crate) use agenda::Agenda;
 pub(crate) use changelog::Changelog;
 pub(crate) use expiring::Arena;
 pub use expiring::Expiring;
+pub use queues::Queues;
 pub use table::Table;
 pub(crate) use view::{Shown, View, Viewer};
 

@@ -48,8 +48,13 @@ impl<K: Data, V: Data> Table<K, V> {
         self.slots.clone()
     }
 
+    /// Another handle on the same entries.
+    pub(super) fn share(&self) -> Self {
+        Self { slots: self.slots.clone(), key: Vec::new(), keys: PhantomData }
+    }
+
     pub(crate) fn view(&self) -> View {
-        let table = Self { slots: self.slots.clone(), key: Vec::new(), keys: PhantomData };
+        let table = self.share();
         Box::new(move |viewer| table.for_each(|key, value| viewer.show(&key, None, value)))
     }
 

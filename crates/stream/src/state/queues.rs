@@ -1,0 +1,66 @@
+//! A queue for each key, of which a commit logs only the items that came and went.
+//!
+//! A queue that was one value of a [`Table`] would be logged whole with every item, so a hot key
+//! would cost the square of its length.
+
+use std::ops::Range;
+
+use super::View;
+use crate::{Data, Key, Table};
+
+/// A first-in, first-out queue for each key, of any length. Made by
+/// [`State::queues`](crate::State::queues).
+pub struct Queues<K, V> {
+    /// The numbers of the items of each queue that has some.
+    pub(crate) spans: Table<K, Range<u64>>,
+    pub(crate) items: Table<(K, u64), V>,
+}
+
+impl<K: Key, V: Data> Queues<K, V> {
+    pub(crate) fn new() -> Self {
+        Self { spans: Table::new(), items: Table::new() }
+    }
+
+    /// Shows each item under its queue's key, in order.
+    pub(crate) fn view(&self) -> View {
+        let items = self.items.share();
+        Box::new(move |viewer| {
+            let mut keys = Vec::new();
+            items.for_each(|key, _| keys.push(key));
+            keys.sort_by_key(|&(_, number)| number);
+            let mut items = items.share();
+            keys.iter().for_each(|key| viewer.show(&key.0, None, &items.get(key).as_deref()));
+        })
+    }
+
+    /// Adds an item at the back of the key's queue.
+    pub fn push(&mut self, key: &K, item: V) {
+        let mut span = self.spans.entry(key);
+        self.items.insert(&(key.clone(), span.end), item);
+        span.end += 1;
+    }
+
+    /// Takes the item at the front of the key's queue, if there is one and it passes the test.
+    pub fn pop_if(&mut self, key: &K, test: impl FnOnce(&V) -> bool) -> Option<V> {
+        let Range { start, end } = self.spans.get(key)?.clone();
+        let front = (key.clone(), start);
+        if !test(&*self.items.get(&front)?) {
+            return None;
+        } else if start + 1 < end {
+            self.spans.insert(key, start + 1..end);
+        } else {
+            self.spans.remove(key);
+        }
+        self.items.remove(&front)
+    }
+
+    /// Visits the key's items in order, and keeps those for which `keep` is true.
+    pub fn retain(&mut self, key: &K, mut keep: impl FnMut(&mut V) -> bool) {
+        for number in self.spans.remove(key).into_iter().flatten() {
+            let mut item = self.items.remove(&(key.clone(), number)).expect("a span has no gaps");
+            if keep(&mut item) {
+                self.push(key, item);
+            }
+        }
+    }
+}
