@@ -68,7 +68,7 @@ fn start(tasks: u32) -> Rehearsal {
 
 #[test]
 fn crashes_and_the_number_of_tasks_change_no_result() {
-    for (seed, tasks) in [(1, 2), (2, 5), (3, 13)] {
+    for (seed, tasks) in [(1, 2), (2, 5), (3, 13), (4, 1)] {
         let mut calm = start(3);
         drive(&mut calm, seed, |_| {});
         let expected = results(&mut calm);

@@ -65,14 +65,15 @@ pub async fn state(
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
     let wiring = Rc::new(Wiring::new(job.clone())?);
-    let stage = &wiring.layout.stages[choose_stage(&wiring, query.stage.as_deref())?];
+    let number = choose_stage(&wiring, query.stage.as_deref())?;
+    let stage = &wiring.layout.stages[number];
     let tasks = stage.first_task..stage.first_task + stage.tasks;
     let mut attempts = 1..ATTEMPTS;
     loop {
         let changelogs =
             try_join_all(tasks.clone().map(|it| describe(client, &wiring, it))).await?;
         let position = choose_position(&changelogs, query.at)?;
-        let read = |index| read_task(client, definition, &wiring, index, position, query);
+        let read = |index| read_task(client, definition, &wiring, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
             Ok(entries) => {
                 let mut entries: Vec<_> = entries.into_iter().flatten().collect();
@@ -124,6 +125,7 @@ async fn read_task(
     client: &Client,
     definition: &Definition,
     wiring: &Rc<Wiring>,
+    stage: usize,
     index: u32,
     position: Position,
     query: &StateQuery,
@@ -151,7 +153,7 @@ async fn read_task(
         until_ms,
         value,
     };
-    Ok(task.view(query.key.as_deref()).into_iter().map(entry).collect())
+    Ok(task.view(stage, query.key.as_deref()).into_iter().map(entry).collect())
 }
 
 async fn has_trimmed(client: &Client, changelog: &TagInfo) -> Result<bool, Failure> {

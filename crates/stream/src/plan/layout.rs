@@ -6,6 +6,7 @@
 //!                            its watermarks, one tag that all receiving tasks read
 //! ```
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -71,10 +72,13 @@ impl Wiring {
         Ok(Self { layout: take(&mut &job.plan.layout[..])?, job })
     }
 
-    /// The stage of the job's task with this index, and its number within that stage.
-    pub fn locate(&self, index: u32) -> (usize, u32) {
-        let stage = self.layout.stages.partition_point(|stage| stage.first_task <= index) - 1;
-        (stage, index - self.layout.stages[stage].first_task)
+    /// The stages that the job's task with this index runs, and its number within them. That is one
+    /// stage, or all of them for a job's only task.
+    pub fn locate(&self, index: u32) -> (Range<usize>, u32) {
+        let stages = &self.layout.stages;
+        let start = stages.partition_point(|stage| stage.first_task + stage.tasks <= index);
+        let end = stages.partition_point(|stage| stage.first_task <= index);
+        (start..end, index - stages[start].first_task)
     }
 
     pub fn home(&self, index: u32) -> ShardId {

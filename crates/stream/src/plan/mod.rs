@@ -91,12 +91,18 @@ impl Definition {
             homes[stage] = planner.place(stage, counts[stage], partitions)?;
         }
 
+        // A job's only task runs every stage, and shuffles to itself.
+        let is_lone = tasks == Some(1);
+        if is_lone && homes.iter().any(|it| *it != homes[0]) {
+            return unfit("the job's outputs are on different shards; use more tasks".into());
+        }
+
         let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(&graph));
         for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
-            let stage =
-                Stage { first_task: tasks.len() as u32, tasks: count, owners: deal(homes, count) };
+            let first_task = if is_lone { 0 } else { tasks.len() as u32 };
+            let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
             let name = &outline.stages[number].name;
-            tasks.extend((0..count).map(|task| {
+            tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
                 let partitions = stage.partitions_of(task);
                 let home = homes[partitions[0] as usize];
                 TaskPlan { name: format!("{name}-{task}"), home, weight: 1, partitions }
@@ -176,9 +182,11 @@ impl<'a> Planner<'a> {
                 (first.max(stages)..MAX_TASKS).filter(|&it| it - (stages - 1) * later(it) >= first);
             totals.next().unwrap_or(MAX_TASKS)
         });
-        if !(stages..=MAX_TASKS).contains(&tasks) {
+        if tasks == 1 {
+            return Ok((partitions.unwrap_or(1), vec![1; stages as usize]));
+        } else if !(stages..=MAX_TASKS).contains(&tasks) {
             return unfit(format!(
-                "the job needs from {stages} tasks (one for each of its stages) to {MAX_TASKS}"
+                "the job needs one task, or from {stages} (one for each of its stages) to {MAX_TASKS}"
             ));
         }
         let first = tasks - (stages - 1) * later(tasks);

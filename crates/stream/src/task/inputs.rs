@@ -20,9 +20,18 @@ pub(super) enum Input {
     /// A partition of a stream.
     Source { lane: usize, inlet: usize },
     /// The events of the shuffle with this number.
-    Events(usize),
+    Events { lane: usize, shuffle: usize },
     /// Its senders' watermarks.
-    Watermarks(usize),
+    Watermarks { lane: usize, shuffle: usize },
+}
+
+impl Input {
+    /// The lane that takes it.
+    pub fn lane(self) -> usize {
+        let (Self::Source { lane, .. } | Self::Events { lane, .. } | Self::Watermarks { lane, .. }) =
+            self;
+        lane
+    }
 }
 
 /// How far a task has come in one tag on one shard.

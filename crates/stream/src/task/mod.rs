@@ -67,10 +67,29 @@ pub(crate) struct Origin {
 /// joins are a partition's own affair. A later stage has one in all.
 struct Lane {
     graph: Graph,
+    stage: usize,
     /// The partitions that it may write.
     writable: Rc<[u32]>,
     /// When its operators should next be advanced.
     wake: Option<Duration>,
+}
+
+impl Lane {
+    fn new(
+        definition: &Definition,
+        wiring: &Wiring,
+        stage: usize,
+        writable: &[u32],
+    ) -> Result<Self, Fault> {
+        let mut graph = definition.build(&wiring.job.plan.params)?;
+        if graph.shape() != wiring.layout.shape {
+            return Err(Fault::Reshaped(wiring.layout.shape.clone()));
+        }
+        graph.operators.retain(|operator| operator.0 == stage);
+        graph.stores.retain(|store| store.0 == stage);
+        graph.views.retain(|view| view.0 == stage);
+        Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO) })
+    }
 }
 
 pub(crate) struct Task {
@@ -95,24 +114,18 @@ pub(crate) struct Task {
 impl Task {
     /// A task with no state yet.
     pub fn new(definition: &Definition, wiring: Rc<Wiring>, index: u32) -> Result<Self, Fault> {
-        let (stage, number) = wiring.locate(index);
-        let partitions = wiring.layout.stages[stage].partitions_of(number);
+        let (stages, number) = wiring.locate(index);
+        let partitions = wiring.layout.stages[stages.start].partitions_of(number);
         let mut lanes = Vec::new();
-        for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
-            let mut graph = definition.build(&wiring.job.plan.params)?;
-            if graph.shape() != wiring.layout.shape {
-                return Err(Fault::Reshaped(wiring.layout.shape.clone()));
+        for stage in stages {
+            for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
+                lanes.push(Lane::new(definition, &wiring, stage, writable)?);
             }
-            graph.operators.retain(|operator| operator.0 == stage);
-            graph.stores.retain(|store| store.0 == stage);
-            graph.views.retain(|view| view.0 == stage);
-            lanes.push(Lane { graph, writable: writable.into(), wake: Some(Duration::ZERO) });
         }
 
         let mut inputs = Inputs::new();
-        for (lane, Lane { graph, writable, .. }) in lanes.iter().enumerate().filter(|_| stage == 0)
-        {
-            for (inlet, it) in graph.inlets.iter().enumerate() {
+        for (lane, Lane { graph, stage, writable, .. }) in lanes.iter().enumerate() {
+            for (inlet, it) in graph.inlets.iter().enumerate().filter(|_| *stage == 0) {
                 match wiring.job.tag(&it.stream, writable[0]) {
                     Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
                     None => it.clock.raise(Time::MAX),
@@ -122,17 +135,20 @@ impl Task {
         let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
         for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
             let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
-            if it.to == stage {
-                inputs.add(wiring.events(shuffle, stage, number), it.feed, Input::Events(shuffle));
+            if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
+                let events = wiring.events(shuffle, it.to, number);
+                inputs.add(events, it.feed, Input::Events { lane, shuffle });
+                if grain.is_some() {
+                    inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
+                    let senders = wiring.layout.stages[it.from].tasks;
+                    let received = lanes[lane].graph.shuffles[shuffle].received.clone();
+                    gatherers.insert(shuffle, Gatherer::new(senders, received));
+                }
             }
-            if let (true, Some(_)) = (it.to == stage, grain) {
-                inputs.add(tag, it.feed, Input::Watermarks(shuffle));
-                let senders = wiring.layout.stages[it.from].tasks;
-                gatherers.insert(shuffle, Gatherer::new(senders, it.received.clone()));
-            }
-            if let (true, Some(grain)) = (it.from == stage, grain) {
-                let sent = lanes.iter().map(|lane| lane.graph.shuffles[shuffle].sent.clone());
-                let (clock, announced) = (Clock::least(sent.collect()), Time::MIN);
+            let sending = lanes.iter().filter(|lane| lane.stage == it.from);
+            let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
+            if let (false, Some(grain)) = (sent.is_empty(), grain) {
+                let (clock, announced) = (Clock::least(sent), Time::MIN);
                 announcers.push(Announcer { tag, sender: number, clock, grain, announced });
             }
         }
@@ -211,12 +227,13 @@ impl Task {
 
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
-        let (stage, _) = self.wiring.locate(self.id.index);
+        let (stages, _) = self.wiring.locate(self.id.index);
         let shuffles = self.lanes[0].graph.shuffles.iter().enumerate();
-        let events = shuffles.filter(|(_, it)| it.from == stage).flat_map(|(shuffle, it)| {
-            let tasks = 0..self.wiring.layout.stages[it.to].tasks;
-            tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
-        });
+        let events =
+            shuffles.filter(|(_, it)| stages.contains(&it.from)).flat_map(|(shuffle, it)| {
+                let tasks = 0..self.wiring.layout.stages[it.to].tasks;
+                tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
+            });
         events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
     }
 
@@ -232,8 +249,10 @@ impl Task {
     pub fn watermark(&self) -> Option<(Time, Option<String>)> {
         let clock = |input| match input {
             Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
-            Input::Watermarks(shuffle) => Some(&self.lanes[0].graph.shuffles[shuffle].received),
-            Input::Events(_) => None,
+            Input::Watermarks { lane, shuffle } => {
+                Some(&self.lanes[lane].graph.shuffles[shuffle].received)
+            }
+            Input::Events { .. } => None,
         };
         let clocks =
             self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
@@ -243,10 +262,11 @@ impl Task {
         Some((time, is_partition.then(|| self.name_of(tag))))
     }
 
-    /// The entries of the job's state, or one key's, each after its store's name.
-    pub fn view(&self, key: Option<&str>) -> Vec<(String, Shown)> {
+    /// The entries of a stage's state, or one key's, each after its store's name.
+    pub fn view(&self, stage: usize, key: Option<&str>) -> Vec<(String, Shown)> {
         let mut entries = Vec::new();
-        for (_, name, view) in self.lanes.iter().flat_map(|lane| &lane.graph.views) {
+        let lanes = self.lanes.iter().filter(|lane| lane.stage == stage);
+        for (_, name, view) in lanes.flat_map(|lane| &lane.graph.views) {
             let mut viewer = Viewer { key, entries: Vec::new() };
             view(&mut viewer);
             entries.extend(viewer.entries.into_iter().map(|entry| (name.clone(), entry)));
@@ -264,7 +284,7 @@ impl Task {
             Input::Source { lane, inlet } => {
                 format!("{} partition {}", self.lanes[lane].graph.inlets[inlet].stream, tag.index())
             }
-            Input::Events(shuffle) | Input::Watermarks(shuffle) => {
+            Input::Events { shuffle, .. } | Input::Watermarks { shuffle, .. } => {
                 format!("shuffle {shuffle} (tag {tag})")
             }
         }

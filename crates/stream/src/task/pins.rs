@@ -63,7 +63,7 @@ impl Task {
     }
 
     fn pins(&mut self) -> Pins {
-        let (stage, number) = self.wiring.locate(self.id.index);
+        let (stages, number) = self.wiring.locate(self.id.index);
         let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
         let mut pins = Pins::default();
         self.inputs.reached.for_each(|(tag, shard), reached| {
@@ -73,13 +73,13 @@ impl Task {
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.
                 Input::Source { .. } => pins.holds.push(own),
-                Input::Events(_) => pins.trims.push((shard, tag, stamp)),
+                Input::Events { .. } => pins.trims.push((shard, tag, stamp)),
                 // Each reader trims, having made sure that all have a hold, so the slowest decides.
-                Input::Watermarks(_) => {
+                Input::Watermarks { .. } => {
                     let before = self.pinning.watermarks.insert((tag, shard), reached.offset);
                     if before != Some(reached.offset) {
                         let first = self.id.index - number;
-                        let readers = first..first + self.wiring.layout.stages[stage].tasks;
+                        let readers = first..first + self.wiring.layout.stages[stages.start].tasks;
                         let holders = readers.map(|index| TaskId { index, ..self.id }.holder());
                         pins.holds
                             .extend(holders.map(|it| (shard, it, tag, Stamp::ZERO)).chain([own]));

@@ -81,7 +81,7 @@ impl Task {
             (end, self.cadence.is_forced) = (suspect.offset, true);
         }
 
-        let lane = &mut self.lanes[if let Input::Source { lane, .. } = input { lane } else { 0 }];
+        let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
         let (step, origin) = (&mut self.step, &mut self.origin);
         step.outbox.writable.clone_from(&lane.writable);
@@ -105,7 +105,7 @@ impl Task {
                 }
                 watermark = Some(inlet.clock.get()).filter(|&time| time > Time::MIN);
             }
-            Input::Events(shuffle) => {
+            Input::Events { shuffle, .. } => {
                 let (shuffle, mut events) = (&mut lane.graph.shuffles[shuffle], &slice.data[..]);
                 (mark.offset..start).try_for_each(|_| (shuffle.receive)(None, &mut events))?;
                 while offset < end && !step.outbox.is_full() {
@@ -114,12 +114,12 @@ impl Task {
                     offset += 1;
                 }
             }
-            Input::Watermarks(shuffle) => {
+            Input::Watermarks { shuffle, .. } => {
                 self.gatherers.get_mut(&shuffle).expect("made together").receive(&slice.data)?;
                 offset += 1;
             }
         }
-        if !matches!(input, Input::Watermarks(_)) {
+        if !matches!(input, Input::Watermarks { .. }) {
             self.meter.note_records(offset - start);
         }
         if !had_output && !step.outbox.is_empty() {

@@ -60,6 +60,18 @@ fn the_numbers_are_exact_and_every_output_partition_is_at_home_with_a_task_that_
 }
 
 #[test]
+fn a_lone_task_is_at_home_with_the_outputs_of_every_stage() {
+    for partitions in [None, Some(1), Some(8)] {
+        let mut catalog = cluster(3, &[]);
+        let plan = JOIN.plan(&spec(partitions, Some(1)), &catalog).unwrap();
+        let [task] = &plan.tasks[..] else { panic!("{:?}", plan.tasks) };
+        assert!(plan.streams.iter().flat_map(|it| &it.homes).all(|&home| home == task.home));
+        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
+    }
+}
+
+#[test]
 fn inputs_that_exist_stay_where_they_are_and_set_the_number_of_partitions() {
     let catalog = cluster(3, &[("a", 2), ("b", 2)]);
     let plan = JOIN.plan(&spec(None, None), &catalog).unwrap();
@@ -79,7 +91,11 @@ fn what_cannot_work_is_refused_with_the_reason() {
     let cases = [
         (refusal(&with("limt", "1"), &empty), "no parameter limt; it has limit"),
         (refusal(&with("limit", "x"), &empty), "\"x\" is not a value for limit"),
-        (refusal(&spec(None, Some(1)), &empty), "needs from 2 tasks"),
+        (refusal(&spec(None, Some(0)), &empty), "needs one task, or from 2"),
+        (
+            refusal(&spec(None, Some(1)), &cluster(3, &[("near", 1), ("far", 1)])),
+            "on different shards",
+        ),
         (refusal(&spec(Some(0), None), &empty), "1 to 100000 partitions"),
         (
             refusal(&any, &cluster(3, &[("a", 2), ("b", 3)])),
