@@ -20,7 +20,7 @@ fn report(command: &mut Command) -> (Value, bool) {
     (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
 }
 
-fn cluster_running(job: &str) -> LocalCluster {
+fn with_job(job: &str) -> LocalCluster {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     cluster.cli().run(&words(job)).unwrap();
     cluster
@@ -40,8 +40,7 @@ fn the_benchmark_starts_a_cluster_and_finds_every_kind_of_output_right() {
 
 #[test]
 fn the_benchmark_fails_a_job_that_keeps_other_rules() {
-    let cluster =
-        cluster_running("job start billing --param attribution=1m --param lateness=500ms");
+    let cluster = with_job("job start billing --param attribution=1m --param lateness=500ms");
     let (report, success) =
         report(cluster.cli().command().args(words(MESSY_LOAD)).args(["--seed", "1"]));
 
@@ -52,7 +51,7 @@ fn the_benchmark_fails_a_job_that_keeps_other_rules() {
 #[test]
 fn one_process_judges_all_that_two_others_send() {
     let job = "job start billing --partitions 3 --param attribution=1s --param lateness=500ms";
-    let cluster = cluster_running(job);
+    let cluster = with_job(job);
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
     let share = |index| {
         let mut command = cluster.cli().command();
