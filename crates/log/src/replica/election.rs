@@ -56,11 +56,15 @@ impl Replica {
             }
         }
         let term = self.raft.raft.term;
-        let is_backable = LogEnd { term: message.log_term, index: message.index }
-            >= self.standing.floor()
-            && message.term > self.standing.abstain_through;
+        let end = LogEnd { term: message.log_term, index: message.index };
+        let is_backable =
+            end >= self.standing.floor() && message.term > self.standing.abstain_through;
         let is_allowed = match message.msg_type {
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => is_backable,
+            // Raft refuses a shorter log itself, and its refusal says what has committed, which may
+            // be a change of members that the candidate needs to know of.
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
+                is_backable || end < self.log_end()
+            }
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
             // An heir that must sit out the next term ends this one, or it could never take over.
             MessageType::MsgTimeoutNow if term < self.standing.abstain_through => {
