@@ -41,3 +41,8 @@ had been killed just after starting a new term. Back again, both followers sat t
 the old leader, who had the only log good enough and kept asking for that same term. The simulator had found the same bug minutes
 earlier, and its fix ("Tell a candidate when its term is being sat out") was not yet in the binary. The diagnosis is from the nodes'
 logs, since real processes cannot be replayed.
+
+With that fix, the same seed ran its full 30 minutes: 989 faults, 1,916 refusals of zombies, 678,589 charges, and every answer right.
+Sixteen more seeds passed at 150 s each. Peak memory was level from the first five minutes to the last (log 718 and 754 MB, workers 422
+and 468 MB), though a process that is killed every minute has little chance to leak. Disk was not level: about 1 GiB after three minutes,
+and 1.4 to 1.9 GiB in the last five. All outputs are kept in such a run, but whether they explain all of that was not measured.
