@@ -21,7 +21,7 @@ fn message(message: &impl serde::Serialize) -> Vec<u8> {
 
 /// A client's greeting to node 1, followed by `rest`.
 fn greeted(rest: &[u8]) -> Vec<u8> {
-    let hello = message(&(Some(("test", NodeId(1))), None::<()>));
+    let hello = message(&(Some(("test", NodeId(1))), None::<()>, None::<()>));
     [b"\xffTGL\x01\0\0\0", &frame(&hello)[..], rest].concat()
 }
 
@@ -38,6 +38,19 @@ async fn assert_serves(cluster: &Cluster) {
         cluster.await_role(*node, |role| role != Role::Returning).await;
     }
     save_all(&cluster.writer(99, SHARDS[0]).await, TAG, 0..1).await;
+}
+
+/// Otherwise the attacks below would all end at the door, and prove nothing.
+#[tokio::test]
+async fn an_attackers_greeting_gets_it_served() {
+    let cluster = Cluster::start().await;
+    let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
+    socket.write_all(&greeted(&frame(&message(&Request::Ping)))).await.unwrap();
+    let (welcome, pong) = (frame(&[0]), frame(&message(&protocol::Response::Pong)));
+    let expected = [b"\xffTGL\x01\0\0\0", &welcome[..], &pong].concat();
+    let mut answer = vec![0; expected.len()];
+    socket.read_exact(&mut answer).await.unwrap();
+    assert_eq!(answer, expected);
 }
 
 #[tokio::test]
