@@ -52,10 +52,16 @@ impl Task {
                 count = errands.recv_many(&mut batch, 4096) => if count == 0 { return },
             }
             batch.extend(std::iter::from_fn(|| errands.try_recv().ok()).take(4096));
+            // Errands must not find a writer ended in the session and still open here.
+            task.pass_on_events();
             batch.drain(..).for_each(|errand| errand(&mut task));
-            while let Some(event) = task.session.poll_event() {
-                task.pass_on(event);
-            }
+            task.pass_on_events();
+        }
+    }
+
+    fn pass_on_events(&mut self) {
+        while let Some(event) = self.session.poll_event() {
+            self.pass_on(event);
         }
     }
 

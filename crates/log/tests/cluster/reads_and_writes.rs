@@ -114,3 +114,26 @@ async fn a_shard_tells_the_time_by_the_clock_that_its_records_are_logged_with() 
     let after_ms = cluster.client.time_ms(SHARDS[0]).await.unwrap();
     assert!(0 < before_ms && before_ms <= logged_ms && logged_ms <= after_ms);
 }
+
+#[tokio::test]
+async fn a_client_outlives_a_writer_that_appends_at_the_moment_it_is_replaced() {
+    let cluster = Cluster::start().await;
+    for _ in 0..10 {
+        let old = cluster.writer(1, SHARDS[0]).await;
+        let append_without_pause = async {
+            loop {
+                drop(old.append(Record::new().with(LOCAL, "x")).await);
+                tokio::task::yield_now().await;
+            }
+        };
+        let replace = async {
+            let _new = cluster.writer(1, SHARDS[0]).await;
+            save(&old, Record::new().with(LOCAL, "x")).await
+        };
+        tokio::select! {
+            _ = append_without_pause => {}
+            fate = replace => assert!(fate.is_err()),
+        }
+        assert_eq!(save(&old, Record::new().with(LOCAL, "x")).await, Err(Refusal::Replaced.into()));
+    }
+}
