@@ -24,6 +24,8 @@ impl Replica {
             }
             Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
+            Message::WantTrims => self.serve_trims(from, cx),
+            Message::Trims { applied, trims } => self.handle_trims(applied, trims, cx),
             _ if !self.standing.is_cleared() => {}
             Message::Snapshot { term, checkpoint } => {
                 self.handle_snapshot(from, term, checkpoint, cx)
@@ -55,7 +57,9 @@ impl Replica {
 
     pub(super) fn post(&self, to: NodeId, letter: Letter, cx: &mut Context) {
         let route = match letter.message {
-            Message::Snapshot { .. } | Message::Copied { .. } => Route::Bulk,
+            Message::Snapshot { .. } | Message::Copied { .. } | Message::Trims { .. } => {
+                Route::Bulk
+            }
             _ => Route::Live,
         };
         cx.send(to, route, self.shard, letter);

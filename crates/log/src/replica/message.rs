@@ -51,6 +51,13 @@ pub(crate) enum Message {
     },
     /// Tells the sender's life to a peer that addressed another.
     Introduce,
+    /// From a replica whose disk is too full to take the entries that would trim it.
+    WantTrims,
+    /// Each tag's trim point, as of `applied`.
+    Trims {
+        applied: LogEnd,
+        trims: Vec<(Tag, Stamp)>,
+    },
 }
 
 /// A replica's answer to a poll.

@@ -2,7 +2,7 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it, and
 //! applies it once a majority has synced it; [`feed`] pushes its slices to readers.
-//! [`election`], [`standing`], [`steering`] and [`copier`] deal with everything going wrong.
+//! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going wrong.
 
 mod copier;
 mod election;
@@ -13,6 +13,7 @@ mod message;
 mod patience;
 mod reading;
 mod ready;
+mod relief;
 mod standing;
 mod steering;
 mod tail;
@@ -119,6 +120,7 @@ impl Replica {
         }
         self.copier.handle_tick();
         self.shrink_tail(cx);
+        self.ask_for_trims(cx);
     }
 
     /// Does all that the input so far has made possible.

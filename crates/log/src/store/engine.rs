@@ -241,6 +241,11 @@ impl Store {
         if self.stream.is_refused() { Space::Critical } else { self.folder.space(&self.config) }
     }
 
+    /// Whether writes are waiting because the disk has refused them. Trims still make room.
+    pub fn is_stuck(&self) -> bool {
+        self.stream.is_refused()
+    }
+
     /// Figures for an operator.
     pub fn usage(&self) -> Usage {
         Usage {

@@ -149,6 +149,24 @@ fn a_disk_full_of_unread_input_still_takes_the_markers_and_trims_that_free_it() 
 }
 
 #[test]
+fn a_follower_too_full_to_store_a_trim_is_freed_by_it_all_the_same() {
+    let (mut stage, small) = (Stage::group(3), NODES[2]);
+    stage.disk(small).set_capacity(400 << 10);
+    let writer = stage.writer(HOME);
+    let applied = |it: &Stage, node| it.replica(node, HOME).unwrap().applied;
+    while applied(&stage, NODES[0]) < applied(&stage, small) + 500 {
+        stage.save(writer, ORDERS);
+    }
+
+    stage.client(writer.user).call(HOME, Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    stage.wait_for("the trim", |it| it.client(writer.user).is_settled());
+    stage.save(writer, ORDERS);
+    let end = applied(&stage, NODES[0]);
+    stage.wait_for("the follower to catch up", |it| applied(it, small) >= end);
+    stage.finish();
+}
+
+#[test]
 fn a_leader_whose_clock_is_an_hour_off_logs_the_time_of_its_peers() {
     for error_ms in [-3_600_000, 3_600_000] {
         let mut stage = Stage::group(3);
