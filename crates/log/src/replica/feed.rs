@@ -246,7 +246,8 @@ impl Feed {
             return self.hungry.push_back(asker);
         }
         it.is_hungry = false;
-        if it.pace == Pace::Behind {
+        // If its connection has filled while it waited its turn, it falls due again on relief.
+        if it.pace == Pace::Behind && !cx.is_congested(asker.connection) {
             let goal = state.last_stamp.min(it.through);
             let max_bytes = (it.credit_bytes.max(1) as usize).min(cx.tuning.page_bytes);
             let ticket = cx.store.read(self.shard, it.unread(state).collect(), goal, max_bytes);

@@ -2,7 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tagline_log::protocol::{Request, RequestId, Subscription};
+use tagline_log::protocol::{Request, RequestId, Response, Subscription};
 use tagline_log::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -124,4 +124,50 @@ async fn a_client_of_another_cluster_gets_no_answers() {
     let cluster = Cluster::start().await;
     let (transport, session) = Transport::new("other".into(), cluster.topology.clone());
     assert_eq!(Client::spawn(transport, session).status(NodeId(1)).await, Err(Failure::Unknown));
+}
+
+/// A socket on which node 1, once it leads, has been sent `requests`.
+async fn sent(cluster: &Cluster, requests: impl Iterator<Item = Request>) -> TcpStream {
+    eventually(async || cluster.client.leader(SHARDS[0]).await.ok().filter(|it| it.0 == 1)).await;
+    let messages: Vec<_> = requests.map(|request| message(&request)).collect();
+    let frames: Vec<_> = messages.chunks(4000).flat_map(|some| frame(&some.concat())).collect();
+    let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
+    socket.write_all(&greeted(&frames)).await.unwrap();
+    socket
+}
+
+/// Reads until so many responses have counted. The connection must stay open meanwhile.
+async fn receive(socket: &mut TcpStream, mut count: usize, is_counted: fn(&Response) -> bool) {
+    async fn body(socket: &mut TcpStream) -> Vec<u8> {
+        let mut body = vec![0; socket.read_u64_le().await.expect("cut off") as u32 as usize];
+        socket.read_exact(&mut body).await.expect("cut off");
+        body
+    }
+    let _preamble_and_greeting = (socket.read_u64().await.unwrap(), body(socket).await);
+    while count > 0 {
+        let mut rest = &body(socket).await[..];
+        while count > 0 && !rest.is_empty() {
+            let response;
+            (response, rest) = postcard::take_from_bytes(rest).unwrap();
+            count -= usize::from(is_counted(&response));
+        }
+    }
+}
+
+fn subscribe(id: u64, window_bytes: u32) -> Request {
+    let (shard, tags, through) = (SHARDS[0], vec![(TAG, None)], Stamp::MAX);
+    let wish = Subscription { shard, tags, through, leader_only: true, window_bytes };
+    Request::Subscribe(RequestId(id), wish)
+}
+
+#[tokio::test]
+async fn a_client_that_starts_many_reads_and_is_slow_to_take_them_is_not_cut_off() {
+    let cluster = Cluster::start().await;
+    let record = Record::new().with(TAG, vec![0; 1 << 20]);
+    save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
+    let mut socket = sent(&cluster, (0..400).map(|id| subscribe(id, 1))).await;
+    // Reads take turns, so a later one is served only when all of those have had theirs.
+    read(&mut cluster.client.reader(ReadSpec::new([TAG])), 1).await;
+    let is_last = |it: &Response| !matches!(it, Response::Deliver(_, it) if it.slices.is_empty());
+    receive(&mut socket, 400, is_last).await;
 }
