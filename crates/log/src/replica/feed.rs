@@ -4,7 +4,7 @@
 //! behind, or out of credit, is only a cursor: it holds no memory and delays nobody, and is served
 //! from the store when it has credit again. A tag that gets no slices costs nothing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -25,7 +25,7 @@ pub(super) struct Feed {
     shard: ShardId,
     subscribers: FxHashMap<Asker, Subscriber>,
     /// Who wants each tag, after which stamp.
-    listeners: FxHashMap<Tag, Vec<(Asker, Stamp)>>,
+    listeners: FxHashMap<Tag, BTreeMap<Asker, Stamp>>,
     /// Subscribers that have something to be sent.
     due: Vec<Asker>,
     /// Subscribers that wait to be told of a frontier.
@@ -78,7 +78,7 @@ impl Feed {
                 state.tags.trimmed(tag)
             });
             news.guests.extend(state.tags.guests(tag));
-            self.listeners.entry(tag).or_default().push((asker, after));
+            self.listeners.entry(tag).or_default().insert(asker, after);
             tags.push((tag, after));
         }
         news.guests.sort_unstable();
@@ -106,7 +106,7 @@ impl Feed {
         self.nudged.remove(&(subscriber.nudge, asker));
         for (tag, _) in subscriber.tags {
             let listeners = self.listeners.get_mut(&tag).expect("a subscriber listens to its tags");
-            listeners.retain(|&(listener, _)| listener != asker);
+            listeners.remove(&asker);
             if listeners.is_empty() {
                 self.listeners.remove(&tag);
             }
@@ -148,7 +148,7 @@ impl Feed {
     /// Offers a slice that has just been applied.
     #[inline]
     pub fn push(&mut self, tag: Tag, mark: Mark, data: impl Fn() -> Bytes) {
-        for &(asker, after) in self.listeners.get(&tag).into_iter().flatten() {
+        for (&asker, &after) in self.listeners.get(&tag).into_iter().flatten() {
             let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
             let is_wanted = after < mark.stamp && mark.stamp <= it.through;
             if !is_wanted || it.pace == Pace::Behind || it.live_through.is_some() {
@@ -168,7 +168,7 @@ impl Feed {
 
     /// Tells a tag's subscribers of a new guest, however far behind they are.
     pub fn introduce(&mut self, tag: Tag, guest: ShardId) {
-        for &(asker, _) in self.listeners.get(&tag).into_iter().flatten() {
+        for &asker in self.listeners.get(&tag).into_iter().flat_map(BTreeMap::keys) {
             let subscriber = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
             let guests = &mut subscriber.news.get_or_insert_default().guests;
             if !guests.contains(&guest) {

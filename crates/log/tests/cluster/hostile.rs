@@ -171,3 +171,13 @@ async fn a_client_that_starts_many_reads_and_is_slow_to_take_them_is_not_cut_off
     let is_last = |it: &Response| !matches!(it, Response::Deliver(_, it) if it.slices.is_empty());
     receive(&mut socket, 400, is_last).await;
 }
+
+#[tokio::test]
+async fn a_client_that_leaves_with_half_a_million_reads_of_one_tag_does_not_hang_its_node() {
+    let cluster = Cluster::start().await;
+    let mut socket = sent(&cluster, (0..500_000).map(|id| subscribe(id, 0))).await;
+    receive(&mut socket, 500_000, |_| true).await;
+    socket.shutdown().await.unwrap();
+    drop(socket.read_to_end(&mut Vec::new()).await);
+    assert_serves(&cluster).await;
+}
