@@ -13,7 +13,7 @@ use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::Proposal;
 use crate::store::Space;
-use crate::{Answer, Command, Failure, Operation, Query, Refusal, Stamp};
+use crate::{Answer, Command, Failure, Operation, Query, Refusal, Stamp, Tuning};
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
@@ -70,7 +70,7 @@ impl Replica {
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(_) if !fits(&operation, cx.space(&self.state.members.voters)) => Refusal::DiskFull,
             Some(leadership) => {
-                leadership.queued_bytes += weight(&operation);
+                leadership.queued_bytes += weight(&operation, &cx.tuning);
                 return leadership.queue.push_back((asker, operation));
             }
         };
@@ -90,7 +90,7 @@ impl Replica {
             while bytes < cx.tuning.proposal_bytes
                 && let Some((asker, operation)) = leadership.queue.pop_front()
             {
-                bytes += weight(&operation);
+                bytes += weight(&operation, &cx.tuning);
                 match operation {
                     Operation::Query(query) => queries.push((asker, query)),
                     Operation::Command(command) => {
@@ -190,7 +190,7 @@ fn fits(operation: &Operation, space: Space) -> bool {
 }
 
 /// At least what an operation takes in a proposal.
-fn weight(operation: &Operation) -> usize {
+fn weight(operation: &Operation, tuning: &Tuning) -> usize {
     64 + match operation {
         Operation::Command(command) => match command {
             Command::Append(append) => append.run.len(),
@@ -202,6 +202,8 @@ fn weight(operation: &Operation) -> usize {
             Command::Fence { .. } | Command::Advance(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
+        // Its answer can be megabytes, and a proposal's answers are all in memory at once.
+        Operation::Query(Query::List) => tuning.proposal_bytes / 4,
         Operation::Query(_) => 0,
     }
 }

@@ -181,3 +181,15 @@ async fn a_client_that_leaves_with_half_a_million_reads_of_one_tag_does_not_hang
     drop(socket.read_to_end(&mut Vec::new()).await);
     assert_serves(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_flood_of_small_questions_with_huge_answers_is_not_answered_all_at_once() {
+    let cluster = Cluster::start().await;
+    let tags = (0..5000).map(|index| Tag::local(SHARDS[0], 100, index));
+    let record = tags.fold(Record::new(), |record, tag| record.with(tag, "x"));
+    save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
+    let list = |id| Request::Call(RequestId(id), SHARDS[0], Query::List.into());
+    let mut socket = sent(&cluster, (0..4000).map(list)).await;
+    receive(&mut socket, 4000, |_| true).await;
+    assert_serves(&cluster).await;
+}
