@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
-use tagline_log::{Client, Command, Failure, HolderId, Mark, Seek, ShardId, Stamp, Tag, TagInfo};
+use tagline_log::{Client, Failure, HolderId, Mark, Seek, ShardId, Stamp, Tag, TagInfo};
 use tokio::sync::watch;
 
 use super::Leading;
@@ -71,9 +71,7 @@ struct Partition<'a> {
 impl Round<'_> {
     async fn run(&self, tags: &[TagInfo], floors: &mut Floors) -> Result<(), Failure> {
         let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
-        if !releases.is_empty() {
-            self.client.call(self.shard, Command::Release(releases)).await?;
-        }
+        self.client.release(self.shard, &releases).await?;
         let dead = tags.iter().filter(|info| self.catalog.is_dead_space(info.tag.space()));
         let mut trims: Vec<_> = dead.filter_map(|it| Some((it.tag, it.last?.stamp))).collect();
 
@@ -94,10 +92,7 @@ impl Round<'_> {
         }
         *floors =
             partitions.iter().map(|it| (it.info.tag, (it.stream.retention, it.floor))).collect();
-        if !trims.is_empty() {
-            self.client.call(self.shard, Command::Trim(trims)).await?;
-        }
-        Ok(())
+        self.client.trim_on(self.shard, &trims).await
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {

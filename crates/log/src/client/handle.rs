@@ -11,11 +11,12 @@ use tokio::time::{Instant, Sleep, timeout_at};
 
 use super::task::{Errand, Receipt, Task};
 use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec};
+use crate::node::MAX_OPERATION_TAGS;
 use crate::protocol::{Inquiry, Reply};
 use crate::{
-    Answer, Command, ConnectError, Contact, Failure, Fence, Item, MAX_RECORD_BYTES, Mark, NodeId,
-    NodeStatus, Operation, Position, Published, Query, Record, RecordError, Refusal, Seek, ShardId,
-    Slice, Stamp, Tag, TagInfo, Topology, Transport,
+    Answer, Command, ConnectError, Contact, Failure, Fence, HolderId, Item, MAX_RECORD_BYTES, Mark,
+    NodeId, NodeStatus, Operation, Position, Published, Query, Record, RecordError, Refusal, Seek,
+    ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
 };
 
 /// How much a [`Writer`] may have unsaved before `append` waits.
@@ -163,6 +164,22 @@ impl Client {
     /// Drops the slices of `tag` at or below `through` on every shard, as far as holds allow.
     pub async fn trim(&self, tag: Tag, through: Stamp) -> Result<(), Failure> {
         self.on_each_shard(tag, Command::Trim(vec![(tag, through)]).into()).await.map(drop)
+    }
+
+    /// Has `shard` carry out a [`Command::Trim`] of any number of tags, a part at a time.
+    pub async fn trim_on(&self, shard: ShardId, trims: &[(Tag, Stamp)]) -> Result<(), Failure> {
+        for part in trims.chunks(MAX_OPERATION_TAGS) {
+            self.call(shard, Command::Trim(part.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// Has `shard` carry out a [`Command::Release`] of any number of holds, a part at a time.
+    pub async fn release(&self, shard: ShardId, holds: &[(HolderId, Tag)]) -> Result<(), Failure> {
+        for part in holds.chunks(MAX_OPERATION_TAGS) {
+            self.call(shard, Command::Release(part.to_vec())).await?;
+        }
+        Ok(())
     }
 
     async fn on_each_shard(&self, tag: Tag, operation: Operation) -> Result<Vec<Answer>, Failure> {

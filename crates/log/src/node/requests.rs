@@ -6,7 +6,7 @@ use crate::record::PackedRun;
 use crate::{Command, Operation, Query, Refusal, ShardId, Stamp};
 
 /// The most tags that one operation may name.
-const MAX_OPERATION_TAGS: usize = 100_000;
+pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
 /// The most tags that one connection may be subscribed to, counting each subscription's.
 const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.

@@ -137,3 +137,18 @@ async fn a_client_outlives_a_writer_that_appends_at_the_moment_it_is_replaced() 
         assert_eq!(save(&old, Record::new().with(LOCAL, "x")).await, Err(Refusal::Replaced.into()));
     }
 }
+
+#[tokio::test]
+async fn more_tags_than_one_operation_may_name_can_be_released_and_trimmed() {
+    let cluster = Cluster::start().await;
+    let tags = || (0..100_001).rev().map(|index| Tag::local(SHARDS[0], 100, index));
+    save_all(&cluster.writer(1, SHARDS[0]).await, LOCAL, 0..1).await;
+    let hold = Command::Hold(vec![(HolderId(1), LOCAL, Stamp::ZERO)]);
+    cluster.client.call(SHARDS[0], hold).await.unwrap();
+
+    let holds: Vec<_> = tags().map(|tag| (HolderId(1), tag)).collect();
+    cluster.client.release(SHARDS[0], &holds).await.unwrap();
+    let trims: Vec<_> = tags().map(|tag| (tag, Stamp::MAX)).collect();
+    cluster.client.trim_on(SHARDS[0], &trims).await.unwrap();
+    assert_eq!(cluster.client.list(SHARDS[0]).await, Ok(Vec::new()));
+}
