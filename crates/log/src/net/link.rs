@@ -16,7 +16,7 @@ use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket};
 use crate::{Credentials, NodeId, Route, Topology};
 
-/// The largest frame that a node sends: a shard's state, or a window and a record of slices.
+/// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
 pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
 /// How long connecting and greeting may take.
 const GREETING_TIME: Duration = Duration::from_secs(5);

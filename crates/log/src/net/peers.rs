@@ -16,6 +16,8 @@ use crate::store::Identity;
 use crate::{Credentials, Envelope, NodeId, Route, Topology, WireError};
 
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// A shard's state is one message, and a replica that could not be sent it would never catch up.
+const MAX_BULK_FRAME_BYTES: usize = 1 << 30;
 /// The pause after a failed attempt to connect.
 const REDIAL_TIME: Duration = Duration::from_millis(40);
 /// A peer that dials within this many ticks of our dialling did so without knowing of it.
@@ -122,9 +124,13 @@ async fn converse(
     backlog: Backlog,
     arrivals: mpsc::Sender<Arrival>,
 ) {
+    let max_bytes = match route {
+        Route::Live => MAX_NODE_FRAME_BYTES,
+        Route::Bulk => MAX_BULK_FRAME_BYTES,
+    };
     let listen = async {
         loop {
-            match input.frame(MAX_NODE_FRAME_BYTES, None).await {
+            match input.frame(max_bytes, None).await {
                 Ok(envelopes) => drop(arrivals.send(Arrival::Envelopes(peer, envelopes)).await),
                 Err(error) => return error,
             }

@@ -193,3 +193,22 @@ async fn a_flood_of_small_questions_with_huge_answers_is_not_answered_all_at_onc
     receive(&mut socket, 4000, |_| true).await;
     assert_serves(&cluster).await;
 }
+
+/// A shard's state can be this large. A real one takes too long to build, so a topology stands in.
+#[tokio::test]
+async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
+    let cluster = Cluster::start().await;
+    let gossip =
+        |topology: &Topology| frame(&message(&(0u64, store::Space::Plenty, 1u64, 1u8, topology)));
+    let nodes = [(NodeId(9), "x".repeat(65 << 20))].into();
+    let huge = gossip(&Topology { nodes, ..Topology::default() });
+    let newer = Topology { version: 2, ..cluster.topology.clone() };
+    let hello = (Some(("test", NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
+    let bytes =
+        [b"\xffTGL\x01\0\0\0", &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
+
+    let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
+    socket.write_all(&bytes).await.unwrap();
+    let status = async || cluster.client.status(NodeId(1)).await.ok();
+    eventually(async || status().await.filter(|it| it.topology_version == 2)).await;
+}
