@@ -1,0 +1,123 @@
+"""Real librdkafka clients, which write down all that they send and get."""
+
+import logging
+import threading
+import time
+import zlib
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+
+from .history import Row, Send
+
+QUIET = logging.getLogger("librdkafka")
+QUIET.addHandler(logging.NullHandler())
+PRODUCERS = [
+    {"compression.type": "lz4", "linger.ms": 1, "partitioner": "murmur2"},
+    {"compression.type": "zstd", "linger.ms": 20, "partitioner": "consistent"},
+    {"compression.type": "gzip", "linger.ms": 5, "partitioner": "fnv1a"},
+    {"compression.type": "snappy", "linger.ms": 0, "request.timeout.ms": 1000, "socket.timeout.ms": 1500},
+    {"compression.type": "none", "linger.ms": 2, "message.timeout.ms": 2500},  # gives up, which leaves unknowns
+]
+
+
+def settings(address):
+    return {"bootstrap.servers": address, "logger": QUIET, "reconnect.backoff.max.ms": 500}
+
+
+class Writers:
+    """Idempotent producers of every compression. A key always takes the same one."""
+
+    def __init__(self, address, history):
+        self.history = history
+        common = settings(address) | {"enable.idempotence": True, "acks": "all", "queue.buffering.max.messages": 0}
+        self.producers = [Producer(common | own) for own in PRODUCERS]
+        self.broken = set()
+
+    def send(self, stream, partition, key, value):
+        which = zlib.crc32(b"producer" + key) % len(self.producers) if key else 0
+        if which in self.broken:
+            return
+        send = Send(which, stream, partition, key, value, time.time())
+
+        def answered(error, message):
+            send.answered, send.partition = time.time(), message.partition()
+            if error is None:
+                send.outcome, send.offset = "ok", message.offset()
+            else:
+                unsure = error.code() < 0 or error.code() == KafkaError.REQUEST_TIMED_OUT
+                send.outcome, send.error = "unknown" if unsure else "failed", error.name()
+
+        headers = [("send", b"%d" % len(self.history.sends))]
+        try:
+            self.producers[which].produce(stream, value, key, -1 if partition is None else partition, answered, headers=headers)
+            self.history.sends.append(send)
+        except (KafkaException, SystemError) as error:
+            self._broke(which, error)
+
+    def poll(self):
+        """Takes in answers. Returns how many records still wait for one."""
+        for which, producer in enumerate(self.producers):
+            try:
+                producer.poll(0)
+            except (KafkaException, SystemError) as error:
+                self._broke(which, error)
+        return sum(len(p) for which, p in enumerate(self.producers) if which not in self.broken)
+
+    def _broke(self, which, error):
+        if which not in self.broken:
+            self.broken.add(which)
+            self.history.troubles.append(("producers survive", f"producer {which}: {error} {error.__cause__}"))
+
+    def flush(self, seconds):
+        deadline = time.time() + seconds
+        while self.poll() and time.time() < deadline:
+            time.sleep(0.02)
+        if waiting := self.poll():
+            self.history.troubles.append(("progress", f"{waiting} records are unanswered after {seconds} s without faults"))
+
+
+class Reader(threading.Thread):
+    """A read_committed consumer of whole streams, from offset 0."""
+
+    def __init__(self, address, history, streams, rows):
+        super().__init__(daemon=True)
+        self.history, self.rows, self.stopping = history, rows, False
+        self.places = [(stream, p) for stream in streams for p in range(history.partitions)]
+        own = {"group.id": "audit", "enable.auto.commit": False, "isolation.level": "read_committed", "check.crcs": True,
+               "auto.offset.reset": "error", "fetch.error.backoff.ms": 50, "fetch.queue.backoff.ms": 10}
+        self.consumer = Consumer(settings(address) | own)
+        self.asker = Consumer(settings(address) | own)  # a consumer serves one thread at a time
+        self.consumer.assign([TopicPartition(*place, 0) for place in self.places])
+        for place in self.places:
+            rows.setdefault(place, [])
+        self.start()
+
+    def run(self):
+        while not self.stopping:
+            messages = self.consumer.consume(2000, 0.02)
+            now = time.time()
+            for message in messages:
+                if message.error():
+                    self.history.troubles.append(("consumers survive", f"{message.topic()}/{message.partition()}: {message.error()}"))
+                    continue
+                send = int(message.headers()[0][1]) if message.headers() else None
+                self.rows[message.topic(), message.partition()].append(Row(message.offset(), message.key(), message.value(), send, now))
+
+    def finish(self, seconds):
+        """Reads up to the end that each partition has now, and stops."""
+        deadline, behind = time.time() + seconds, list(self.places)
+        while behind and time.time() < deadline:
+            try:
+                _, end = self.asker.get_watermark_offsets(TopicPartition(*behind[-1]), timeout=5)
+                if len(self.rows[behind[-1]]) >= end:
+                    behind.pop()
+                    continue
+            except KafkaException:
+                pass  # between leaders
+            time.sleep(0.1)
+        if behind:
+            self.history.troubles.append(("progress", f"{behind[-1]} could not be read to its end in {seconds} s"))
+        self.stopping = True
+        self.join()
+        self.consumer.close()
+        self.asker.close()

@@ -1,0 +1,138 @@
+"""A cluster, as a script sees it: the command line and, for one that we started, its processes and folders."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+
+class Hang(Exception):
+    """Something that should happen by itself did not."""
+
+
+def wait_for(what, condition, seconds=90):
+    deadline = time.time() + seconds
+    while not (result := condition()):
+        if time.time() > deadline:
+            raise Hang(f"waited {seconds} s for {what}")
+        time.sleep(0.1)
+    return result
+
+
+def free_ports(count=24):
+    """The first of some free ports, below the range that outgoing connections take theirs from."""
+    while True:
+        first = random.SystemRandom().randrange(12_000, 30_000)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+def running(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    return False
+
+
+class Cluster:
+    def __init__(self, program, address):
+        self.program, self.address = program, address
+
+    def command(self, *words, **options):
+        line = [self.program, *map(str, words), "--cluster", self.address]
+        return subprocess.run(line, capture_output=True, text=True, timeout=180, **options)
+
+    def status(self):
+        def ask():
+            answer = self.command("status", "--json")
+            return answer.returncode == 0 and json.loads(answer.stdout)
+
+        return wait_for("status to answer", ask)
+
+
+class LocalCluster(Cluster):
+    """`tagline up`. Signals go only to it and to its children."""
+
+    def __init__(self, program, folder, options=(), nodes=3):
+        self.folder, self.port, self.nodes = folder, free_ports(), nodes
+        self.options = ["--log-nodes", str(nodes), *options]
+        super().__init__(program, ",".join(f"127.0.0.1:{self.port + n}" for n in range(nodes)))
+        self.start()
+
+    def start(self):
+        log = self.folder.with_suffix(".log")
+        with log.open("a") as out:
+            start = out.tell()
+            line = [self.program, "up", "--dir", self.folder, "--port", str(self.port), *self.options]
+            self.up = subprocess.Popen(line, stdout=out, stderr=out, start_new_session=True)
+
+        def ready():
+            if self.up.poll() is not None:
+                raise Hang(f"`up` exited: {log.read_text()[start:]}")
+            return any(line.startswith(b"ready") for line in log.read_bytes()[start:].splitlines())
+
+        wait_for("`up` to be ready", ready)
+
+    def stop(self, how=signal.SIGINT):
+        children = self.children()
+        self.up.send_signal(how)
+        self.up.wait(60)
+        wait_for("the children of `up` to end", lambda: not any(map(running, children.values())), 30)
+
+    def children(self):
+        """The pid of each process, by the name of its folder."""
+        found = {}
+        for threads in Path(f"/proc/{self.up.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for pid in threads.read_text().split():
+                    with contextlib.suppress(OSError, ValueError):
+                        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                        if words[1:2] != ["up"]:
+                            found[Path(words[words.index("--dir") + 1]).name] = int(pid)
+        return found
+
+    def signal(self, names, how):
+        pids = [pid for name, pid in self.children().items() if name in names]
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, how)
+        if how == signal.SIGKILL:
+            wait_for("killed processes to end", lambda: not any(map(running, pids)))
+
+    @contextlib.contextmanager
+    def paused(self, *names):
+        self.signal(names, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.signal(names, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def dead(self, *names):
+        """Kills processes, and keeps `up` from restarting them meanwhile."""
+        self.up.send_signal(signal.SIGSTOP)
+        try:
+            self.signal(names, signal.SIGKILL)
+            yield
+        finally:
+            self.up.send_signal(signal.SIGCONT)
+
+    def heal(self):
+        """Waits until every node runs, every replica has caught up and every task is at work."""
+
+        def whole():
+            status, children = self.status(), self.children().values()
+            nodes = [node for node in status["nodes"] if node["role"] == "log"]
+            return (
+                all(node["up"] and node["pid"] in children for node in nodes)
+                and all(s["leader"] and set(s["in_sync"]) == set(s["replicas"]) == set(s["wanted"]) for s in status["shards"])
+                and all(task["phase"] == "running" for task in status["tasks"])
+            )
+
+        wait_for("the cluster to heal", lambda: whole() and not time.sleep(0.5) and whole())

@@ -1,0 +1,99 @@
+"""Forgeries of a right history, each of which the judges must catch under the right promise."""
+
+import json
+from collections import defaultdict
+from dataclasses import replace
+
+from . import judge_billing, judge_log
+
+
+def _rewrite(stream, change, where=lambda fields: True):
+    """Puts `change(row)` in the place of the first suitable row, in both readings, and keeps offsets dense."""
+
+    def forge(history):
+        partition, row = next((p, row) for p, row in history.rows(stream) if where(json.loads(row.value)))
+        rows = list(history.live[stream, partition])
+        rows[row.offset : row.offset + 1] = change(row)
+        history.live[stream, partition] = history.final[stream, partition] = [replace(r, offset=i) for i, r in enumerate(rows)]
+
+    return forge
+
+
+def _edit(**changes):
+    def change(row):
+        fields = json.loads(row.value)
+        return [replace(row, value=json.dumps(fields | {name: how(fields[name]) for name, how in changes.items()}).encode())]
+
+    return change
+
+
+def _split(row):
+    nothing_else = {name: lambda _: 0 for name in ("impressions", "clicks", "spend")}
+    return _edit(bids=lambda _: 1, **nothing_else)(row) + _edit(bids=lambda n: n - 1)(row)
+
+
+def _in_log(stream, change):
+    def forge(history):
+        history.final[stream, 0] = change(history.final[stream, 0])
+
+    return forge
+
+
+def _outage(history):
+    history.outages = [(0, float("inf"), "the whole run")]
+
+
+def _half_an_append(history):
+    history.tag_readings = history.tag_readings[:-1] + [history.tag_readings[-1][1:]]
+
+
+def _forgotten_commit(history):
+    history.commits = history.commits + [(len(history.commits) + 1, True, len(history.commits))]
+
+
+def _lose(row):
+    return []
+
+
+def _double(row):
+    return [row, row]
+
+
+def _hasten(row):
+    return [replace(row, read=0)]
+
+
+FORGERIES = [
+    ("lost input", "P2 durability", _in_log("bids", lambda rows: rows[1:])),
+    ("doubled input", "idempotence", _in_log("bids", lambda rows: rows + rows[:1])),
+    ("reordered input", "producer order", _in_log("bids", lambda rows: rows[::-1])),
+    ("altered input", "P5 integrity", _in_log("bids", lambda rows: [replace(rows[0], value=b"?")] + rows[1:])),
+    ("output rolled back", "P3 permanence", _in_log("charges", lambda rows: rows[:-1])),
+    ("acknowledged without a majority", "P2 P6 majority", _outage),
+    ("append in one of its tags", "atomic appends", _half_an_append),
+    ("forgotten commit", "group offsets", _forgotten_commit),
+    ("lost charge", "rule 2 outcomes", _rewrite("charges", _lose)),
+    ("doubled charge", "rule 2 outcomes", _rewrite("charges", _double)),
+    ("wrong total", "rule 3 ledger", _rewrite("charges", _edit(total=lambda n: n + 1))),
+    ("wrong reason", "rule 2 outcomes", _rewrite("unbilled", _edit(reason=lambda _: "duplicate"), lambda f: f["ts"] == 0 and f["reason"] != "duplicate")),
+    ("hasty no_impression", "rule 2 too early", _rewrite("unbilled", _hasten, lambda f: f["reason"] == "no_impression")),
+    ("lost cutoff", "rule 4 cutoffs", _rewrite("cutoffs", _lose, lambda f: f["budget"] == 0)),
+    ("cutoff at a wrong total", "rule 4 cutoffs", _rewrite("cutoffs", _edit(total=lambda n: n + 1))),
+    ("doubled window", "rule 5 sums", _rewrite("spend", _double)),
+    ("window in two rows", "rule 5 one row", _rewrite("spend", _split, lambda f: f["bids"] > 20 and f["clicks"] > 5 and f["window_start"])),
+    ("hasty window", "rule 5 too early", _rewrite("spend", _hasten)),
+    ("lost reject", "rule 7 rejects", _rewrite("rejects", _lose)),
+    ("doubled reject", "rule 7 rejects", _rewrite("rejects", _double)),
+]
+
+
+def all_caught(history):
+    missed = 0
+    for name, promise, forge in FORGERIES:
+        forged = replace(history, live=defaultdict(list, history.live), final=defaultdict(list, history.final))
+        forge(forged)
+        judge = judge_billing.judge if promise.startswith("rule") else judge_log.judge
+        caught = any(broken == promise for broken, _ in judge(forged))
+        print(f"forgery {'caught' if caught else 'MISSED'}: {name} ({promise})")
+        missed += not caught
+    return not missed

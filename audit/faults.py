@@ -1,0 +1,193 @@
+"""Faults that the promises cover. Disks are harmed one node at a time, and the cluster heals after each."""
+
+import contextlib
+import random
+import re
+import shutil
+import signal
+import time
+
+from confluent_kafka import KafkaException, Producer
+
+from .clients import settings
+from .cluster import Hang, wait_for
+
+KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controller", "pause_controller", "kill_all", "pause_all",
+         "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry")
+
+
+class Faults:
+    def __init__(self, cluster, history, seed):
+        self.cluster, self.history, self.random = cluster, history, random.Random(seed)
+        self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]
+        self.workers = sorted(set(cluster.children()) - set(self.nodes))
+        self.rotting = self.random.choice(self.nodes)  # damage may lie unnoticed, so only one node ever gets any
+
+    def run(self, kinds, until):
+        """Makes the faults in shuffled rounds until the given time, and each at least once."""
+        try:
+            while kinds and time.time() < until:
+                for kind in self.random.sample(kinds, len(kinds)):
+                    self._linger(1)
+                    print(time.strftime("%T"), kind, flush=True)
+                    getattr(self, kind)()
+                    self.cluster.heal()
+        except Hang as hang:
+            self.history.troubles.append(("progress", f"after {kind}: {hang}"))
+
+    def _linger(self, seconds):
+        time.sleep(seconds * self.random.uniform(0.3, 1))
+
+    def _leader(self, control=False):
+        shards = [s for s in self.cluster.status()["shards"] if (s["id"] == 0) == control]
+        return f"node-{self.random.choice(shards)['leader'] or 1}"
+
+    @contextlib.contextmanager
+    def _outage(self, why):
+        time.sleep(0.5)  # for signals to take effect
+        began = time.time()
+        yield
+        self.history.outages.append((began, time.time(), why))
+
+    def _copy(self, node):
+        copy = self.cluster.folder.with_name("copy")
+        with self.cluster.paused(node):
+            time.sleep(0.3)
+            shutil.copytree(self.cluster.folder / node, copy)
+        return copy
+
+    def _replace(self, node, copy=None):
+        shutil.rmtree(self.cluster.folder / node, ignore_errors=True)
+        if copy:
+            copy.rename(self.cluster.folder / node)
+
+    def kill_worker(self):
+        worker = self.random.choice(self.workers)
+        with self.cluster.dead(worker):
+            self._replace(worker)
+            self._linger(2)
+
+    def zombies(self):
+        """A worker sleeps until it has been replaced, then its likely successor does, and they wake together."""
+        first, *second = self.random.sample(self.workers, min(2, len(self.workers)))
+        with self.cluster.paused(first):
+            time.sleep(2.5)
+            with self.cluster.paused(*second):
+                self.cluster.signal([self._leader()], signal.SIGKILL)
+                time.sleep(2.5)
+        time.sleep(1)
+        print("appends refused as fenced:", sum(shard["fenced_appends"] for shard in self.cluster.status()["shards"]))
+
+    def kill_leader(self, control=False):
+        with self.cluster.dead(self._leader(control)):
+            self._linger(3)
+
+    def pause_leader(self, control=False):
+        with self.cluster.paused(self._leader(control)):
+            self._linger(4)
+
+    def kill_controller(self):
+        self.cluster.signal([self.random.choice(self.workers)], signal.SIGKILL)
+        self.kill_leader(control=True)
+
+    def pause_controller(self):
+        self.pause_leader(control=True)
+
+    def kill_all(self):
+        self.cluster.signal(self.nodes + self.workers, signal.SIGKILL)
+
+    def pause_all(self):
+        with self.cluster.paused(*self.nodes, *self.workers):
+            self._linger(4)
+
+    def wipe(self):
+        with self.cluster.dead(node := self._leader()):
+            self._replace(node)
+
+    def roll_back(self):
+        copy = self._copy(node := self._leader())
+        self._linger(4)
+        with self.cluster.dead(*(self.nodes if self.random.random() < 0.5 else [node])):
+            self._replace(node, copy)
+
+    def forgetful_majority(self):
+        """Two of three nodes save records. One forgets them, the other sleeps, and the third never had them."""
+        behind, forgetful, witness = self.random.sample(self.nodes, 3)
+        copy = self._copy(forgetful) if self.random.random() < 0.6 else None
+        self.cluster.heal()
+        with contextlib.ExitStack() as asleep:
+            with self.cluster.paused(behind):
+                time.sleep(3)
+                asleep.enter_context(self.cluster.paused(witness))
+                with self.cluster.dead(forgetful):
+                    self._replace(forgetful, copy)
+            with self._outage("a majority that had forgotten") if len(self.nodes) == 3 else contextlib.nullcontext():
+                time.sleep(4)
+
+    def flip_bytes(self):
+        """Damages bytes that are in use, in some of a node's files, and then has it restart."""
+        with self.cluster.dead(self.rotting) if self.random.random() < 0.5 else contextlib.nullcontext():
+            files = sorted(path for path in (self.cluster.folder / self.rotting).rglob("*") if path.is_file())
+            damaged = self.random.sample(files, min(3, len(files)))
+            for path in damaged:
+                with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                    used = file.read().rstrip(b"\0")
+                    for at in self.random.sample(range(len(used)), min(len(used), self.random.choice([1, 20]))):
+                        file.seek(at)
+                        file.write(bytes([used[at] ^ 1 << self.random.randrange(8)]))
+        self._linger(2)
+        log = self.cluster.folder / f"{self.rotting}.log"
+        with self.cluster.dead(self.rotting):
+            start = log.stat().st_size
+        if sum(path.suffix == ".manifest" for path in damaged) == 2:
+            # With no manifest left, the folder could be anyone's. The node may then ask for it to be moved away.
+            said = wait_for("the node to start", lambda: re.search(b"has started|Move the folder away", log.read_bytes()[start:]))
+            if said[0] != b"has started":
+                print("the node asked for its folder to be moved away", flush=True)
+                with self.cluster.dead(self.rotting):
+                    self._replace(self.rotting)
+
+    def no_majority(self):
+        """Leaves one node."""
+        how = self.random.choice([self.cluster.dead, self.cluster.paused])
+        with how(*self.random.sample(self.nodes, len(self.nodes) - 1)), self._outage("a lost majority"):
+            time.sleep(3)
+
+    def resume(self):
+        self.cluster.stop(self.random.choice([signal.SIGINT, signal.SIGKILL]))
+        for worker in self.workers:
+            self._replace(worker)
+        self.cluster.start()
+
+    def stop_job(self):
+        for verb in ("stop", "start"):
+            if (answer := self.cluster.command("job", verb, "billing")).returncode:
+                raise Hang(f"job {verb}: {answer.stderr}")
+            self._linger(2)
+
+    def flurry(self):
+        """Kills and pauses that leave no time to recover from the last."""
+        for _ in range(10):
+            victims = self.random.sample(self.nodes + self.workers, 2)
+            with self.cluster.paused(victims[0]):
+                self._linger(0.4)
+                self.cluster.signal(victims[1:], signal.SIGKILL)
+                self._linger(0.4)
+
+    def fill_disk(self):
+        """Needs `up --disk-quota`. Writes ballast until the nodes say that they are full, and then deletes it."""
+        self.cluster.command("stream", "create", "ballast", "--partitions", 4)
+        producer = Producer(settings(self.cluster.address) | {"message.timeout.ms": 2000})
+
+        def full():
+            for _ in range(40):
+                with contextlib.suppress(KafkaException):
+                    producer.produce("ballast", self.random.randbytes(200_000), self.random.randbytes(4))
+            producer.flush(5)
+            return any(node["disk_full"] for node in self.cluster.status()["nodes"])
+
+        wait_for("a full disk", full)
+        self.kill_leader()
+        self.kill_worker()
+        wait_for("the ballast to be deleted", lambda: self.cluster.command("stream", "delete", "ballast").returncode == 0)
+        wait_for("room on the disks", lambda: not any(node["disk_full"] for node in self.cluster.status()["nodes"]))

@@ -1,0 +1,66 @@
+"""What clients sent and got back. The judges see nothing else. Times are seconds since the epoch."""
+
+import pickle
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+EVENTS = ("bids", "impressions", "clicks")
+INPUTS = EVENTS + ("budgets",)
+OUTPUTS = ("charges", "cutoffs", "spend", "unbilled", "rejects")
+
+
+@dataclass(slots=True)
+class Send:
+    """One record given to a producer. Its place in `History.sends` travels in a header."""
+
+    producer: int
+    stream: str
+    partition: int
+    key: bytes | None
+    value: bytes | None
+    sent: float
+    outcome: str = "unknown"  # or "ok", or "failed": certainly not stored
+    offset: int | None = None
+    answered: float | None = None
+    error: str | None = None
+
+
+@dataclass(slots=True)
+class Row:
+    """One record, as a consumer got it."""
+
+    offset: int
+    key: bytes | None
+    value: bytes | None
+    send: int | None
+    read: float
+
+
+@dataclass
+class History:
+    partitions: int
+    attribution_ms: int
+    lateness_ms: int
+    clock_error_ms: int  # how far the log's clock may be from ours
+    sends: list = field(default_factory=list)
+    live: dict = field(default_factory=lambda: defaultdict(list))  # (stream, partition): rows as first read
+    final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
+    appends: list = field(default_factory=list)  # to the raw log: the position of each, or None if unknown
+    tag_readings: list = field(default_factory=list)  # of (position, append); the last two are of both tags, at the end
+    commits: list = field(default_factory=list)  # of a group: (offset, whether it was saved, the offset fetched afterwards)
+    outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
+    troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors
+
+    def rows(self, stream):
+        """Every (partition, row) of a stream, as first read."""
+        return [(p, row) for p in range(self.partitions) for row in self.live[stream, p]]
+
+    def save(self, path):
+        parts = vars(self) | {"live": dict(self.live), "final": dict(self.final)}
+        path.write_bytes(pickle.dumps(parts))
+
+    @staticmethod
+    def load(path):
+        history = History(**pickle.loads(path.read_bytes()))
+        history.live, history.final = defaultdict(list, history.live), defaultdict(list, history.final)
+        return history

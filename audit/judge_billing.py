@@ -1,0 +1,178 @@
+"""The rules of docs/billing.md. Where they allow several results, the judge searches for a way to allow this one."""
+
+import json
+from bisect import bisect_left
+from collections import Counter, defaultdict
+
+from .history import EVENTS
+from .inputs import Inputs
+
+WINDOW_MS = 60_000
+COUNTS = ("bids", "impressions", "clicks", "spend")
+SHAPES = {  # the key's field, the other strings, the integers
+    "charges": ("advertiser", ("click_id", "impression_id"), ("amount", "seq", "total", "ts")),
+    "cutoffs": ("advertiser", (), ("budget", "seq", "total")),
+    "spend": ("advertiser", (), ("window_start",) + COUNTS),
+    "unbilled": ("impression_id", ("click_id", "reason"), ("ts",)),
+    "rejects": ("stream", ("error",), ("partition", "offset")),
+}
+
+
+def judge(history):
+    """Yields (promise, what is wrong)."""
+    out = {}
+    for stream in SHAPES:
+        out[stream] = yield from _by_key(history, stream)
+    rejects = Counter((r["stream"], r["partition"], r["offset"]) for rows in out["rejects"].values() for r in rows)
+    inputs = Inputs(history, rejects)
+    for place in inputs.bad | set(rejects):
+        if rejects[place] != (place in inputs.bad):
+            value = [row.value for row in history.final[place[:2]][place[2] :][:1]]
+            yield "rule 7 rejects", f"{rejects[place]} rows for {place}: {value!r:.300}"
+    charged = yield from _join(history, inputs, out)
+    yield from _ledgers(history, inputs, out)
+    yield from _windows(history, inputs, charged, out["spend"])
+
+
+def _by_key(history, stream):
+    """An output's rows for each key, in order, each with the time at which it was `read`."""
+    key, strings, integers = SHAPES[stream]
+    rows, homes = defaultdict(list), {}
+    for partition, row in history.rows(stream):
+        fields = json.loads(row.value.decode())
+        typed = [(f, str) for f in (key, *strings)] + [(f, int) for f in integers]
+        if any(type(fields.get(f)) is not kind for f, kind in typed):
+            yield "output format", f"{stream}: {row}"
+            continue
+        if stream != "rejects" and (row.key != fields[key].encode() or homes.setdefault(row.key, partition) != partition):
+            yield "P3 keys", f"{stream}/{partition}: a wrong key, or a key in two partitions: {row}"
+        rows[fields[key]].append(fields | {"read": row.read})
+    return rows
+
+
+def _join(history, inputs, out):
+    """Rules 1, 2 and 6. Returns each charged (click, impression)."""
+    charges, unbilled, charged = defaultdict(list), dict(out["unbilled"]), []
+    for rows in out["charges"].values():
+        for row in rows:
+            charges[row["impression_id"]].append(row)
+    for partition in range(history.partitions):
+        impressions, clicks = defaultdict(list), defaultdict(list)
+        for stream, by_id in (("impressions", impressions), ("clicks", clicks)):
+            for event in inputs.events[stream, partition]:
+                by_id[event.fields["impression_id"]].append(event)
+        for id_, its_clicks in clicks.items():
+            billed, others = charges.pop(id_, []), unbilled.pop(id_, [])
+            pairs = _explain(history.attribution_ms, impressions[id_], its_clicks, billed, others, [])
+            if pairs is None:
+                yield "rule 2 outcomes", f"{impressions[id_]} and {its_clicks} gave {billed} and {others}"
+            charged += pairs or []
+            for row in others:
+                if row["reason"] == "no_impression" and row["read"] < inputs.reached("impressions", partition, row["ts"] + 1):
+                    yield "rule 2 too early", f"{row}"
+    for rows in (*charges.values(), *unbilled.values()):
+        yield "rule 2 outcomes", f"no click made {rows}"
+    return charged
+
+
+def _explain(attribution, impressions, clicks, charges, unbilled, pairs):
+    """Gives each click of one id one of the rows, as the rules allow. Returns the charged pairs, or None."""
+    if not clicks:
+        return None if charges or unbilled else pairs
+    click = clicks[0]
+    matches = [i for i in impressions if i.ts <= click.ts <= i.ts + attribution]
+    first = matches[0] if matches and matches[0] is impressions[0] else None
+    # A repeated id is another impression only if the first may have gone, and then it may as well have been ignored.
+    certain = first and click.watermark <= first.ts + attribution and first.watermark <= click.ts
+    matches = [first] if certain else [i for i in matches if i is first or i.ts != impressions[0].ts]
+    fresh = [i for i in matches if all(i is not used for _, used in pairs)]
+
+    def is_its(row):
+        return (row["click_id"], row["ts"]) == (click.fields["click_id"], click.ts)
+
+    ways = []
+    for row in filter(is_its, charges):
+        for impression in fresh:
+            if (row["advertiser"], row["amount"]) == (impression.fields["advertiser"], impression.fields["cpc"]):
+                ways.append(([c for c in charges if c is not row], unbilled, pairs + [(click, impression)]))
+    if unbilled and is_its(unbilled[0]):
+        if {"duplicate": len(fresh) < len(matches), "no_impression": not certain}.get(unbilled[0]["reason"]):
+            ways.append((charges, unbilled[1:], pairs))
+    # Of identical clicks, the last that can be the charged one is taken: the windows may only assume that it was the latest.
+    found = (_explain(attribution, impressions, clicks[1:], *way) for way in reversed(ways))
+    return next((way for way in found if way is not None), None)
+
+
+def _ledgers(history, inputs, out):
+    """Rules 3 and 4."""
+    budgets = defaultdict(list)
+    for partition in range(history.partitions):
+        for event in inputs.events["budgets", partition]:
+            budgets[event.fields["advertiser"]].append(event)
+    for advertiser in {*budgets, *out["charges"], *out["cutoffs"]}:
+        charges, cutoffs, totals = out["charges"][advertiser], out["cutoffs"][advertiser], [0]
+        for row in charges:
+            totals.append(totals[-1] + row["amount"])
+            if (row["seq"], row["total"]) != (len(totals) - 1, totals[-1]):
+                yield "rule 3 ledger", f"charge {len(totals) - 1} should total {totals[-1]}: {row}"
+                break
+        else:
+            if not _can_fire(budgets[advertiser], cutoffs, totals, [row["read"] for row in charges]):
+                armed = [event.fields["budget"] for event in budgets[advertiser]]
+                fired = [(row["budget"], row["seq"], row["total"]) for row in cutoffs]
+                yield "rule 4 cutoffs", f"{advertiser!r}, whose total is {totals[-1]}: {armed} cannot give {fired}"
+
+
+def _can_fire(budgets, cutoffs, totals, read_times):
+    """Whether the budgets can be placed among the charges so that exactly these cutoffs fire."""
+    last = len(totals) - 1
+    states = {(0, 0, last)}  # cutoffs explained, and the least and greatest seq at which the next budget can come
+    for event in budgets:
+        budget, following = event.fields["budget"], set()
+        crossing = bisect_left(totals, budget)
+        for explained, least, greatest in states:
+            least = max(least, bisect_left(read_times, event.sent))  # after every charge that had been read by then
+            if least > greatest:
+                continue
+            if least < crossing:
+                following.add((explained, least, crossing - 1))
+            for row in cutoffs[explained : explained + 1]:
+                seq = row["seq"]
+                timely = least <= seq <= last and (seq == crossing or crossing < seq <= greatest)
+                if timely and (row["budget"], row["total"]) == (budget, totals[seq]) and row["read"] > event.sent:
+                    following.add((explained + 1, seq, last))
+        states = following
+    return any(explained == len(cutoffs) and greatest == last for explained, _, greatest in states)
+
+
+def _windows(history, inputs, charged, spend):
+    """Rule 5. An event that came before its own partition had passed the window's end belongs in the first row."""
+    due, punctual, rows = defaultdict(Counter), defaultdict(Counter), defaultdict(list)
+
+    def count(advertiser, ts, watermark, **counts):
+        start = ts - ts % WINDOW_MS
+        for tally in (due, punctual) if watermark < start + WINDOW_MS else (due,):
+            for name, amount in counts.items():
+                tally[advertiser, start][name] += amount
+
+    for (stream, _), events in inputs.events.items():
+        for event in events if stream in ("bids", "impressions") else ():
+            count(event.fields["advertiser"], event.ts, event.watermark, **{stream: 1})
+    for click, impression in charged:
+        watermark = max(click.watermark, impression.watermark)
+        count(impression.fields["advertiser"], click.ts, watermark, clicks=1, spend=impression.fields["cpc"])
+    for advertiser, its_rows in spend.items():
+        for row in its_rows:
+            rows[advertiser, row["window_start"]].append(row)
+    partitions = [(stream, p) for stream in EVENTS for p in range(history.partitions)]
+    closed = {start: max(inputs.reached(*p, start + WINDOW_MS) for p in partitions) for start in {s for _, s in rows}}
+    for window in {*due, *rows}:
+        got = rows[window]
+        if any(sum(row[c] for row in got) != due[window][c] for c in COUNTS):
+            yield "rule 5 sums", f"{window} should add up to {dict(due[window])}: {got}"
+        elif any(not any(row[c] for c in COUNTS) or min(row[c] for c in COUNTS) < 0 for row in got):
+            yield "rule 5 zeros", f"{got}"
+        elif any(got[0][c] < punctual[window][c] for c in COUNTS):
+            yield "rule 5 one row", f"{window}: {dict(punctual[window])} came in time, but the rows are {got}"
+        elif got[0]["read"] < closed[window[1]]:
+            yield "rule 5 too early", f"{got[0]}"
