@@ -25,6 +25,7 @@ mod offset_fetch;
 mod produce;
 mod rights;
 mod sasl;
+mod setbacks;
 mod sync_group;
 mod topics;
 
@@ -42,7 +43,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
 use tagline_security::Login;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 pub use self::produce::MAX_BATCH_BYTES;
 pub use self::sasl::log_in;
@@ -63,11 +64,14 @@ pub struct Caller<'a> {
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
+    /// Passed from each Produce to the next, because their fates may come in any order.
+    setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
 }
 
 impl<'a> Caller<'a> {
     pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>) -> Self {
-        Self { door, address, login, news: Arc::default(), fetch_session: Mutex::default() }
+        let (news, fetch_session, setbacks) = Default::default();
+        Self { door, address, login, news, fetch_session, setbacks }
     }
 }
 

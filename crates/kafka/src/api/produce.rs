@@ -15,7 +15,9 @@ use rustc_hash::FxHashSet;
 use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_control::Right;
 use tagline_log::{Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
+use tokio::sync::oneshot;
 
+use super::setbacks::Setbacks;
 use super::{Caller, Complaint, millis};
 use crate::FIRST_SOURCE;
 use crate::connection::Hangup;
@@ -62,6 +64,9 @@ pub async fn start(
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let wants_answer = request.acks != 0;
+    let leading = door.host.leading.clone();
+    let (to_next, from_this) = oneshot::channel();
+    let from_last = caller.setbacks.lock().replace(from_this);
 
     async move {
         for (places, fates) in sent {
@@ -74,6 +79,12 @@ pub async fn start(
                 report(&mut response.responses[topic].partition_responses[partition], result);
             }
         }
+        let mut setbacks = match from_last {
+            Some(from_last) => from_last.await.unwrap_or_default(),
+            None => Setbacks::default(),
+        };
+        setbacks.amend(&mut response, &leading.borrow());
+        _ = to_next.send(setbacks);
         if wants_answer {
             return Ok(Some(response));
         }

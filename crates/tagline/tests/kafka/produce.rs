@@ -74,10 +74,30 @@ fn an_idempotent_producer_is_held_to_its_numbering() {
     let mut send = |epoch, sequence| {
         wire.produce(batch(&["a", "b"], Some(Producer { epoch, sequence, ..producer })))
     };
-    assert_eq!(send(0, 2), Err(OutOfOrderSequenceNumber), "its first batch is missing");
+    // After a change of leader, five batches may be behind one that failed at the last.
+    let answer = (0..6).map(|_| send(0, 2)).find(|answer| *answer != Err(NotEnoughReplicas));
+    assert_eq!(answer, Some(Err(OutOfOrderSequenceNumber)), "its first batch is missing");
     assert_eq!([send(0, 0), send(0, 2), send(0, 0), send(0, 2)], [Ok(0), Ok(2), Ok(0), Ok(2)]);
     assert_eq!(send(0, 6), Err(OutOfOrderSequenceNumber));
     assert_eq!([send(1, 0), send(0, 4)], [Ok(4), Err(InvalidProducerEpoch)]);
+}
+
+#[test]
+fn batches_behind_one_that_failed_for_now_are_not_called_out_of_order() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    let producer = persist(|| wire.new_producer());
+    let numbered = |sequence| batch(&["a"], Some(Producer { sequence, ..producer }));
+    let mut garbled = numbered(0);
+    *garbled.last_mut().unwrap() ^= 1;
+    for batch in [garbled].into_iter().chain([1, 2, 3, 4, 5, 6, 0, 1, 3].map(numbered)) {
+        wire.send(&produce([(0, batch)])).unwrap();
+    }
+    let mut next = || offsets(wire.receive::<ProduceRequest>().unwrap())[0];
+    assert_eq!(next(), Err(CorruptMessage));
+    assert_eq!([(); 5].map(|()| next()), [Err(NotEnoughReplicas); 5]);
+    assert_eq!(next(), Err(OutOfOrderSequenceNumber), "no producer has so many in flight");
+    assert_eq!([next(), next(), next()], [Ok(0), Ok(1), Err(OutOfOrderSequenceNumber)]);
 }
 
 #[test]

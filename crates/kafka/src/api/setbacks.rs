@@ -1,0 +1,83 @@
+//! Keeps a passing failure from looking like a producer that has lost count.
+//!
+//! When a batch fails for now, here or at a former leader, those behind it may reach the log, which
+//! refuses them as out of order. librdkafka answers that error by starting a new epoch and sending
+//! *all* of its unanswered batches as new, so any that a dying leader had stored would be stored
+//! twice. Those behind are therefore given an error after which they are simply sent again.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use kafka_protocol::ResponseError::{self, NotEnoughReplicas, OutOfOrderSequenceNumber};
+use kafka_protocol::messages::ProduceResponse;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tagline_log::ShardId;
+
+/// An idempotent producer has at most this many batches of a partition in flight. One that is still
+/// out of order after these has really lost count, and must hear so.
+const IN_FLIGHT: u8 = 5;
+const MAX_PARTITIONS: usize = 20_000;
+
+/// What one connection's producer may have been through.
+#[derive(Default)]
+pub struct Setbacks {
+    /// The term of each shard that this node leads.
+    leading: BTreeMap<ShardId, u64>,
+    /// How many more of a partition's batches may be out of order, by a hash of topic and index.
+    /// One that has had no answer since `leading` changed may have failed at a former leader.
+    excuses: FxHashMap<u64, u8>,
+}
+
+impl Setbacks {
+    /// Must see each of the connection's responses, in order.
+    pub fn amend(&mut self, response: &mut ProduceResponse, leading: &BTreeMap<ShardId, u64>) {
+        if self.leading != *leading {
+            *self = Self { leading: leading.clone(), ..Self::default() };
+        }
+        let at_first = if leading.values().any(|&term| term > 1) { IN_FLIGHT } else { 0 };
+        for topic in &mut response.responses {
+            for answer in &mut topic.partition_responses {
+                let key = FxBuildHasher.hash_one((&topic.name, answer.index));
+                if self.excuses.len() == MAX_PARTITIONS && !self.excuses.contains_key(&key) {
+                    continue;
+                }
+                let excuses = self.excuses.entry(key).or_insert(at_first);
+                *excuses = match ResponseError::try_from_code(answer.error_code) {
+                    Some(OutOfOrderSequenceNumber) if *excuses > 0 => {
+                        answer.error_code = NotEnoughReplicas.code();
+                        answer.error_message = Some("an earlier batch must be sent again".into());
+                        *excuses - 1
+                    }
+                    Some(error) if error.is_retriable() => IN_FLIGHT,
+                    _ => 0,
+                };
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kafka_protocol::messages::produce_response::*;
+
+    use super::*;
+
+    const GAP: i16 = 45;
+    const AGAIN: i16 = 19;
+
+    fn told(setbacks: &mut Setbacks, term: u64, code: i16) -> i16 {
+        let answer = PartitionProduceResponse::default().with_error_code(code);
+        let topic = TopicProduceResponse::default().with_partition_responses(vec![answer]);
+        let mut response = ProduceResponse::default().with_responses(vec![topic]);
+        setbacks.amend(&mut response, &BTreeMap::from([(ShardId::CONTROL, term)]));
+        response.responses[0].partition_responses[0].error_code
+    }
+
+    #[test]
+    fn a_gap_is_excused_after_a_change_of_leader_until_a_batch_is_stored() {
+        let mut setbacks = Setbacks::default();
+        let answers = [(1, GAP), (1, 0), (3, GAP), (3, GAP), (3, 0), (3, GAP)];
+        let answers = answers.map(|(term, code)| told(&mut setbacks, term, code));
+        assert_eq!(answers, [GAP, 0, AGAIN, AGAIN, 0, GAP]);
+    }
+}
