@@ -1,5 +1,6 @@
 """Real librdkafka clients, which write down all that they send and get."""
 
+import json
 import logging
 import threading
 import time
@@ -30,8 +31,16 @@ class Writers:
     def __init__(self, address, history):
         self.history = history
         common = settings(address) | {"enable.idempotence": True, "acks": "all", "queue.buffering.max.messages": 0}
-        self.producers = [Producer(common | own) for own in PRODUCERS]
-        self.broken = set()
+        watch = {"statistics.interval.ms": 2000, "stats_cb": self._watch_epoch}
+        self.producers = [Producer(common | own | ({} if "message.timeout.ms" in own else watch)) for own in PRODUCERS]
+        self.broken, self.renumbered = set(), set()
+
+    def _watch_epoch(self, statistics):
+        """A new epoch doubles records only now and then, so a producer that is driven to one is a finding by itself."""
+        statistics = json.loads(statistics)
+        if statistics["eos"]["producer_epoch"] > 0 and statistics["name"] not in self.renumbered:
+            self.renumbered.add(statistics["name"])
+            self.history.troubles.append(("idempotence", f"{statistics['name']} was driven to a new epoch"))
 
     def send(self, stream, partition, key, value):
         which = zlib.crc32(b"producer" + key) % len(self.producers) if key else 0
@@ -112,11 +121,12 @@ class Reader(threading.Thread):
                 if len(self.rows[behind[-1]]) >= end:
                     behind.pop()
                     continue
-            except KafkaException:
-                pass  # between leaders
+                why = f"{len(self.rows[behind[-1]])} of {end} rows came"
+            except KafkaException as error:
+                why = error
             time.sleep(0.1)
         if behind:
-            self.history.troubles.append(("progress", f"{behind[-1]} could not be read to its end in {seconds} s"))
+            self.history.troubles.append(("progress", f"{behind[-1]} could not be read to its end in {seconds} s: {why}"))
         self.stopping = True
         self.join()
         self.consumer.close()
