@@ -71,9 +71,16 @@ impl Scout {
     pub async fn leaders(&self, shards: &[ShardId]) -> BTreeMap<ShardId, NodeId> {
         let search = |&shard| (shard, self.search(Sought::LeaderOf(shard), LEADER_FRESHNESS));
         let started: Vec<_> = shards.iter().map(search).collect();
-        let mut leaders = BTreeMap::new();
-        for (shard, search) in started {
-            if let Some(leader) = self.outcome(Sought::LeaderOf(shard), search).await {
+        let (mut leaders, mut searches) = (BTreeMap::new(), self.searches.subscribe());
+        for (shard, mut search) in started {
+            if let Search::Open { due, .. } = search {
+                let is_over = searches.wait_for(|searches| {
+                    search = searches[&Sought::LeaderOf(shard)];
+                    matches!(search, Search::Over { .. })
+                });
+                drop(timeout_at(due, is_over).await);
+            }
+            if let Search::Over { found: Some(leader), .. } = search {
                 leaders.insert(shard, leader);
             }
         }
@@ -81,35 +88,11 @@ impl Scout {
     }
 
     /// Whether `node` answered when it was last asked. This never waits.
-    fn seems_alive(&self, node: NodeId) -> bool {
+    pub fn seems_alive(&self, node: NodeId) -> bool {
         match self.search(Sought::Node(node), NODE_FRESHNESS) {
             Search::Open { due, failed_before } => !failed_before && Instant::now() < due,
             Search::Over { found, .. } => found.is_some(),
         }
-    }
-
-    /// Those of `nodes` that seem alive, once any that failed lately have had a moment to answer.
-    /// A client forgets a node that is left out, even if it was just told that it leads.
-    pub async fn living(&self, nodes: &[NodeId]) -> Vec<NodeId> {
-        let (mut living, doubted): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|&&node| self.seems_alive(node));
-        for sought in doubted.into_iter().map(Sought::Node) {
-            living.extend(self.outcome(sought, self.search(sought, NODE_FRESHNESS)).await);
-        }
-        living
-    }
-
-    /// What a search finds by the time that it is due.
-    async fn outcome(&self, sought: Sought, mut search: Search) -> Option<NodeId> {
-        if let Search::Open { due, .. } = search {
-            let mut searches = self.searches.subscribe();
-            let is_over = searches.wait_for(|searches| {
-                search = searches[&sought];
-                matches!(search, Search::Over { .. })
-            });
-            drop(timeout_at(due, is_over).await);
-        }
-        if let Search::Over { found, .. } = search { found } else { None }
     }
 
     /// The current search, which is started if need be.

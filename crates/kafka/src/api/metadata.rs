@@ -46,8 +46,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
 
     let catalog = door.catalog();
     let mut alive: BTreeSet<_> = leaders.values().copied().chain([door.host.node]).collect();
-    let others: Vec<_> = catalog.nodes.keys().copied().filter(|it| !alive.contains(it)).collect();
-    alive.extend(door.scout.living(&others).await);
+    alive.extend(catalog.nodes.keys().filter(|&&node| door.scout.seems_alive(node)));
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
