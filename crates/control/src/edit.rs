@@ -60,6 +60,8 @@ pub enum Edit {
     AddNode(NodeId, Node),
     /// Adds, changes or removes the user of this name.
     User(String, UserEdit),
+    /// Has everything moved off the node or worker with this id, or lets it be used again.
+    Drain(u32, bool),
 }
 
 impl Edit {
@@ -109,7 +111,7 @@ pub enum Rejection {
     /// The plan is unsound, or does not fit what exists.
     #[error("the job cannot start: {0}")]
     InvalidPlan(String),
-    /// The node's id is taken or out of range.
+    /// The node's id is taken, unknown or out of range, or the cluster cannot do without it.
     #[error("{0}")]
     InvalidNode(String),
     /// The edit itself is over the size limit.
@@ -150,8 +152,24 @@ impl Catalog {
             }
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
             Edit::User(name, edit) => self.edit_user(name, edit)?,
+            Edit::Drain(id, drain) => self.drain(*id, *drain)?,
         };
         Ok(vec![change])
+    }
+
+    fn drain(&self, id: u32, drain: bool) -> Result<Change, Rejection> {
+        let is_node = self.nodes.contains_key(&NodeId(id));
+        let others = self.nodes.keys().filter(|it| it.0 != id && !self.draining.contains(&it.0));
+        let needed = self.shards.values().map(|place| place.replicas.len()).max().unwrap_or(0);
+        if !is_node && !self.workers.contains_key(&WorkerId(id)) {
+            Err(Rejection::InvalidNode(format!("there is no node or worker {id}")))
+        } else if is_node && drain && others.count() < needed {
+            let reason =
+                format!("each shard needs {needed} nodes; add one before draining node {id}");
+            Err(Rejection::InvalidNode(reason))
+        } else {
+            Ok(Change::Draining(id, drain))
+        }
     }
 
     fn known_stream(&self, name: &str) -> Result<Stream, Rejection> {

@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Layout, LocalCluster};
+use tagline_testbed::cluster::{Layout, LocalCluster, Role};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
@@ -63,4 +63,26 @@ fn one_process_judges_all_that_two_others_send() {
 
     assert!(senders.map(|mut sender| sender.wait().unwrap().success()) == [true; 2]);
     assert!(success, "{:#}", report["violations"]);
+}
+
+#[test]
+fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
+    let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
+    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    cluster.cli().run(&words(job)).unwrap();
+    let status = cluster.cli().status().unwrap();
+    let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
+
+    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 10 --audit");
+    let (report, success) = std::thread::scope(|scope| {
+        let run = scope.spawn(|| report(cluster.cli().command().args(words(&load))));
+        for node in leaving.map(Option::unwrap) {
+            cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
+            node.process().kill().unwrap();
+        }
+        run.join().unwrap()
+    });
+    assert!(success, "{:#}", report["violations"]);
+    assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
 }

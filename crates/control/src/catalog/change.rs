@@ -47,6 +47,8 @@ pub enum Change {
     Account(Arc<Account>),
     /// Removes a user.
     AccountGone(String),
+    /// Says whether the node or worker with this id is to hold nothing.
+    Draining(u32, bool),
 }
 
 impl Catalog {
@@ -73,6 +75,7 @@ impl Catalog {
             Change::WorkerGone(id) => {
                 self.workers.remove(&id);
                 self.arrivals.remove(&id);
+                self.draining.remove(&id.0);
             }
             Change::Stream(stream) => {
                 self.use_spaces_below(stream.space + 1);
@@ -110,6 +113,8 @@ impl Catalog {
             }
             Change::Account(account) => drop(self.accounts.insert(account.name.clone(), account)),
             Change::AccountGone(name) => drop(self.accounts.remove(&name)),
+            Change::Draining(id, true) => _ = self.draining.insert(id),
+            Change::Draining(id, false) => _ = self.draining.remove(&id),
             Change::Served(token) => {
                 self.served.push_back(token);
                 if self.served.len() > SERVED_TOKENS {

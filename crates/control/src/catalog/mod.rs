@@ -11,7 +11,7 @@ mod stream;
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, Placement, ShardId, Tag, Topology};
 
@@ -72,6 +72,8 @@ pub struct Catalog {
     pub assignments: OrdMap<TaskId, Assignment>,
     /// Users by name.
     pub accounts: OrdMap<String, Arc<Account>>,
+    /// The ids of the nodes and workers that are to hold nothing, so that they can be switched off.
+    pub draining: OrdSet<u32>,
     /// The name of the stream in each space.
     stream_spaces: OrdMap<u32, String>,
     /// The version at which each worker's present incarnation was first listed.

@@ -1,4 +1,4 @@
-//! Where shards live: replicas leave nodes that stay dead, and racks, replicas and preferred
+//! Where shards live: replicas leave nodes that stay dead or are drained, and racks, replicas and preferred
 //! leaders are evened out again afterwards.
 //!
 //! The controller only says what it wants. Each shard's leader gets there by adding a learner,
@@ -54,7 +54,12 @@ impl Healer {
         let quiet = catalog.shards.values().all(|place| {
             place.leaving.is_empty() && place.replicas.iter().all(|it| survey.fresh.contains(it))
         });
-        let tidy = || survey.better_leader().or_else(|| survey.better_replica());
+        let tidy = || {
+            survey
+                .evacuation()
+                .or_else(|| survey.better_leader())
+                .or_else(|| survey.better_replica())
+        };
         let (shard, place) = survey.replacement().or_else(|| quiet.then(tidy)?)?;
         tracing::info!(%shard, replicas = ?place.replicas, leaving = ?place.leaving, "placing");
         Some(Change::Shard(shard, place))
@@ -101,7 +106,8 @@ impl<'a> Survey<'a> {
 
     /// The best node to take the place of `old`.
     fn spare(&self, place: &Placement, old: NodeId) -> Option<NodeId> {
-        let spares = self.fresh.iter().copied().filter(|id| !place.replicas.contains(id));
+        let is_free = |id: &NodeId| !place.replicas.contains(id) && !self.is_draining(*id);
+        let spares = self.fresh.iter().copied().filter(is_free);
         spares.min_by_key(|&id| (self.rack_mates(place, old, id), self.replicas[&id]))
     }
 
@@ -112,6 +118,17 @@ impl<'a> Survey<'a> {
             let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
             let new = self.spare(place, old).filter(|_| alive > place.replicas.len() / 2)?;
             Some((shard, replaced(place, old, new)))
+        })
+    }
+
+    fn is_draining(&self, node: NodeId) -> bool {
+        self.catalog.draining.contains(&node.0)
+    }
+
+    fn evacuation(&self) -> Option<(ShardId, Placement)> {
+        self.shards().find_map(|(shard, place)| {
+            let old = *place.replicas.iter().find(|&&id| self.is_draining(id))?;
+            Some((shard, replaced(place, old, self.spare(place, old)?)))
         })
     }
 

@@ -114,7 +114,11 @@ impl Controller {
         };
         if matches!(
             edit,
-            Edit::StartJob { .. } | Edit::StopJob(_) | Edit::RemoveJob(_) | Edit::Configure(_)
+            Edit::StartJob { .. }
+                | Edit::StopJob(_)
+                | Edit::RemoveJob(_)
+                | Edit::Configure(_)
+                | Edit::Drain(..)
         ) {
             self.place_at = Some(now);
         }

@@ -4,6 +4,7 @@
 //! else waits until workers have stopped coming and going: standbys are replaced, on other racks,
 //! and load is evened out. A task is only moved to a worker that already follows its state, and
 //! only if that narrows the gap between the two, so a balanced cluster stays as it is.
+//! A worker that is being drained loses its tasks in the same way, unless it is the last.
 //!
 //! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
 //! workers there may carry up to half as much again as the mean.
@@ -94,6 +95,10 @@ impl Scene<'_> {
             || !self.catalog.workers.contains_key(&worker)
     }
 
+    fn is_draining(&self, worker: WorkerId) -> bool {
+        self.catalog.draining.contains(&worker.0)
+    }
+
     fn follows(&self, worker: WorkerId, task: TaskId) -> bool {
         self.following.get(&worker).is_some_and(|tasks| tasks.contains(&task))
     }
@@ -115,6 +120,10 @@ impl Scene<'_> {
                 ranked
                     .push((*per_rack.entry(&worker.rack).and_modify(|n| *n += 1).or_insert(0), id));
             }
+        }
+        let is_staying = |&(_, id): &(_, WorkerId)| !self.is_draining(id);
+        if ranked.iter().any(is_staying) {
+            ranked.retain(is_staying);
         }
         ranked.sort_unstable();
         ranked.into_iter().filter(|_| gathered).map(|(_, id)| id).collect()
@@ -217,9 +226,15 @@ impl Placer {
         let mut movable: BTreeMap<WorkerId, Vec<&Seat>> = BTreeMap::new();
         for seat in seats {
             let is_still = !seat.moved && !self.moves.contains_key(&seat.task);
-            let Some(from) = seat.worker.filter(|&it| is_still && pool.contains(it)) else {
+            let Some(from) = seat.worker.filter(|_| is_still) else { continue };
+            if !pool.contains(from) {
+                let to = near.best(seat, pool).or_else(|| pool.lightest_first().next());
+                if let Some(to) = to.filter(|_| scene.is_draining(from) && self.has_room()) {
+                    pool.shift(to, seat.weight as i64);
+                    self.moves.insert(seat.task, (to, scene.now));
+                }
                 continue;
-            };
+            }
             let is_better = |&to: &WorkerId| {
                 !near.is_near(seat, from) || pool.load(to) + seat.weight < pool.load(from)
             };
@@ -277,7 +292,7 @@ impl Placer {
             let Some(worker) = seat.worker else { continue };
             let apart = |it| it != worker && !(many_racks && scene.rack(it) == scene.rack(worker));
             let target = self.moves.get(&seat.task).map(|&(to, _)| to);
-            seat.standbys.retain(|&it| apart(it));
+            seat.standbys.retain(|&it| apart(it) && !scene.is_draining(it));
             seat.standbys.truncate(wanted);
             while seat.standbys.len() < wanted {
                 let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);

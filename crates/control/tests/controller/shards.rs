@@ -73,3 +73,17 @@ fn a_node_joins_only_under_an_id_and_an_address_of_its_own() {
     assert!(world.edit(Edit::AddNode(NodeId(7), Node::at("host:7"))).is_ok());
     assert_eq!(world.catalog.topology().nodes.len(), 7);
 }
+
+#[test]
+fn nodes_can_be_drained_until_each_shard_needs_all_that_are_left() {
+    let mut world = World::new(0);
+    (1..=3).for_each(|id| _ = world.edit(Edit::Drain(id, true)).unwrap());
+    assert!(world.edit(Edit::Drain(4, true)).is_err());
+    world.run(millis(60_000));
+    assert_on_three_racks(&world.catalog);
+    assert_eq!(replicas_per_node(&world.catalog), [0, 0, 0, 12, 12, 12]);
+
+    (1..=3).for_each(|id| _ = world.edit(Edit::Drain(id, false)).unwrap());
+    world.run(millis(60_000));
+    assert_eq!(replicas_per_node(&world.catalog), [6; 6]);
+}

@@ -256,3 +256,17 @@ fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
     world.run(millis(10_000));
     assert_eq!(world.loads(), [6; 8]);
 }
+
+#[test]
+fn a_drained_worker_loses_its_tasks_and_standbys_unless_it_is_the_last() {
+    let mut world = World::with_job(3, 12, 1);
+    let ids: Vec<_> = world.catalog.workers.keys().map(|id| id.0).collect();
+    world.edit(Edit::Drain(ids[0], true)).unwrap();
+    world.run(millis(5000));
+    assert_eq!((world.loads(), world.workers[0].duties.tasks.len()), (vec![0, 6, 6], 0));
+
+    ids[1..].iter().for_each(|&id| _ = world.edit(Edit::Drain(id, true)).unwrap());
+    world.kill(1);
+    world.run(millis(5000));
+    assert_eq!(world.loads().iter().sum::<usize>(), 12);
+}

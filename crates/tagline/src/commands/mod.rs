@@ -1,6 +1,7 @@
 //! The subcommands, a file each.
 
 mod certs;
+mod drain;
 mod explain;
 mod job;
 mod log;
@@ -31,6 +32,8 @@ pub enum Command {
     Stream(stream::Args),
     /// Append to and read the raw tagged log
     Log(log::Args),
+    /// Move everything off a log node or a worker, so that it can be switched off
+    Drain(drain::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
     /// Make the certificates that secure a cluster, a folder for each host
@@ -59,6 +62,7 @@ impl Command {
             Self::Job(args) => job::run(args).await,
             Self::Stream(args) => stream::run(args).await,
             Self::Log(args) => log::run(args).await,
+            Self::Drain(args) => drain::run(args).await,
             Self::Settings(args) => settings::run(args).await,
             Self::Certs(args) => certs::run(&args),
             Self::User(args) => user::run(args).await,
