@@ -119,9 +119,12 @@ class Clients(unittest.TestCase):
                 lambda: second.values() and len(lately(first)) == 3 == len(lately(second) - lately(first)),
             )
             # kcat commits, but does not print, a record that reaches it while it is leaving.
+            if client.name != "kcat":
+                first.leave()
             trickle.finish()
             wait_until("nothing is missed", lambda: {*first.values(), *second.values()} == set(trickle.sent))
-            first.leave()
+            if client.name == "kcat":
+                first.leave()
             trickle = Trickle(GO.produce(bootstrap, topic), "later", 500)
             wait_until(f"the second {client.name} has them all", lambda: len(lately(second)) == PARTITIONS)
             trickle.finish()
