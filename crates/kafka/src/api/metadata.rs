@@ -42,11 +42,17 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let mut shards: BTreeSet<_> = streams.iter().flatten().flat_map(|it| &it.homes).collect();
     shards.extend(streams.iter().any(Result::is_err).then_some(&ShardId::CONTROL));
     let shards: Vec<_> = shards.into_iter().copied().collect();
-    let leaders = door.scout.leaders(&shards).await;
 
+    // A client that is told to forget a node which leads its partitions may never recover. So one
+    // that seemed dead is left out only after a look at who leads its shards now.
     let catalog = door.catalog();
-    let mut alive: BTreeSet<_> = leaders.values().copied().chain([door.host.node]).collect();
-    alive.extend(catalog.nodes.keys().filter(|&&node| door.scout.seems_alive(node)));
+    let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
+    let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
+    let in_doubt =
+        catalog.shards.iter().filter(|(_, it)| it.holders().any(|it| !alive.contains(&it)));
+    let sought: BTreeSet<_> = in_doubt.map(|(&shard, _)| shard).chain(shards.clone()).collect();
+    let leaders = door.scout.leaders(&Vec::from_iter(sought)).await;
+    alive.extend(leaders.values());
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
