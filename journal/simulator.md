@@ -4,7 +4,7 @@
 
 The promises are about what happens when several things go wrong within the same few milliseconds. Tests on real processes get
 there by luck, take seconds each, and cannot be run again the same way. The log had passed its tests on real sockets when the
-simulator first ran it: 89 of the first 1,000 seeds failed.
+simulator first ran it: 89 of the first 1,000 seeds failed, 4 of them through the simulator's own fault.
 
 ## The choices
 
@@ -40,6 +40,7 @@ A seed replays a run only on the commit that it was found on. Each fix names its
 | 6, 105, 903 | **Data loss.** A shard moved away and back. Its founders, now empty, knew only themselves as voters, answered each other's polls and elected a leader. | Without a leader's answer, a poll covers any group that the shard's holders could form. |
 | 4090 | **Data loss.** Of five replicas, two were wiped and two lagged. They were four answers, and the one with the record was silent. | A peer that is returning itself counts only once all have answered. |
 | 8288 | **Data loss.** Vouching for a node also cleared a new, empty replica on it, which elected a stale peer over one that had just reported more. | Vouching ends the wait for silent peers only. |
+| 15483, 44623, 76693, 89197 | **A silent hole in one replica.** Copy requests were numbered from 1 in each life, and a late page for an earlier life was taken for the answer. Four seeds in 100,000. | Requests are numbered on from the life. |
 | 402, 10653 | **Wrong time, for good.** With one replica dead, its unheard clock counted as agreeing with a leader that was hours off. | Only heard clocks count, learners' too, and the last logged time breaks a tie. |
 | 58 | A learner that caught up by snapshot on a quiet shard was never promoted. | Having everything counts as keeping up. |
 | 151 | After a power cut, followers waited for a copy from a leader that would not serve one before its first commit. | A new leader serves copies. |
@@ -53,10 +54,12 @@ A seed replays a run only on the commit that it was found on. Each fix names its
 | 2891 | A replica waited for a log that only a destroyed peer had, and `status` did not say what to do. | It advises vouching then too. |
 | a scenario | A spare that polled before the election never heard who won. Brought in by the first fix above. | An open poll keeps asking everyone. |
 | 4418 | Three vouched replicas waited for a doubtful one with the best log, and it for them. Brought in by the fixes for 4090 and 8288. | A vouched replica's answer counts. |
+| 18622 | A candidate needed the vote of a replica that had lost it, and that ignored it instead of saying so. | A shorter log is refused aloud, with what has committed. |
 | job 107, 121, 290 | A zombie whose successor had trimmed its input reported that data was lost. | It fences again first, and learns that it was replaced. |
 
-Nearly all are in the rule for returning replicas or where that meets a change of members. None was in the store, the client or the
-path of an append, and no seed made a job give a wrong answer.
+Nearly all are in the rule for returning replicas, in catching up, or where those meet a change of members. None was in the store or
+the client, and no seed made a job give a wrong answer. The last two bugs came only after a run of 40,000 seeds had passed, so a
+clean sweep shows that what is left is rare, not that nothing is.
 
 ## Where the simulator was wrong
 
@@ -64,6 +67,8 @@ path of an append, and no seed made a job give a wrong answer.
   until every replica has applied what its leader has.
 - Its operator vouched only for replicas shown as returning, and missed those that poll again (seed 2891). Then it vouched too
   freely, which hid the spare's bug until a scenario met it. It now vouches only for shards that have no leader.
+- It stopped restarting nodes the moment that all looked well, and left one down that exited just then (seeds 3917 and 8855).
+  The recovery now has to last.
 - A lying fsync seldom got as far as the durability checker: the store notices and refuses to start. That test is scripted.
 
 ## Would it notice?
@@ -88,13 +93,17 @@ Two scenarios passed without the rule that they were named for. A scenario that 
 
 ## Cost
 
-Figures are from a 32-core machine that was busy with other work (load average 70 to 130). A seed is 2 to 7 simulated seconds of
-faults, and then recovery and the audit.
+A seed is 2 to 7 simulated seconds of faults, and then recovery and the audit. These are the last sweeps, at commit `a6837a4`, on a
+32-core machine that was also doing other work. When it was very busy, a seed took over 100 ms.
 
-| | seeds | threads | time | for each seed |
-| --- | --- | --- | --- | --- |
-| the log | 40,000 | 11 | 375 s | 103 ms |
-| the job | 20,000 | 10 | 333 s | 166 ms |
+| | seeds | failed | threads | time | for each seed |
+| --- | --- | --- | --- | --- | --- |
+| the log | 0 to 99,999 | 0 | 12 | 326 s | 39 ms |
+| the job | 0 to 9,999 | 0 | 12 | 52 s | 62 ms |
+
+The log's sweep saved 66 million records through 81,369 wiped and 40,235 rolled-back disks, 384,554 catch-ups by snapshot and
+80,893 reports of damaged slices. Those seeds had found the bugs above. So 40,000 log seeds and 4,000 job seeds that had never been
+run were tried as well, a few commits earlier, and none failed.
 
 ```sh
 cargo run --release -p tagline-sim -- log --count 100000            # fresh seeds, on every core
