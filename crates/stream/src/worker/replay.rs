@@ -9,7 +9,10 @@ use crate::task::{Fault, Task};
 
 /// How much of a changelog one turn applies.
 const TURN_BYTES: usize = 128 << 10;
-const WINDOW_BYTES: usize = 4 << 20;
+/// A replay shares its connection with running tasks, whose slices wait behind whatever it has on
+/// the way. A standby, for which nobody is waiting, keeps less than a takeover.
+const TAKEOVER_WINDOW_BYTES: usize = 1 << 20;
+const STANDBY_WINDOW_BYTES: usize = 128 << 10;
 
 pub(super) struct Replay {
     tag: Tag,
@@ -48,7 +51,7 @@ impl Replay {
             from,
             through,
             source,
-            window_bytes: WINDOW_BYTES,
+            window_bytes: through.map_or(STANDBY_WINDOW_BYTES, |_| TAKEOVER_WINDOW_BYTES),
             ..ReadSpec::new([self.tag])
         };
         self.read = (!self.has_ended).then(|| link.read(spec));
