@@ -3,7 +3,7 @@
 //! It leaves no process and no file behind, however its owner ends: by `kill -9` too.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -11,6 +11,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 
 use super::{Cli, Process};
 
@@ -184,11 +185,20 @@ const OUTPUT: &str = "output.log";
 ///
 /// They lie below the range that the kernel gives to outgoing connections, so a node that is down
 /// for a while finds its port still free.
+///
+/// No other caller, in any process, gets them while this one lives. The claim is a UDP socket on
+/// the first port of each block, which leaves the TCP ports themselves free.
 pub fn free_ports(count: u16) -> Result<u16> {
+    const BLOCK: u16 = 16;
+    static CLAIMS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     for _ in 0..100 {
-        let first = rand::random_range(10_000..32_000 - count);
-        if (first..first + count).all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+        let first = rand::random_range(10_000..32_000 - count).next_multiple_of(BLOCK);
+        let mut addresses = (first..first + count).map(|port| (Ipv4Addr::LOCALHOST, port));
+        let claims = addresses.clone().step_by(BLOCK.into()).map(UdpSocket::bind);
+        if let Ok(claims) = claims.collect::<Result<Vec<_>, _>>()
+            && addresses.all(|address| TcpListener::bind(address).is_ok())
         {
+            CLAIMS.lock().extend(claims);
             return Ok(first);
         }
     }
