@@ -69,7 +69,7 @@ struct Serve {
     /// [default: that of the cluster joined, or else "tagline"]
     #[arg(long)]
     name: Option<String>,
-    /// Create a cluster of these nodes, each written ID=HOST:PORT[@RACK], with commas between.
+    /// Create a cluster of these nodes, each written `ID=HOST:PORT[@RACK]`, with commas between.
     /// Give every founder the same list. It is harmless once the cluster exists
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<Founder>,
