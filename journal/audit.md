@@ -23,11 +23,14 @@ it had found. All runs were on one machine that was very busy with other work, s
 | Damage is repaired; a full disk refuses and recovers | `flip_bytes`, `fill_disk`. |
 | A worker's folder is a cache; the same `--dir` resumes; a stopped job resumes | `kill_worker`, `resume`, `stop_job`. |
 | Spellings, JSON fields, refused jobs and folders, protected outputs, no process outlives `up` | `test_commands.py`. |
+| A restarted replica waits for both peers, until an operator vouches; nodes and workers can be added | Once, by hand, in the second round. |
+| A job's shape is fixed; transactions and compaction are refused; the README's example works | The same. |
 | Retention does not overtake a job | Once, by hand: input outlived a retention of 1 s by 12 s while the job was stopped. |
 
 **Not checked here:** every figure for speed or recovery time; bounded memory and disk; power loss, failed fsyncs, cut networks and
 wrong clocks; trimming under faults; rebalances; malformed frames and batches; clients other than librdkafka; folders of a newer format;
-`node vouch`; security; the job API; that a late row is out by the *next* window, rather than by the end.
+security; the job API; that a late row is out by the *next* window, rather than by the end; the raw log's frontiers, causality, fresh
+queries and logged time; commits of over 2 MiB; the 4 GiB limit on a partition's state; that a damaged majority stops its shard.
 
 ## Runs
 
@@ -70,9 +73,61 @@ In no run was an acknowledged record lost, or an output wrong for the input that
    an answer that names no topics. A librdkafka client that was just told that it leads forgets the broker, keeps the leader, and fails
    `get_watermark_offsets` with "Unknown partition" from then on. That happened twice in about 1,400 queries after flurries, and is the
    likely cause of one run's two-minute wait. A new client works. Giving doubted nodes 50 ms to answer did not cure it.
+   The second round, below, has more.
 
 Where docs/billing.md is silent, the job takes white space around the object and a repeated field, and rejects `1.0`, `1e3`, `-0`
 and a byte order mark.
 
 Mistakes of the checker's own: of two identical clicks it assumed that the first was the charged one, and so saw a late row as one that
 had come in time; and with an hour of lateness in real time, no heartbeat could close its windows.
+
+## The second round
+
+By another auditor, on the release build of `c32575b`, with librdkafka 2.16.0 and the checker unchanged. Three runs shared a busy machine.
+Each was run once.
+
+| cluster and job | faults | acknowledged | result |
+| --- | --- | --- | --- |
+| 400 tasks, a standby (201) | all | 221,566 | right |
+| 1 task (202) | all | 218,960 | right |
+| 5 nodes, 60 tasks, 2 standbys (203) | all | 199,417 | right |
+| 4 nodes (204, 208) | flurry | 141,274 and 158,913 | right |
+| 5 replicas, attribution 0 (205) | all | 204,609 | right |
+| defaults (206) | all | 217,752 | right |
+| quota (207) | full disk, harmed disks | 215,464 | right when the operator is played (finding 3) |
+| 1 node, 17 partitions, real time (209) | kills, pauses, resume | 251,769 | right |
+| real time, lateness 0 (210) | all | 207,191 | right when the operator is played (finding 3) |
+| defaults (211) | none | 33,189 | right, and all 20 forgeries caught |
+
+`test_commands.py` passed. The README's commands and Python example worked on another port, with the program already built. Every link
+and file that the README, guarantees.md and architecture.md name exists. With one node of three gone and another restarted, nothing was
+acknowledged, `status` named the remedy, and after `node vouch` everything was there.
+
+**Finding 4 is still open**, although `5e830c2` addressed it. The runs above ask too seldom to meet it. So six more clusters, of 3 and 4 nodes,
+went through 68 flurries, each with 12 librdkafka consumers that only asked for offsets. Of those 816 clients, 8 got "Unknown partition"
+for as long as they were watched, 15 or 30 s, while every shard had a leader.
+
+- Seven had learnt the leaders, and were later told to forget one of them by an answer that named no topics. They did not ask about the
+  topic again. The node may really have been down at that moment, in which case no look at who leads can help.
+- The eighth stuck after an answer that listed every broker. Our guess is that it was told of no leader, and kept that.
+- `list_topics` cured both clients on which it was tried. No producer or reading consumer stuck in any run.
+- No node was caught leaving out a *live* leader, in 6,691 raw requests after flurries. Killing one node for 5 s stuck none of 24 clients.
+
+### Tests that were changed by their authors
+
+| change | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `flip_bytes` moves the folder away | No: it found an exception that no document had | **No.** It is narrow, but it wipes the node at once. So it cannot see that `up` exits over one node of three, which it still does. |
+| A repeat is excused if its producer timed out | Yes | **Looser than need be.** It asks for no new epoch and allows any number of copies: 50 forged ones passed. It covered 0.6% and 1.3% of the records of two runs, none of them doubled. Four producers of five never timed out, and have no excuse. |
+| The last of identical clicks is taken as charged | Yes: rule 6 allows either | Yes, as far as the outputs can tell |
+| At most 20 minutes of lateness in real time | Yes: the last heartbeat is 54 minutes ahead, and events up to 30 | Yes: it refuses to run, and passes nothing |
+| `an_idempotent_producer_is_held_to_its_numbering` | Only since the fix for finding 1 | With its two new neighbours. Alone, it allows five excuses even where no leader has changed. |
+| A `spend` row is timed once its charges are read (`0eb2878`) | Yes | Nearly: a further row that comes while the first still waits for its charges is never timed. The sums are checked as before. |
+| The testbed's producer keeps a slow connection (`e39637c`) | Not as a check: it is the load that changed | No verdict's limit moved. It resends less under overload than a client that times each request. |
+| 1 s of patience after a violation (`a88c33c`) | Only slow | Yes: the run has already failed. It may list more as missing. |
+| The simulator's operator (`119d1e7`, `1680b4b`) | Yes: it did not follow `status`. The first change then hid a bug. | Stricter for shards with a leader, and looser for replicas that poll again. Vouching is for a whole node, so it reaches shards with a leader too. |
+| The window that closes in pieces | Unknown: no earlier version was committed | It demands two crashes in the middle of the closing, and then exactly one right row for each window. |
+| Clients leave their group while records flow (`f15f38d`) | Yes: kcat's fault had excused every client | Stricter. Only kcat is excused, which failed against Apache Kafka too. |
+| Test clusters claim their ports (`e8d44dc`) | Yes: two could pick the same | Yes: only the set-up changed. The Python suites make no such claim. |
+
+The first four were changed before the checker's first commit, so they were judged from this page and the present code.
