@@ -4,7 +4,7 @@
 
 A task marks as soon as it has output, unless two markers are in flight; then the next one grows. Progress without output waits half a
 second. A fixed interval is the parameter `marker-interval`. The model in [ordering.md](ordering.md) is why marking on output is the
-default. Two in flight is a guess, not a measurement: one makes a click wait half a round trip on average at each stage, and each
+default, and [marking-on-output.md](marking-on-output.md) has the race. Two in flight is mostly a guess: one makes a click wait half a round trip on average at each stage, and each
 further one buys less and costs more markers.
 
 ## Cursors are offsets
