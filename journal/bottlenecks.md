@@ -47,3 +47,13 @@ It is not: in a profiled run the seconds in which a window closed had 30 to 43 m
 In the profiled run that had slow seconds, they were those in which the log was filling the page cache with memory that the virtual
 machine had never touched: 1.0 to 1.7 cores of warming new files, against 0.3 otherwise. The same command run again at once, on memory
 that had now been touched, had a worst second of 43 ms. We did not find which thread the stall passes through.
+
+It can be had at will. With the memory of earlier runs kept occupied, four runs of 14 s all had a worst second of 136 to 143 ms. We
+guessed that a worker's first touch of a huge page was the stall, but two of those runs had `MIMALLOC_ALLOW_THP=0`, and were no better.
+Fresh memory may not be the only cause: one later run on a used machine had 203 ms. The next thing to try is to drop cold files from
+the page cache, so that the log keeps using the same memory.
+
+## The disk
+
+With the default attribution of ten minutes, the three replicas grew by 4 GiB every 30 s, which is about 85 bytes for each impression
+on each replica, and filled the machine's 79 GiB at nine minutes. Logging the join's state as references into its input was not built.
