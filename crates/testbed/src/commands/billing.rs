@@ -97,6 +97,7 @@ impl BenchBilling {
             warmup: Duration::from_secs(self.warmup),
             spread: self.share.zip(start),
             audits: self.audit,
+            output_retention: None,
             load: load.clone(),
         };
         let mut trial = Trial::start(cli.address(), plan)?;

@@ -13,6 +13,7 @@ use crate::chaos::{Schedule, Stage, Step};
 use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess};
 use crate::oracle::Rule;
+use crate::stream::Stream;
 use crate::trial::{Plan, Report, Trial};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -36,6 +37,10 @@ pub struct Chaos {
     /// no charge may wait for one
     #[arg(long, conflicts_with = "seconds")]
     zombies: bool,
+    /// Keep the outputs only this long, such as 2m, so that a long run's disk can level off. Each is
+    /// then read again halfway through that time
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    output_retention: Option<Duration>,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -85,8 +90,14 @@ impl Chaos {
 
         let stage = Stage::start(tagline, layout)?;
         setup.start_billing(stage.cli(), &load)?;
-        let mut trial =
-            Trial::start(stage.cli().address(), Plan { audits: true, ..Plan::new(load) })?;
+        let output_retention = self.output_retention;
+        if let Some(retention) = output_retention.map(|it| format!("{}ms", it.as_millis())) {
+            for output in Stream::OUTPUTS.map(Stream::name) {
+                stage.cli().run(&["stream", "alter", output, "--retention", &retention])?;
+            }
+        }
+        let plan = Plan { audits: true, output_retention, ..Plan::new(load) };
+        let mut trial = Trial::start(stage.cli().address(), plan)?;
         let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
         run.play(&schedule);
         let faults = run.faults.into_inner();

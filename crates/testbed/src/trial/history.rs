@@ -1,7 +1,10 @@
 //! The audit that ends a run with faults: all nine streams are read again, and must hold exactly
 //! what was acknowledged and what was read before, each record at its offset.
+//!
+//! Outputs that will not last until then are read again on the way, when they are half as old as
+//! their retention. No output may leave its stream before it has been read twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -12,6 +15,7 @@ use kafka_protocol::records::Record;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
+use super::Shared;
 use crate::kafka::{self, Consumer, Delivery, Directory, Edge};
 use crate::load::{Encoder, Script};
 use crate::oracle::{Findings, Rule};
@@ -19,10 +23,19 @@ use crate::stream::Stream;
 
 /// How long reading may go without progress.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How often outputs that expire are read again.
+const REVIEW_GAP: Duration = Duration::from_secs(5);
+
+/// An offset for each partition of each output.
+type Offsets = BTreeMap<Stream, Vec<i64>>;
 
 /// The outputs that were read.
 #[derive(Default)]
-pub(super) struct History(BTreeMap<Stream, Prints>);
+pub(super) struct History {
+    prints: BTreeMap<Stream, Prints>,
+    /// Everything below these has been read twice.
+    reviewed: Offsets,
+}
 
 /// A fingerprint of each record of a stream, by partition and offset, or 0 for none.
 #[derive(Clone, Default)]
@@ -30,21 +43,21 @@ struct Prints(BTreeMap<u32, Vec<u32>>);
 
 impl History {
     pub fn note(&mut self, stream: Stream, delivery: &Delivery) {
-        self.0.entry(stream).or_default().note(delivery, 0);
+        self.prints.entry(stream).or_default().note(delivery, 0);
     }
 
-    /// Returns how many records were read again. Those past their retention are left out.
+    /// Returns how many records were read again. Inputs past their retention are left out.
     pub fn audit(&self, script: &Script, directory: &Directory, findings: &mut Findings) -> u64 {
         let mut count = 0;
         for stream in Stream::all() {
             let (rule, before) = if Stream::INPUTS.contains(&stream) {
                 (Rule::Durability, Prints::of_input(script.clone(), stream))
             } else {
-                (Rule::Permanence, self.0.get(&stream).cloned().unwrap_or_default())
+                (Rule::Permanence, self.prints.get(&stream).cloned().unwrap_or_default())
             };
             // Retention may overtake a reader that starts at the very beginning.
-            let (starts, after) = match read(directory, stream).or_else(|_| read(directory, stream))
-            {
+            let read = || read_all(directory, stream);
+            let (starts, after) = match read().or_else(|_| read()) {
                 Ok(found) => found,
                 Err(error) => {
                     findings.add(rule, format!("{stream} cannot be read again: {error:#}"));
@@ -52,20 +65,69 @@ impl History {
                 }
             };
             for (partition, start) in (0..).zip(starts) {
+                let reviewed = self.reviewed.get(&stream).map_or(0, |it| it[partition as usize]);
+                if rule == Rule::Permanence && start > reviewed {
+                    let what = format!("offsets {reviewed} to {start} before their second reading");
+                    findings.add(rule, format!("{stream}/{partition} has lost {what}"));
+                }
                 let (before, after) = (before.of(partition), after.of(partition));
                 count += after.len() as u64;
-                let start = (start as usize).min(before.len());
-                let before = &before[start..];
-                if before != after {
-                    let same = before.iter().zip(after).take_while(|(a, b)| a == b).count();
-                    let (offset, had, has) = (start + same, before.len(), after.len());
-                    let what = format!("from offset {offset}, and has {has} records for {had}");
-                    findings.add(rule, format!("{stream}/{partition} reads differently {what}"));
+                if let Some(what) = difference(before, start, after) {
+                    findings.add(rule, format!("{stream}/{partition} {what}"));
                 }
             }
         }
         count
     }
+
+    fn ends(&self, directory: &Directory) -> Offsets {
+        let of_stream = |(&stream, prints): (&Stream, &Prints)| {
+            let partitions = 0..directory.partitions(stream.name()).unwrap_or(0);
+            (stream, partitions.map(|it| prints.of(it).len() as i64).collect())
+        };
+        self.prints.iter().map(of_stream).collect()
+    }
+}
+
+/// Reads each output again once it is `age` old, until the trial stops.
+pub(super) fn review(shared: &Shared, directory: &Directory, age: Duration) {
+    let mut due = VecDeque::<(Duration, Offsets)>::new();
+    while !shared.is_stopped() {
+        thread::sleep(REVIEW_GAP);
+        due.push_back((shared.now() + age, shared.history.lock().ends(directory)));
+        while let Some((_, ends)) = due.pop_front_if(|(at, _)| *at <= shared.now()) {
+            ends.into_iter().for_each(|(stream, ends)| reread(shared, directory, stream, ends));
+        }
+    }
+}
+
+/// What faults keep from being read is left to the next time, or to the audit.
+fn reread(shared: &Shared, directory: &Directory, stream: Stream, ends: Vec<i64>) {
+    let reviewed = shared.history.lock().reviewed.get(&stream).cloned();
+    let starts = reviewed.unwrap_or_else(|| vec![0; ends.len()]);
+    let Ok(after) = read(directory, stream, &starts, &ends) else { return };
+    // In the judge's order.
+    let (mut oracle, mut history) = (shared.oracle.lock(), shared.history.lock());
+    for (partition, (&start, &end)) in (0..).zip(starts.iter().zip(&ends)) {
+        let before = &history.prints[&stream].of(partition)[..end as usize];
+        let after = after.of(partition);
+        let after = &after[..after.len().min((end - start) as usize)];
+        if let Some(what) = difference(before, start, after) {
+            oracle.findings.add(Rule::Permanence, format!("{stream}/{partition} {what}"));
+        }
+    }
+    history.reviewed.insert(stream, ends);
+}
+
+/// How a partition that now reads as `after`, from offset `start`, differs from what it was.
+fn difference(before: &[u32], start: i64, after: &[u32]) -> Option<String> {
+    let start = (start as usize).min(before.len());
+    let before = &before[start..];
+    (before != after).then(|| {
+        let same = before.iter().zip(after).take_while(|(a, b)| a == b).count();
+        let (offset, had, has) = (start + same, before.len(), after.len());
+        format!("reads differently from offset {offset}, and has {has} records for {had}")
+    })
 }
 
 impl Prints {
@@ -100,10 +162,15 @@ fn fingerprint(record: (Option<&[u8]>, Option<&[u8]>)) -> u32 {
 }
 
 /// All that a stream holds now, and the offset at which each partition starts.
-fn read(directory: &Directory, stream: Stream) -> Result<(Vec<i64>, Prints)> {
+fn read_all(directory: &Directory, stream: Stream) -> Result<(Vec<i64>, Prints)> {
     let ends = kafka::offsets(directory, stream.name(), Edge::Latest)?;
     let starts = kafka::offsets(directory, stream.name(), Edge::Earliest)?;
-    let consumer = Consumer::new(directory, stream.name(), &starts);
+    read(directory, stream, &starts, &ends).map(|prints| (starts, prints))
+}
+
+/// Each partition from its start, at least as far as its end.
+fn read(directory: &Directory, stream: Stream, starts: &[i64], ends: &[i64]) -> Result<Prints> {
+    let consumer = Consumer::new(directory, stream.name(), starts);
     let (prints, heard_at) = (Mutex::new(Prints::default()), Mutex::new(Instant::now()));
     let stop = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -113,13 +180,13 @@ fn read(directory: &Directory, stream: Stream) -> Result<(Vec<i64>, Prints)> {
                 *heard_at.lock() = delivery.at;
             });
         });
-        while !consumer.has_reached(&ends) && heard_at.lock().elapsed() < PATIENCE {
+        while !consumer.has_reached(ends) && heard_at.lock().elapsed() < PATIENCE {
             thread::sleep(Duration::from_millis(10));
         }
         stop.store(true, Ordering::Relaxed);
     });
-    if !consumer.has_reached(&ends) {
+    if !consumer.has_reached(ends) {
         bail!(consumer.last_trouble().unwrap_or_else(|| "nothing more came".into()));
     }
-    Ok((starts, prints.into_inner()))
+    Ok(prints.into_inner())
 }

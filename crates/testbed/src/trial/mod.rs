@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub spread: Option<(Share, SystemTime)>,
     /// Whether to read all streams again at the end, and compare them with what was sent and read.
     pub audits: bool,
+    /// How long the outputs are kept, if that may end before the audit.
+    pub output_retention: Option<Duration>,
 }
 
 impl Plan {
@@ -55,6 +57,7 @@ impl Plan {
             warmup: Duration::ZERO,
             spread: None,
             audits: false,
+            output_retention: None,
         }
     }
 
@@ -151,6 +154,10 @@ impl Trial {
                 })?);
             }
             trial.others.push(trial.spawn("judge", move |shared| judge::run(shared, &inbox))?);
+        }
+        if let Some(retention) = trial.shared.plan.output_retention {
+            let review = move |shared: &Shared| history::review(shared, &directory, retention / 2);
+            trial.others.push(trial.spawn("review", review)?);
         }
         for sender in senders {
             trial.senders.push(trial.spawn(sender.stream().name(), move |it| sender.run(it))?);
