@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import re
 import shutil
 import signal
 import time
@@ -128,24 +127,15 @@ class Faults:
         """Damages bytes that are in use, in some of a node's files, and then has it restart."""
         with self.cluster.dead(self.rotting) if self.random.random() < 0.5 else contextlib.nullcontext():
             files = sorted(path for path in (self.cluster.folder / self.rotting).rglob("*") if path.is_file())
-            damaged = self.random.sample(files, min(3, len(files)))
-            for path in damaged:
+            for path in self.random.sample(files, min(3, len(files))):
                 with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
                     used = file.read().rstrip(b"\0")
                     for at in self.random.sample(range(len(used)), min(len(used), self.random.choice([1, 20]))):
                         file.seek(at)
                         file.write(bytes([used[at] ^ 1 << self.random.randrange(8)]))
         self._linger(2)
-        log = self.cluster.folder / f"{self.rotting}.log"
         with self.cluster.dead(self.rotting):
-            start = log.stat().st_size
-        if sum(path.suffix == ".manifest" for path in damaged) == 2:
-            # With no manifest left, the folder could be anyone's. The node may then ask for it to be moved away.
-            said = wait_for("the node to start", lambda: re.search(b"has started|Move the folder away", log.read_bytes()[start:]))
-            if said[0] != b"has started":
-                print("the node asked for its folder to be moved away", flush=True)
-                with self.cluster.dead(self.rotting):
-                    self._replace(self.rotting)
+            pass
 
     def no_majority(self):
         """Leaves one node."""

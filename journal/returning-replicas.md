@@ -39,3 +39,24 @@ The [simulator](simulator.md) then broke this rule in three ways that lost data,
 cover any group that the shard's holders could form; a peer that is itself returning counts only once all have answered; and
 vouching ends the wait for silent peers, but does not overrule those that spoke. So a group of five, like one of three, needs an
 operator when one replica is gone and a majority has not stayed up.
+
+## A folder that cannot say what it has lost
+
+With both manifests damaged, a node used to refuse to start and ask for its folder to be moved away. The audit met that with three
+damaged files, and the *audit* was changed to play the operator. That was the wrong thing to change. It was also bad advice: a folder
+that is moved away looks wiped, and two wiped replicas of three follow the third without a word, however far behind it is.
+
+1. **Delete everything and rejoin.** Simple, with the same flaw, and two flipped bits would destroy a cluster of one node.
+2. **Rebuild the manifest from the segments and tables.** Checkpoints are only in the manifest, so the shards' state is gone anyway.
+3. **Set the files aside, and leave a note that anything may be lost.** This is built (`store/remains.rs`).
+
+While the note is there, every replica of the node counts its log as having reached beyond every other. That is the existing rule for
+damage with no upper bound: it lets go only if most voters are undamaged. The note is for the node and not for a shard, because the node no
+longer knows which shards it held. The files go as soon as every replica has heard from an undamaged majority, which is before the copying
+needs their room. The note goes when the copies are synced. A store whose manifest is whole, but whose last writes and roll calls are
+all damaged, leaves the same note and keeps its files in use.
+
+Two things had to change with it. A replica whose loss is not made up for now polls again, or it would not notice that a damaged peer has
+healed or been vouched for. And only damaged *voters* count against it, or a damaged voter and a damaged learner would wait for each other.
+
+The folder no longer says which cluster it is of, so this happens only when `--create` or `--join` has told the node.

@@ -69,7 +69,8 @@ clean sweep shows that what is left is rare, not that nothing is.
   freely, which hid the spare's bug until a scenario met it. It now vouches only for shards that have no leader.
 - It stopped restarting nodes the moment that all looked well, and left one down that exited just then (seeds 3917 and 8855).
   The recovery now has to last.
-- A lying fsync seldom got as far as the durability checker: the store notices and refuses to start. That test is scripted.
+- A lying fsync seldom got as far as the durability checker: the store notices and refuses to start. That test was scripted
+  for a while. Now that such a node starts by itself, the random test is back, and finds the loss like the others.
 
 ## Would it notice?
 

@@ -40,6 +40,7 @@ fn trouble(replica: &ReplicaStatus) -> Option<&'static str> {
     match replica.role {
         Role::Returning => Some("waiting for its peers"),
         Role::CatchingUp => Some("catching up"),
+        Role::Stranded => Some("damaged, as are most of its peers"),
         _ if replica.damaged > 0 => Some("repairing damage"),
         _ => replica.leader.is_none().then_some("no leader"),
     }

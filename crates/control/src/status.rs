@@ -328,6 +328,14 @@ impl Survey {
                      was neither wiped nor restored from a backup, run `tagline node vouch {id}`"
                 )
             }));
+            let stranded = node.replicas.iter().filter(|it| it.role == log::Role::Stranded);
+            warnings.extend(stranded.map(|ReplicaStatus { shard, .. }| {
+                format!(
+                    "shard {shard} has stopped: node {id}'s disk is damaged, and too few others are \
+                     sound to tell whether acknowledged records are lost. To go on with what is left, \
+                     and delete what node {id} could not read, run `tagline node vouch {id}`"
+                )
+            }));
             if node.disk_full {
                 warnings.push(format!(
                     "node {id}'s disk is full, so producers are refused: shorten retention, or let \

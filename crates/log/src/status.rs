@@ -58,6 +58,9 @@ pub enum Role {
     Follower,
     /// It takes appends.
     Leader,
+    /// Damage has taken entries that it may have acknowledged, and too many of its peers are damaged
+    /// too for anyone to tell. It backs no leader until an operator vouches.
+    Stranded,
 }
 
 /// Running totals, kept as replicated state.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use tagline_log::store::{DiskSnapshot, OpenError};
+use tagline_log::store::{DiskSnapshot, FileName, OpenError};
 use tagline_log::{NodeId, ShardId, StartError};
 
 use crate::audit::expect;
@@ -24,7 +24,7 @@ const VOUCH_AFTER: Duration = ms(4000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 16] = [
+const FAULTS: [(Fault, u32); 17] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -36,6 +36,7 @@ const FAULTS: [(Fault, u32); 16] = [
     (Nemesis::fill_disk, 2),
     (Nemesis::fail_sync, 2),
     (Nemesis::flip_bits, 2),
+    (Nemesis::ruin_manifests, 1),
     (Nemesis::wipe, 3),
     (Nemesis::back_up, 4),
     (Nemesis::roll_back, 4),
@@ -162,14 +163,9 @@ impl Nemesis {
     }
 
     fn restart(&mut self, world: &mut World, node: NodeId) {
-        let is_rotten = self.operator.harmed.get(&node) == Some(&Harm::Rotten);
         let is_full = |(_, it): &(_, Relief)| matches!(it, Relief::MakeRoom(full) if *full == node);
         match world.start(node) {
             Ok(()) => {}
-            Err(StartError::Store(OpenError::Damaged { .. })) if is_rotten => {
-                world.mark(node, "too damaged to start", "");
-                self.wipe(world, node);
-            }
             Err(StartError::Store(OpenError::Io { .. })) if self.reliefs.iter().any(is_full) => {
                 world.mark(node, "too full to start", "");
             }
@@ -289,6 +285,17 @@ impl Nemesis {
             for _ in 0..world.rng.random_range(1..4) {
                 let file = world.disk(node).flip_bit();
                 world.mark(node, "fault: bit flipped", format_args!("{file:?}"));
+            }
+        }
+    }
+
+    fn ruin_manifests(&mut self, world: &mut World, node: NodeId) {
+        if self.may_harm(world, node, Harm::Rotten) {
+            self.crash(world, node);
+            world.mark(node, "fault: both manifests damaged", "");
+            for copy in [0, 1].map(FileName::Manifest) {
+                let offset = world.rng.random_range(0..40);
+                world.disk(node).flip_bit_at(copy, offset);
             }
         }
     }

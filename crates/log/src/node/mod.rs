@@ -25,7 +25,9 @@ pub use tuning::Tuning;
 
 use crate::protocol::{RequestId, Response};
 use crate::replica::{Errand, Replica};
-use crate::store::{self, Disk, Done, Event, Identity, Job, Space, Store, StoreConfig};
+use crate::store::{
+    Disk, Done, Event, Identity, Job, LogEnd, OpenError, Space, Store, StoreConfig,
+};
 use crate::{NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
 
 /// What a node needs besides its disk.
@@ -80,7 +82,7 @@ pub enum Output {
 pub enum StartError {
     /// Its data folder is unusable.
     #[error(transparent)]
-    Store(#[from] store::OpenError),
+    Store(#[from] OpenError),
     /// It knows of no cluster.
     #[error("the data folder belongs to no cluster yet; create a cluster or join one")]
     NoTopology,
@@ -103,7 +105,14 @@ impl Node {
         seed: u64,
         now: Now,
     ) -> Result<Self, StartError> {
-        let (store, mut recovered) = Store::open(disk, &config.identity, config.store)?;
+        let open = || Store::open(disk.clone(), &config.identity, config.store.clone());
+        let (store, mut recovered) = match open() {
+            // Without a topology, nobody has confirmed which cluster this node is of.
+            Err(OpenError::Damaged { .. }) if config.topology.is_some() => {
+                Store::set_aside(&*disk, &config.store).and_then(|()| open())
+            }
+            opened => opened,
+        }?;
         let stored = recovered.topology.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let known = config.topology.into_iter().chain(stored);
         let topology =
@@ -183,6 +192,22 @@ impl Node {
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
         cx.store.handle_tick(cx.now.monotonic);
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
+        if cx.store.has_lost_track() && !self.replicas.is_empty() {
+            self.make_up_for_loss();
+        }
+    }
+
+    /// A replica hears of its peers' logs only once the node has their topology. So when all have
+    /// heard, there is no other shard that the disk may have held.
+    fn make_up_for_loss(&mut self) {
+        match self.replicas.values().filter_map(Replica::lost).max() {
+            Some(LogEnd::MAX) => {}
+            Some(_) => self.context.store.discard_remains(),
+            None => {
+                tracing::info!("all that the damaged folder may have lost is made up for");
+                self.context.store.regain_track();
+            }
+        }
     }
 
     /// Takes in the result of an [`Output::Job`].

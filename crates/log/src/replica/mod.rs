@@ -86,12 +86,13 @@ impl Replica {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
 
+        let lost = if cx.store.has_lost_track() { Some(LogEnd::MAX) } else { disk.lost_through };
         let life = Life(cx.rng.random());
         let mut replica = Self {
             shard,
             life,
             lives: BTreeMap::new(),
-            standing: Standing::new(cx.me, disk.lost_through),
+            standing: Standing::new(cx.me, lost),
             raft,
             election_ticks: election::draw_timeout(cx),
             patience: Patience::default(),
@@ -155,11 +156,17 @@ impl Replica {
         self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.applied.term)
     }
 
+    /// How far its log may have reached before it was damaged, until that is made up for.
+    pub fn lost(&self) -> Option<LogEnd> {
+        self.standing.lost
+    }
+
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
             _ if !self.standing.is_cleared() => Role::Returning,
             StateRole::Leader => Role::Leader,
+            _ if self.standing.is_stranded() && self.leader().is_none() => Role::Stranded,
             _ if self.is_caught_up() => Role::Follower,
             _ => Role::CatchingUp,
         };

@@ -4,7 +4,7 @@ use super::Replica;
 use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
-use crate::store::{Event, Ticket};
+use crate::store::{Event, LogEnd, Ticket};
 use crate::{Answer, NodeId, Query, Refusal, Stamp, Tag};
 
 /// Why the store was asked to read.
@@ -87,7 +87,8 @@ impl Replica {
     ) {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
         let has_all = self.standing.is_cleared() && self.state.last_stamp >= through;
-        if !has_all || cx.replay_allowance_bytes <= 0 {
+        // The copier would have to apply as much as this replica has lost, which may be endless.
+        if !has_all || self.lost() == Some(LogEnd::MAX) || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         tags.iter_mut()

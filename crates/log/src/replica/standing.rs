@@ -5,6 +5,9 @@
 //! to cover every majority that it may have been in. From then on it treats their highest term as
 //! voted in, and backs no log, not even its own, that is behind the best one reported.
 //! An empty disk is only a very old one.
+//!
+//! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
+//! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +33,8 @@ pub(super) struct Standing {
     pub is_vouched: bool,
     /// The best log reported.
     reported: LogEnd,
-    /// The newest entry known to have been lost to damage on this disk.
+    /// The newest entry known to have been lost to damage on this disk. It is
+    /// [`LogEnd::MAX`] if that could be any.
     pub lost: Option<LogEnd>,
     /// The last term in which an earlier life may have voted.
     pub abstain_through: u64,
@@ -60,6 +64,11 @@ impl Standing {
     /// A log that reaches this has every committed entry that this replica ever acknowledged.
     pub fn floor(&self) -> LogEnd {
         self.reported.max(self.lost.unwrap_or_default())
+    }
+
+    /// Whether it has lost entries that may have been committed, and that no peer reported.
+    pub fn is_stranded(&self) -> bool {
+        self.lost > Some(self.reported)
     }
 
     pub fn poll(&self) -> &Poll {
@@ -92,7 +101,7 @@ impl Standing {
 
     pub fn handle_tick(&mut self, own: LogEnd) {
         self.poll.age_ticks = self.poll.age_ticks.saturating_add(1);
-        if !self.poll.is_open && own < self.reported && self.poll.age_ticks >= REPOLL_TICKS {
+        if !self.poll.is_open && own < self.floor() && self.poll.age_ticks >= REPOLL_TICKS {
             self.poll_again(0);
         }
     }
@@ -125,7 +134,8 @@ impl Standing {
         // A silent peer may be a candidate that holds our vote. It cannot be more than one term
         // ahead of a majority: see `Replica::step`.
         let may_have_voted = !is_unanimous && !self.is_vouched && voters.contains(&self.me);
-        let damaged = 1 + reports.clone().filter(|report| report.has_lost).count();
+        let is_damaged = |it: &&NodeId| self.poll.reports.get(it).is_some_and(|it| it.has_lost);
+        let damaged = 1 + voters.iter().filter(is_damaged).count();
         let is_outnumbered = 2 * damaged < voters.len();
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
         // What no undamaged peer has was never committed, and nobody could bring it back.

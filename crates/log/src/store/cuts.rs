@@ -258,7 +258,7 @@ impl Store {
         needed.extend(filing.chain(&self.upkeep.rewrite).map(|rewrite| rewrite.file()));
         needed.extend(cuts.cutting.iter().flat_map(|it| &it.table).map(|table| table.file()));
         let is_needed = |file| match file {
-            FileName::Manifest(_) => true,
+            FileName::LossNote | FileName::Aside(..) | FileName::Manifest(_) => true,
             FileName::Segment(number) if number >= cut.at.segment => true,
             file => needed.contains(&file),
         };

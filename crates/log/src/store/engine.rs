@@ -15,6 +15,7 @@ use super::item::Item;
 use super::job::{Outcome, Setback, Work};
 use super::page::Pages;
 use super::reads::Reads;
+use super::remains::Track;
 use super::replay::{self, Opened};
 use super::shard::{Gap, Shards};
 use super::shelf::Shelf;
@@ -60,6 +61,7 @@ pub struct Store {
     pub(super) reads: Reads,
     pub(super) cuts: Cuts,
     pub(super) upkeep: Upkeep,
+    pub(super) track: Track,
     pub(super) events: VecDeque<Event>,
     /// The time since the first tick.
     pub(super) now: Duration,
@@ -84,6 +86,7 @@ impl Store {
             .iter()
             .flat_map(|(&id, it)| it.gaps.iter().map(move |gap| gap.report(id)));
         let mut store = Self {
+            track: if files.contains_key(&FileName::LossNote) { Track::Lost } else { Track::Kept },
             cuts: Cuts::new(&manifest, weaker_copy),
             upkeep: Upkeep::new(last_table.unwrap_or(0)),
             stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
@@ -269,6 +272,7 @@ impl Store {
         self.reads.wake(self.stream.synced);
         self.tick_upkeep(elapsed);
         self.tick_cuts();
+        self.tick_track();
     }
 
     /// The next work to do. Call it until there is none, after anything else was called.

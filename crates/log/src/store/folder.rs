@@ -149,6 +149,11 @@ impl Folder {
         self.doomed.insert(file);
     }
 
+    /// Gives up every file that `is_doomed` picks.
+    pub fn doom_all(&mut self, is_doomed: impl Fn(FileName) -> bool) {
+        self.doomed.extend(self.lengths.keys().filter(|&&file| is_doomed(file)));
+    }
+
     pub fn next_doomed(&self) -> Option<FileName> {
         self.doomed.first().copied()
     }

@@ -48,6 +48,11 @@ pub struct LogEnd {
     pub index: u64,
 }
 
+impl LogEnd {
+    /// Beyond every log.
+    pub const MAX: Self = Self { term: u64::MAX, index: u64::MAX };
+}
+
 /// A shard's state after some entry, which makes the entries up to there unnecessary.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -206,16 +211,15 @@ pub enum OpenError {
         /// Its format.
         version: u32,
     },
-    /// So much is damaged that the store cannot tell what was lost.
+    /// Neither manifest can be read, so the folder says neither whose it is nor what it holds.
+    /// [`Store::set_aside`](super::Store::set_aside) gets past that.
     #[error(
-        "{folder} is damaged: {reason}. Move the folder away and start the node again; \
-         it will rejoin empty and copy its shards from its peers"
+        "{folder} is damaged, and no longer says which cluster it is of. Start the node with \
+         --join or --create; it will copy its shards from its peers"
     )]
     Damaged {
         /// The folder.
         folder: String,
-        /// What is wrong.
-        reason: &'static str,
     },
     /// The operating system refused.
     #[error("cannot use {folder}: {error}")]

@@ -11,6 +11,7 @@ use super::manifest::Manifest;
 use super::page::Pages;
 use super::query::QueryError;
 use super::reads::{Query, Reply};
+use super::remains;
 use super::rewrite::Rewrite;
 use super::scrub::Stretch;
 use super::shard::Trims;
@@ -148,6 +149,7 @@ impl Chore {
             Self::Save { manifest, weaker_copy, len } => {
                 *len = manifest.save(&*pages.disk, weaker_copy)?
             }
+            Self::Remove(FileName::LossNote) => remains::remove_note(&*pages.disk)?,
             Self::Remove(file) => pages.disk.remove(*file)?,
             Self::Survey(survey) => {
                 for (table, live) in &mut survey.tables {

@@ -104,6 +104,11 @@ impl Manifest {
         Self { generation: 0, identity, page_bytes, cut, extents, tables, trims, gaps, witness }
     }
 
+    /// The length of the shortest copy.
+    pub fn least_bytes(page_bytes: u32) -> usize {
+        PADDING_PAGES * page_bytes as usize
+    }
+
     pub fn load(disk: &dyn Disk, copy: u32, len: u64) -> io::Result<Copy> {
         let mut bytes = vec![0; len as usize];
         disk.read(FileName::Manifest(copy), 0, &mut bytes)?;
@@ -137,7 +142,7 @@ impl Manifest {
         fields.put_u32_le(FORMAT);
         fields.put_u32_le(body_len);
         sum.put_u32_le(checksum(covered));
-        bytes.resize(bytes.len().next_multiple_of(PADDING_PAGES * self.page_bytes as usize), 0);
+        bytes.resize(bytes.len().next_multiple_of(Self::least_bytes(self.page_bytes)), 0);
         for _ in 0..2 {
             disk.write(FileName::Manifest(*weaker), 0, &bytes)?;
             synced(disk.sync(FileName::Manifest(*weaker)))?;

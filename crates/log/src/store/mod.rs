@@ -30,6 +30,7 @@ mod manifest;
 mod page;
 mod query;
 mod reads;
+mod remains;
 mod replay;
 mod rewrite;
 mod scrub;
@@ -41,7 +42,7 @@ mod tail;
 mod upkeep;
 
 pub use config::StoreConfig;
-pub use disk::{Disk, DiskSnapshot, FileDisk, FileName, MemoryDisk};
+pub use disk::{Disk, DiskSnapshot, FileDisk, FileKind, FileName, MemoryDisk};
 pub use engine::Store;
 pub use interface::*;
 pub use job::{Done, Job, Lane};

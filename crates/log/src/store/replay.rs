@@ -2,7 +2,8 @@
 //!
 //! The state that results is always one that the node really had. A torn last batch is left out.
 //! If an earlier one is damaged, the state is that before the damage, except that ballots are
-//! current and every shard that had come further is told how far.
+//! current and every shard that had come further is told how far. If even that is not
+//! known, the store has [lost track](super::remains).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,6 +13,7 @@ use super::frame::{self, Head, Label, Witness};
 use super::job::Setback;
 use super::manifest::{Copy, Manifest};
 use super::page::{Pages, Place};
+use super::remains;
 use super::shard::{RaftLog, Shards};
 use super::stream::Boundary;
 use super::{Disk, Entry, FileName, Identity, OpenError, Recovered, RecoveredShard, StoreConfig};
@@ -37,7 +39,7 @@ pub(super) struct Opened {
 enum Refusal {
     Foreign(Identity),
     Newer(u32),
-    Damaged(&'static str),
+    Damaged,
     Io(io::Error),
 }
 
@@ -56,7 +58,7 @@ pub(super) fn open(
     recover(disk, identity, config).map_err(|refusal| match refusal {
         Refusal::Foreign(owner) => OpenError::Foreign { folder, owner },
         Refusal::Newer(version) => OpenError::NewerFormat { folder, version },
-        Refusal::Damaged(reason) => OpenError::Damaged { folder, reason },
+        Refusal::Damaged => OpenError::Damaged { folder },
         Refusal::Io(error) => OpenError::Io { folder, error },
     })
 }
@@ -67,7 +69,7 @@ fn recover(
     config: &StoreConfig,
 ) -> Result<Opened, Refusal> {
     let (mut manifest, weaker_copy) = load_or_format(&*disk, identity, config)?;
-    let (files, free_bytes) = (disk.list()?, disk.free_bytes()?);
+    let (mut files, free_bytes) = (disk.list()?, disk.free_bytes()?);
     let pages = Pages { disk, page_bytes: manifest.page_bytes };
     let from = manifest.cut.at;
     let mut replay = Replay {
@@ -87,7 +89,11 @@ fn recover(
         replay.scan(&pages, file, first, (len / u64::from(pages.page_bytes)) as u32)?;
     }
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
-    let mut shards = replay.finish()?;
+    if replay.has_lost_track() {
+        remains::leave_note(&*pages.disk)?;
+        files.insert(FileName::LossNote, 0);
+    }
+    let mut shards = replay.finish();
 
     let mut recovered = Recovered { topology: shards.topology.clone(), shards: BTreeMap::new() };
     for (&id, shard) in &mut shards.present {
@@ -117,12 +123,12 @@ fn load_or_format(
             return Err(Refusal::Foreign(found.identity));
         }
         Some(found) => found,
-        None if files.keys().all(|file| matches!(file, FileName::Manifest(_))) => {
+        None if !files.keys().any(|it| matches!(it, FileName::Segment(_) | FileName::Table(_))) => {
             let first = Manifest::first(identity.clone(), config.page_bytes);
             first.save(disk, &mut 0).map_err(Setback::into_error)?;
             (first, 0)
         }
-        None => return Err(Refusal::Damaged("neither copy of its manifest can be read")),
+        None => return Err(Refusal::Damaged),
     };
     for copy in [0, 1].map(FileName::Manifest) {
         disk.write(copy, 0, &[])?;
@@ -231,14 +237,16 @@ impl Replay<'_> {
         }
     }
 
-    fn finish(mut self) -> Result<Shards, Refusal> {
-        if self.newest_batch <= self.next_batch {
+    /// Whether synced writes are lost, along with the record of them.
+    fn has_lost_track(&self) -> bool {
+        self.next_batch.max(self.witness.next_batch) < self.newest_batch
+    }
+
+    fn finish(mut self) -> Shards {
+        if self.newest_batch <= self.next_batch || self.witness.next_batch < self.next_batch {
             *self.witness =
                 Witness { next_batch: self.next_batch, standings: self.shards.standings() };
-            return Ok(self.shards);
-        }
-        if self.witness.next_batch < self.newest_batch {
-            return Err(Refusal::Damaged("synced writes are lost, along with the record of them"));
+            return self.shards;
         }
         let standings = &self.witness.standings;
         tracing::warn!(
@@ -254,6 +262,6 @@ impl Replay<'_> {
             log.ballot = standing.ballot;
             log.note_loss(standing.end);
         }
-        Ok(self.shards)
+        self.shards
     }
 }

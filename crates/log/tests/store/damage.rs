@@ -133,5 +133,80 @@ fn either_copy_of_the_manifest_is_enough_and_with_neither_the_error_says_what_to
     disk.flip_bit_at(FileName::Manifest(0), 30);
     disk.flip_bit_at(FileName::Manifest(1), 30);
     let error = Store::open(Arc::new(disk), &identity(), StoreConfig::tiny()).err().unwrap();
-    assert!(error.to_string().contains("Move the folder away"), "{error}");
+    assert!(error.to_string().contains("Start the node with --join"), "{error}");
+}
+
+fn without_manifests(seed: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new(seed);
+    hundred_slices(&disk);
+    (0..2).for_each(|copy| disk.flip_bit_at(FileName::Manifest(copy), 30));
+    disk
+}
+
+fn bytes_aside(disk: &MemoryDisk) -> u64 {
+    let files = disk.list().unwrap().into_iter();
+    files.filter(|(file, _)| matches!(file, FileName::Aside(..))).map(|(_, len)| len).sum()
+}
+
+#[test]
+fn a_folder_that_is_set_aside_keeps_its_files_and_its_doubt_until_told_otherwise() {
+    let disk = without_manifests(0);
+    let before = disk.used_bytes();
+    Store::set_aside(&disk, &StoreConfig::tiny()).unwrap();
+    let (mut rig, slices) = hundred_slices(&disk);
+    assert!(rig.store.has_lost_track() && rig.recovered.shards.is_empty());
+    assert_eq!(bytes_aside(&disk), before);
+
+    rig.store.discard_remains();
+    rig.settle();
+    assert_eq!(bytes_aside(&disk), 0);
+    disk.crash();
+    let mut rig = Rig::on(&disk);
+    assert!(rig.store.has_lost_track());
+
+    rig.store.regain_track();
+    rig.settle();
+    disk.crash();
+    let mut rig = Rig::on(&disk);
+    assert!(!rig.store.has_lost_track());
+    assert_eq!(rig.read(tag(0), 0).unwrap(), slices);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_setting_aside_does_not_make_the_folder_look_new() {
+    for steps in 0..60 {
+        let (disk, config) = (without_manifests(steps), StoreConfig::tiny());
+        let open = || Store::open(Arc::new(disk.clone()), &identity(), config.clone());
+        let recover = || open().or_else(|_| Store::set_aside(&disk, &config).and_then(|()| open()));
+        disk.fail_after(steps);
+        drop(recover());
+        disk.crash();
+        assert!(recover().unwrap().0.has_lost_track(), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_damaged_folder_on_a_full_disk_gives_up_just_enough_to_start() {
+    let disk = without_manifests(0);
+    let before = disk.used_bytes();
+    disk.set_capacity(before);
+    Store::set_aside(&disk, &StoreConfig::tiny()).unwrap();
+    assert!(Rig::on(&disk).store.has_lost_track());
+    assert!(bytes_aside(&disk) > before / 2);
+}
+
+#[test]
+fn with_every_record_of_lost_writes_damaged_too_the_store_keeps_the_prefix_and_its_doubt() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    for (index, text) in (1..).zip(["one", "two", "three"]) {
+        rig.store.append(SHARD, vec![entry(1, index, text)]);
+        rig.drain();
+    }
+    ["two", "three"].into_iter().for_each(|text| damage(&disk, text));
+    for _ in 0..2 {
+        let rig = Rig::on(&disk);
+        assert!(rig.store.has_lost_track());
+        assert_eq!(rig.recovered.shards[&SHARD].entries, [entry(1, 1, "one")]);
+    }
 }

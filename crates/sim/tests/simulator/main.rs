@@ -3,6 +3,7 @@
 mod holes;
 mod planted;
 mod returning;
+mod ruined;
 mod sample;
 mod sluggish;
 mod stage;

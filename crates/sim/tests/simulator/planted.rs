@@ -1,6 +1,5 @@
 //! Each checker finds a bug that was planted for it.
 
-use tagline_log::store::MemoryDisk;
 use tagline_sim::{Bug, Promise, Shape, Stop, Subject, Trial};
 
 use crate::stage::{HOME, ORDERS, Stage};
@@ -16,6 +15,11 @@ fn is_found(bug: Bug, promise: Promise) {
 
 #[test]
 fn a_lying_fsync_loses_what_was_acknowledged() {
+    is_found(Bug::LyingFsync, Promise::Durability);
+}
+
+#[test]
+fn so_does_vouching_for_disks_that_have_noticed_the_lie() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(Bug::LyingFsync));
     let writer = stage.writer(HOME);
     for _ in 0..10 {
@@ -24,9 +28,7 @@ fn a_lying_fsync_loses_what_was_acknowledged() {
     stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
     // The nodes notice that synced writes are missing, so it takes an operator to get them going.
     for node in stage.nodes() {
-        if stage.start(node).is_err() {
-            stage.restart(node, MemoryDisk::wipe);
-        }
+        stage.start(node).unwrap();
         stage.vouch(node);
     }
     assert!(stage.breaches().iter().any(|breach| breach.promise == Promise::Durability));

@@ -3,9 +3,10 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 15] = [
+const LOG_BRANCHES: [&str; 16] = [
     "catching up from a snapshot",
     "slices are damaged",
+    "may have lost is made up for",
     "handing over",
     "membership changed",
     "deleting its replica",

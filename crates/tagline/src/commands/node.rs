@@ -95,7 +95,7 @@ enum Action {
     /// Let a restarted node vote although a peer that it waits for is gone for good
     ///
     /// You give your word that the node's disk was neither wiped nor restored from a backup. If
-    /// it was, records that were acknowledged can be lost.
+    /// it was, records that were acknowledged can be lost. On a damaged disk, it accepts that loss.
     Vouch {
         /// The node that is waiting
         id: u32,

@@ -94,6 +94,28 @@ async fn status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer() {
 }
 
 #[tokio::test]
+async fn status_says_that_a_damaged_majority_has_stopped_and_how_to_go_on() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    let mut commands = Vec::new();
+    for (id, node) in [2, 3].map(|id| (id, log_node(&cluster, id))) {
+        commands.push(kill(node).await);
+        for copy in 0..2 {
+            let manifest = format!("cluster/node-{id}/{copy}.manifest");
+            std::fs::write(cluster.home().join(manifest), "rot").unwrap();
+        }
+    }
+    status_when(&admin, "nobody leads", |it| it.shards.iter().all(|it| it.leader.is_none())).await;
+    for command in commands {
+        cluster.spawn(&command).unwrap();
+    }
+    let is_advice = |it: &String| it.contains("has stopped") && it.contains("node vouch 2");
+    status_when(&admin, "status says what to do", |it| it.warnings.iter().any(is_advice)).await;
+    cluster.cli().run(&["node", "vouch", "2"]).unwrap();
+    status_when(&admin, "both have caught up", is_whole).await;
+}
+
+#[tokio::test]
 async fn with_the_control_shard_down_status_answers_and_other_shards_go_on() {
     let cluster = cluster(6, &[]);
     let admin = connect(&cluster).await;

@@ -54,6 +54,26 @@ async fn however_up_ends_no_process_is_left_and_the_same_folder_resumes() {
     }
 }
 
+#[tokio::test]
+async fn up_resumes_although_both_manifests_of_a_node_are_damaged_and_the_node_heals() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(3).unwrap());
+    let mut up = Up::start(dir.path(), port);
+    up.1.run(&["log", "append", "--tag", "notes", "kept"]).unwrap();
+    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+    up.0.wait().unwrap();
+    let node = dir.path().join("node-1");
+    for copy in ["0.manifest", "1.manifest"] {
+        std::fs::write(node.join(copy), "rot").unwrap();
+    }
+
+    let up = Up::start(dir.path(), port);
+    let traces = ["loss.note", "0.manifest.aside"].map(|name| node.join(name));
+    eventually("the node has healed", async || traces.iter().all(|it| !it.exists()).then_some(()))
+        .await;
+    up.1.status().unwrap().node(Role::Log, 2).unwrap().process().pause().unwrap();
+    assert!(up.1.run(&["log", "last", "notes"]).unwrap().contains("kept"));
+}
+
 #[test]
 fn a_folder_in_use_or_of_another_shape_is_refused() {
     let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(4).unwrap());

@@ -12,6 +12,10 @@ pub use memory::{DiskSnapshot, MemoryDisk};
 /// A file of the store. A segment's or table's number is never used for other contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FileName {
+    /// Says that the folder may have lost anything.
+    LossNote,
+    /// One of the files below, from before both manifests were damaged. It is never read.
+    Aside(FileKind, u32),
     /// One of the two copies of the manifest.
     Manifest(u32),
     /// A piece of the stream of writes.
@@ -20,23 +24,51 @@ pub enum FileName {
     Table(u32),
 }
 
+/// What a file was before it was set aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileKind {
+    /// A [`FileName::Manifest`].
+    Manifest,
+    /// A [`FileName::Segment`].
+    Segment,
+    /// A [`FileName::Table`].
+    Table,
+}
+
 impl FileName {
     pub(super) fn number(self) -> u32 {
-        let (Self::Manifest(number) | Self::Segment(number) | Self::Table(number)) = self;
-        number
+        match self {
+            Self::LossNote => 0,
+            Self::Aside(_, it) | Self::Manifest(it) | Self::Segment(it) | Self::Table(it) => it,
+        }
+    }
+
+    /// Its name once it is set aside, if it can be.
+    pub(super) fn aside(self) -> Option<Self> {
+        match self {
+            Self::LossNote | Self::Aside(..) => None,
+            Self::Manifest(number) => Some(Self::Aside(FileKind::Manifest, number)),
+            Self::Segment(number) => Some(Self::Aside(FileKind::Segment, number)),
+            Self::Table(number) => Some(Self::Aside(FileKind::Table, number)),
+        }
     }
 
     fn parse(text: &str) -> Option<Self> {
-        let number = text.split_once('.')?.0.parse().ok()?;
-        [Self::Manifest(number), Self::Segment(number), Self::Table(number)]
-            .into_iter()
+        let number = text.split_once('.')?.0.parse().unwrap_or(0);
+        let names = [Self::Manifest(number), Self::Segment(number), Self::Table(number)];
+        (names.into_iter().chain(names.into_iter().filter_map(Self::aside)))
+            .chain([Self::LossNote])
             .find(|name| name.to_string() == text)
     }
 }
 
 impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
+        match *self {
+            Self::LossNote => write!(f, "loss.note"),
+            Self::Aside(FileKind::Manifest, it) => write!(f, "{}.aside", Self::Manifest(it)),
+            Self::Aside(FileKind::Segment, it) => write!(f, "{}.aside", Self::Segment(it)),
+            Self::Aside(FileKind::Table, it) => write!(f, "{}.aside", Self::Table(it)),
             Self::Manifest(number) => write!(f, "{number}.manifest"),
             Self::Segment(number) => write!(f, "{number:010}.segment"),
             Self::Table(number) => write!(f, "{number:010}.table"),

@@ -29,6 +29,11 @@ impl Run {
                 self.disk.fail_after(self.random.random_range(0..20));
             }
             match open(&self.disk) {
+                Ok((store, _)) if store.has_lost_track() => {
+                    assert!(self.flips > 0, "a sound disk has lost track");
+                    self.disk.wipe();
+                    possible = vec![Written::default()];
+                }
                 Ok(opened) => break opened,
                 Err(OpenError::Io { .. }) => self.disk.set_capacity(1 << 40),
                 Err(OpenError::Damaged { .. }) if self.flips > 0 => {

@@ -1,0 +1,82 @@
+//! A folder so damaged that the store cannot tell what it has lost.
+//!
+//! The store goes on with what it can read, which may be nothing, and leaves a note in the folder.
+//! While the note is there, it says that it may have lost anything, even across restarts. Files that
+//! it could not read are set aside under other names until its owner has found their contents elsewhere.
+
+use std::io;
+
+use super::job::{Setback, synced};
+use super::manifest::Manifest;
+use super::{Disk, FileName, OpenError, Store, StoreConfig, WriteMark};
+
+/// Whether the store knows how far each of its logs once reached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Track {
+    Kept,
+    Lost,
+    /// The note goes once this is synced.
+    Regained(WriteMark),
+}
+
+/// The note is an empty file, so it needs no room and no flipped bit can harm it.
+pub(super) fn leave_note(disk: &dyn Disk) -> io::Result<()> {
+    tracing::error!(folder = disk.location(), "the folder is damaged, and may have lost anything");
+    disk.write(FileName::LossNote, 0, &[])?;
+    disk.sync(FileName::LossNote)?;
+    disk.sync_names()
+}
+
+/// A note that came back after a power cut would count a sound disk as damaged.
+pub(super) fn remove_note(disk: &dyn Disk) -> Result<(), Setback> {
+    disk.remove(FileName::LossNote)?;
+    synced(disk.sync_names())
+}
+
+fn set_aside(disk: &dyn Disk, room_bytes: u64) -> io::Result<()> {
+    leave_note(disk)?;
+    let files = disk.list()?;
+    for (file, aside) in files.keys().filter_map(|&file| Some((file, file.aside()?))) {
+        // What an earlier loss left is worth more than the little that came after it.
+        if files.contains_key(&aside) { disk.remove(file) } else { disk.rename(file, aside) }?;
+    }
+    disk.sync_names()?;
+    for file in disk.list()?.into_keys().rev().filter(|file| matches!(file, FileName::Aside(..))) {
+        if disk.free_bytes()? < room_bytes {
+            disk.remove(file)?;
+        }
+    }
+    Ok(())
+}
+
+impl Store {
+    /// Makes a folder that is [`OpenError::Damaged`] fit to be opened, as an empty store that has
+    /// [lost track](Store::has_lost_track). It deletes files only if the disk has no room at all.
+    pub fn set_aside(disk: &dyn Disk, config: &StoreConfig) -> Result<(), OpenError> {
+        set_aside(disk, 2 * Manifest::least_bytes(config.page_bytes) as u64)
+            .map_err(|error| OpenError::Io { folder: disk.location(), error })
+    }
+
+    /// Whether any write to any shard, even one that is absent here, may be lost without a trace.
+    pub fn has_lost_track(&self) -> bool {
+        self.track == Track::Lost
+    }
+
+    /// Deletes the files that were set aside.
+    pub fn discard_remains(&mut self) {
+        self.folder.doom_all(|file| matches!(file, FileName::Aside(..)));
+    }
+
+    /// Declares that the writes so far have made up for whatever was lost.
+    pub fn regain_track(&mut self) {
+        self.discard_remains();
+        self.track = Track::Regained(self.written());
+    }
+
+    pub(super) fn tick_track(&mut self) {
+        if matches!(self.track, Track::Regained(mark) if mark <= self.synced()) {
+            self.folder.doom(FileName::LossNote);
+            self.track = Track::Kept;
+        }
+    }
+}

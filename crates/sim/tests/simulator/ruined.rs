@@ -1,0 +1,81 @@
+//! A disk that cannot tell what it has lost: alone it heals, and in a majority it stops its shard.
+
+use tagline_log::store::{Disk, FileName, MemoryDisk};
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Fate, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+fn ruin(disk: &MemoryDisk) {
+    (0..2).for_each(|copy| disk.flip_bit_at(FileName::Manifest(copy), 30));
+}
+
+fn has_remains(stage: &Stage, node: NodeId) -> bool {
+    let files = stage.disk(node).list().unwrap();
+    files.keys().any(|file| matches!(file, FileName::LossNote | FileName::Aside(..)))
+}
+
+#[test]
+fn nodes_that_lose_both_manifests_one_after_another_each_heal_and_clear_up() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    for node in stage.nodes() {
+        stage.save(writer, ORDERS);
+        stage.restart(node, ruin);
+        assert!(has_remains(&stage, node));
+        stage.wait_for("it to heal", |it| !has_remains(it, node));
+    }
+    stage.finish();
+}
+
+#[test]
+fn two_of_five_heal_together() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    NODES[..2].iter().for_each(|&node| stage.restart(node, ruin));
+    stage.finish();
+}
+
+#[test]
+fn a_ruined_majority_does_not_follow_a_laggard_even_after_another_restart() {
+    let (mut stage, [first, second, laggard, ..]) = (Stage::group(3), NODES);
+    let writer = stage.writer(HOME);
+    stage.isolate(laggard);
+    stage.save(writer, ORDERS);
+    [first, second].into_iter().for_each(|node| stage.restart(node, ruin));
+    stage.heal();
+    let record = stage.append(writer, ORDERS);
+    for _ in 0..2 {
+        stage.run_for(ms(3000));
+        assert_eq!([first, second].map(|node| stage.role(node)), [Role::Stranded; 2]);
+        assert_eq!((stage.leader(HOME), stage.fate(record)), (None, Fate::Unknown));
+        [first, second].into_iter().for_each(|node| stage.restart(node, |_| {}));
+    }
+    let aside = stage.disk(first).list().unwrap().into_keys();
+    assert!(aside.filter(|file| matches!(file, FileName::Aside(..))).count() > 2);
+}
+
+#[test]
+fn vouching_for_one_of_a_ruined_majority_goes_on_from_the_sound_replica() {
+    let (mut stage, [first, second, ..]) = (Stage::group(3), NODES);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(100));
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    [first, second].into_iter().for_each(|node| ruin(stage.disk(node)));
+    stage.nodes().for_each(|node| stage.start(node).unwrap());
+    stage.wait_for("the shard to stop", |it| it.role(first) == Role::Stranded);
+    stage.vouch(first);
+    stage.finish();
+}
+
+#[test]
+fn a_ruined_replica_without_peers_does_not_start_again_from_nothing() {
+    let mut stage = Stage::group(1);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.restart(NODES[0], ruin);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(NODES[0]), Role::Stranded);
+}
