@@ -1,12 +1,9 @@
 #!/usr/bin/env python3
 """Times the control plane from outside, on an idle billing job. See journal/liveness.md.
 
-    bench/control.py takeover   400 tasks on 8 workers: kill and pause workers and the controller
-    bench/control.py scale      1,000 workers and 64 shards: start the job, then kill a tenth
-    bench/control.py crowd      the same for the controller alone: 1,000 workers whose tasks do
-                                nothing, in ten processes
+    bench/control.py    400 tasks on 8 workers: kill and pause workers and the controller
 
-Build first: cargo build --release --bins --examples
+Build first: cargo build --release. For a thousand workers, see `tagline bench crowd`.
 
 Times end when `tagline status` shows the tasks running, so they include its polling and the
 workers' next reports.
@@ -137,33 +134,6 @@ def takeover():
             hit(f"the controller's rack, {how.name}", [n for n in now["nodes"] if n["rack"] == rack], how, now)
 
 
-def crowd():
-    with cluster("--workers 0 --log-nodes 6 --shards 64"), contextlib.ExitStack() as stack:
-        program = os.path.join(os.path.dirname(TAGLINE), "examples", "crowd")
-        with timed("1,000 workers joined"):
-            for rack in range(10):
-                line = [program, os.environ["TAGLINE_CLUSTER"], f"rack-{rack}", "100"]
-                stack.callback(subprocess.Popen(line).kill)
-            while sum(node["up"] for node in status()["nodes"]) < 1006:
-                time.sleep(0.1)
-        with timed("job start"):
-            tagline("job start billing --tasks 4000 --standbys 1")
-        time.sleep(3)
-        report_cores("idle job")
-        now = status()
-        hit("100 workers killed", [n for n in now["nodes"] if n["rack"] == "rack-0"], signal.SIGKILL, now)
-
-
-def scale():
-    with cluster("--workers 1000 --worker-threads 1 --racks 10 --log-nodes 6 --shards 64 --no-restart"):
-        with timed("job start"):
-            tagline("job start billing --tasks 1000")
-        time.sleep(3)
-        report_cores("idle job")
-        now = status()
-        hit("100 workers killed", [n for n in now["nodes"] if n["role"] == "worker"][::10], signal.SIGKILL, now)
-
-
 if __name__ == "__main__":
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
-    {"takeover": takeover, "scale": scale, "crowd": crowd}.get(sys.argv[-1], lambda: sys.exit(__doc__))()
+    takeover()

@@ -9,7 +9,7 @@ use crate::visitor::Visitor;
 use crate::{Problem, Shared};
 
 pub async fn page(_: Visitor, State(console): State<Shared>) -> Result<Metrics, Problem> {
-    let (status, mut page) = (console.own_status().await?, Metrics::default());
+    let (status, mut page) = (console.own_status().await?, Metrics::of_this_process());
     node(&mut page, &status);
     if status.replicas.iter().any(|it| it.shard == ShardId::CONTROL && it.role == Role::Leader) {
         cluster(&mut page, &console.host.admin.status().await);

@@ -8,6 +8,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use tagline_log::{Traffic, Volume};
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -45,6 +46,20 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// A page with what every process shows: its use of the network.
+    pub fn of_this_process() -> Self {
+        let Traffic { connections, sent, received } = Traffic::of_this_process();
+        let both_ways = |of: fn(Volume) -> u64| {
+            [("sent", sent), ("received", received)]
+                .map(|(way, volume)| (vec![("direction", way.into())], of(volume)))
+        };
+        let (mut page, open) = (Self::default(), [(Labels::new(), connections as f64)]);
+        page.gauge("network_connections", "Connections that speak the log's protocol", open);
+        page.counter("network_messages", "Messages on them", both_ways(|it| it.messages));
+        page.counter("network_bytes", "Bytes in those messages", both_ways(|it| it.bytes));
+        page
+    }
+
     /// Adds a metric that can go down.
     pub fn gauge(
         &mut self,

@@ -39,6 +39,20 @@ fn the_benchmark_starts_a_cluster_and_finds_every_kind_of_output_right() {
 }
 
 #[test]
+fn a_crowd_loses_a_tenth_of_its_workers_and_every_kind_of_process_is_counted() {
+    let line = words("bench crowd --json --workers 10 --seconds 1");
+    let (report, success) = report(Command::new(TAGLINE).args(line));
+
+    assert!(success, "{:#}", report["violations"]);
+    assert_eq!(report["killed"].as_array().unwrap().len(), 1);
+    for kind in ["controller", "log_node", "join"] {
+        for figure in ["connections", "messages_per_second", "bytes_per_second", "memory_bytes"] {
+            assert!(report["most"][kind][figure].as_f64() > Some(0.0), "{kind} has no {figure}");
+        }
+    }
+}
+
+#[test]
 fn the_benchmark_fails_a_job_that_keeps_other_rules() {
     let cluster = with_job("job start billing --param attribution=1m --param lateness=500ms");
     let (report, success) =

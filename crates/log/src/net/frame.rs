@@ -17,6 +17,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Semaphore;
 
+use super::traffic::{RECEIVED, SENT};
+
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
 const VERSION: u32 = 1;
@@ -103,7 +105,8 @@ impl Encoder {
     }
 
     fn seal(&mut self) {
-        let Some((start, _)) = self.open.take() else { return };
+        let Some((start, messages)) = self.open.take() else { return };
+        SENT.count_frame(messages, self.bytes.len() - start);
         let (header, body) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
@@ -185,7 +188,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         if len > 4 * SMALL_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        messages
+        messages.inspect(|it| RECEIVED.count_frame(it.len(), HEADER_BYTES + len))
     }
 
     async fn fill(&mut self, len: usize) -> io::Result<()> {

@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 
 use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket};
+use super::traffic::CONNECTIONS;
 use crate::{Credentials, NodeId, Route, Topology};
 
 /// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
@@ -154,6 +155,7 @@ impl Link {
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        CONNECTIONS.fetch_add(1, Relaxed);
         let (sender, chunks) = mpsc::unbounded_channel();
         let backlog = Arc::new(AtomicUsize::new(0));
         let task = tokio::spawn(run(Backlog { chunks, bytes: Arc::clone(&backlog) }));
@@ -187,6 +189,7 @@ impl Link {
 
 impl Drop for Link {
     fn drop(&mut self) {
+        CONNECTIONS.fetch_sub(1, Relaxed);
         self.task.abort();
     }
 }

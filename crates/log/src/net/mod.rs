@@ -12,6 +12,7 @@ mod server;
 mod socket;
 mod strangers;
 mod tls;
+mod traffic;
 mod transport;
 mod visitor;
 
@@ -23,5 +24,6 @@ pub use server::{Question, Server, ServerConfig};
 pub use socket::Socket;
 pub use strangers::{MAX_STRANGERS_PER_HOST, Stranger};
 pub use tls::*;
+pub use traffic::{Traffic, Volume};
 pub use transport::{Transport, discover};
 pub use visitor::*;

@@ -112,7 +112,7 @@ async fn readiness(State(board): State<Board>) -> Health {
 }
 
 async fn metrics(State(board): State<Board>) -> Metrics {
-    let (rows, mut page) = (board.rows(), Metrics::default());
+    let (rows, mut page) = (board.rows(), Metrics::of_this_process());
     let mut phases = BTreeMap::<Labels, f64>::new();
     for row in &rows {
         *phases.entry(vec![("name", row.job.clone()), ("phase", row.phase())]).or_default() += 1.0;

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use tagline_testbed::commands::{BenchBilling, BenchLog, BenchMarkers, BenchRecovery, Chaos, Demo};
+use tagline_testbed::commands::{
+    BenchBilling, BenchCrowd, BenchLog, BenchMarkers, BenchRecovery, Chaos, Demo,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Trial {
@@ -26,6 +28,8 @@ pub enum Bench {
     Billing(Box<BenchBilling>),
     /// How long billing takes to get over the loss of a rack or of a log node
     Recovery(Box<BenchRecovery>),
+    /// Billing on up to a thousand worker processes: what each process needs as the cluster grows
+    Crowd(BenchCrowd),
 }
 
 impl Trial {
@@ -35,6 +39,7 @@ impl Trial {
             Self::Demo(demo) => demo.run(tagline),
             Self::Chaos(chaos) => chaos.run(tagline),
             Self::Bench(Bench::Recovery(bench)) => bench.run(tagline),
+            Self::Bench(Bench::Crowd(bench)) => bench.run(tagline),
             Self::Bench(Bench::Log(bench)) => bench.run(tagline),
             Self::Bench(Bench::Markers(bench)) => bench.run(tagline),
             Self::Bench(Bench::Billing(bench)) => bench.run(tagline),

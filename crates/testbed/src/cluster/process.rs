@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::fs::getxattr;
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -61,12 +62,33 @@ impl Process {
     /// What it has used, or `None` if it is gone.
     pub fn usage(self) -> Option<Usage> {
         let stat = self.stat()?;
-        let number = |field: usize| stat[field].parse::<u64>().ok();
-        let ticks = number(USER_TICKS)? + number(SYSTEM_TICKS)?;
-        Some(Usage {
-            cpu: Duration::from_secs_f64(ticks as f64 / clock_ticks_per_second() as f64),
-            resident_bytes: number(RESIDENT_PAGES)? * page_size() as u64,
-        })
+        let resident_pages: u64 = stat[RESIDENT_PAGES].parse().ok()?;
+        Some(Usage { cpu: cpu(&stat)?, resident_bytes: resident_pages * page_size() as u64 })
+    }
+
+    /// The time that its first thread has used.
+    pub fn main_thread_cpu(self) -> Option<Duration> {
+        cpu(&stat(&format!("/proc/{0}/task/{0}/stat", self.pid))?)
+    }
+
+    /// Its resident memory without the program's file, which all processes share.
+    pub fn private_bytes(self) -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid))?;
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
+        let kib = line.and_then(|it| it.trim_end_matches("kB").trim().parse::<u64>().ok());
+        Ok(kib.context("the kernel does not report private memory")? << 10)
+    }
+
+    /// How many TCP connections it has open, if it listens on one port.
+    pub fn connections(self) -> Result<usize> {
+        let is_connected = |file: &fs::DirEntry| {
+            let mut protocol = [0; 16];
+            let name = getxattr(file.path(), "system.sockprotoname", &mut protocol);
+            name.is_ok() && protocol.starts_with(b"TCP")
+        };
+        let files = fs::read_dir(format!("/proc/{}/fd", self.pid))?;
+        // One of them listens.
+        Ok(files.flatten().filter(is_connected).count().saturating_sub(1))
     }
 
     /// Its program and arguments.
@@ -81,12 +103,21 @@ impl Process {
         kill_process(pid, signal).with_context(|| format!("signalling process {}", self.pid))
     }
 
-    /// The fields of `/proc/PID/stat` that follow the program's name, which may hold spaces.
     fn stat(self) -> Option<Vec<String>> {
-        let line = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        let fields: Vec<_> = line.rsplit_once(") ")?.1.split(' ').map(String::from).collect();
-        (fields.len() > RESIDENT_PAGES).then_some(fields)
+        stat(&format!("/proc/{}/stat", self.pid))
     }
+}
+
+/// The fields of a `stat` file that follow the program's name, which may hold spaces.
+fn stat(path: &str) -> Option<Vec<String>> {
+    let line = fs::read_to_string(path).ok()?;
+    let fields: Vec<_> = line.rsplit_once(") ")?.1.split(' ').map(String::from).collect();
+    (fields.len() > RESIDENT_PAGES).then_some(fields)
+}
+
+fn cpu(stat: &[String]) -> Option<Duration> {
+    let ticks = stat[USER_TICKS].parse::<u64>().ok()? + stat[SYSTEM_TICKS].parse::<u64>().ok()?;
+    Some(Duration::from_secs_f64(ticks as f64 / clock_ticks_per_second() as f64))
 }
 
 const STATE: usize = 0;

@@ -5,6 +5,7 @@
 
 mod billing;
 mod chaos;
+mod crowd;
 mod demo;
 mod log;
 mod recovery;
@@ -12,6 +13,7 @@ mod setup;
 
 pub use billing::BenchBilling;
 pub use chaos::Chaos;
+pub use crowd::BenchCrowd;
 pub use demo::Demo;
 pub use log::{BenchLog, BenchMarkers};
 pub use recovery::BenchRecovery;

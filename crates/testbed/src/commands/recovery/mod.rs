@@ -55,22 +55,22 @@ impl BenchRecovery {
 }
 
 /// Processes to kill, and the tasks that they run.
-struct Crash<'a> {
+pub(super) struct Crash<'a> {
     victims: Vec<&'a Node>,
     lost: Vec<&'a Task>,
 }
 
 /// What became of a crash.
 #[derive(Serialize)]
-struct Recovery {
-    recovery_ms: f64,
+pub(super) struct Recovery {
+    pub recovery_ms: f64,
     killed: Vec<String>,
-    tasks_lost: usize,
+    pub tasks_lost: usize,
 }
 
 impl<'a> Crash<'a> {
     /// Of the workers in the last rack.
-    fn of_rack(status: &'a Status) -> Self {
+    pub fn of_rack(status: &'a Status) -> Self {
         let workers = || status.nodes_of(Role::Worker).filter(|worker| worker.up);
         let last = workers().map(|worker| &worker.rack).max();
         let victims: Vec<_> = workers().filter(|worker| Some(&worker.rack) == last).collect();
@@ -101,7 +101,7 @@ impl<'a> Crash<'a> {
 
     /// Kills the victims, and waits until every lost task has committed again. Tasks report with
     /// their worker's next beat, and the status is polled, so the time errs on the long side.
-    fn cause(&self, cli: &Cli) -> Result<Recovery> {
+    pub fn cause(&self, cli: &Cli) -> Result<Recovery> {
         for victim in &self.victims {
             // On another machine, the same pid would be a stranger.
             let words = victim.process().command_line().unwrap_or_default();
@@ -131,7 +131,7 @@ impl Recovery {
 }
 
 /// The status, once every task runs and has its standbys.
-fn when_ready(cli: &Cli, setup: &Setup) -> Result<Status> {
+pub(super) fn when_ready(cli: &Cli, setup: &Setup) -> Result<Status> {
     let is_ready =
         |task: &Task| task.is_running() && task.standbys_ready.len() >= setup.standbys as usize;
     cli.wait_until("all tasks and standbys run", PATIENCE, |status| {
