@@ -10,6 +10,7 @@ use serde_json::value::RawValue;
 use tagline_stream::Message;
 
 use crate::events::Id;
+use crate::flat;
 
 /// A field's name, and its JSON text if the object has it.
 #[derive(Clone, Copy)]
@@ -19,6 +20,7 @@ pub struct Field<'a> {
 }
 
 /// The fields with these names, of the object that is the message's value.
+#[inline(always)]
 pub fn fields<'a, const N: usize>(
     message: &Message<'a>,
     names: [&'static str; N],
@@ -26,12 +28,20 @@ pub fn fields<'a, const N: usize>(
     let value = message.value.filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
     let text = str::from_utf8(value).map_err(|_| "the value is not UTF-8")?;
     let mut fields = names.map(|name| Field { name, text: None });
+    let note = |name: &[u8], text| {
+        if let Some(at) = names.iter().position(|it| it.as_bytes() == name) {
+            fields[at].text = Some(text);
+        }
+    };
+    // The full parser sets again whatever the quick one had found before it gave up.
+    flat::read(text, note).map_or_else(|| parse(text, &mut fields), Ok).map(|()| fields)
+}
+
+fn parse<'a>(text: &'a str, fields: &mut [Field<'a>]) -> Result<(), String> {
     let mut parser = serde_json::Deserializer::from_str(text);
-    match parser.deserialize_map(Object(&mut fields)).and_then(|()| parser.end()) {
-        Ok(()) => Ok(fields),
-        // The parser's own message may quote any amount of the value.
-        Err(error) => Err(format!("not one JSON object: see column {}", error.column())),
-    }
+    let parsed = parser.deserialize_map(Object(fields)).and_then(|()| parser.end());
+    // The parser's own message may quote any amount of the value.
+    parsed.map_err(|error| format!("not one JSON object: see column {}", error.column()))
 }
 
 impl<'a> Field<'a> {
@@ -43,11 +53,13 @@ impl<'a> Field<'a> {
         self.text == Some("true")
     }
 
+    #[inline]
     pub fn number(self, max: u64) -> Result<u64, String> {
         let number = self.text()?.parse().ok().filter(|&number| number <= max);
         number.ok_or_else(|| format!("{} is not an integer from 0 to {max}", self.name))
     }
 
+    #[inline]
     pub fn id(self) -> Result<Id, String> {
         let text = self.text()?;
         let id = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {

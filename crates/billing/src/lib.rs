@@ -9,6 +9,7 @@
 //! ```
 
 mod events;
+mod flat;
 mod join;
 mod json;
 mod ledger;
