@@ -2,20 +2,26 @@
 //!
 //! It is a directory of small tables (extendible hashing). A full table splits in two, so the most
 //! that one insert ever moves is a few thousand handles, however many there are in all.
+//!
+//! A worker has far more of these than its caches hold, so a table is made of *buckets* of one
+//! cache line, and most lookups read only one. A bucket counts the handles that found it full and
+//! went on to the next. So a removal leaves no tombstone, and a sliding set is never hashed again.
 
 use std::hash::Hasher;
 
-use hashbrown::HashTable;
 use rustc_hash::FxHasher;
 
-/// What a table of 4,096 buckets holds.
-const PART_CAPACITY: usize = 3584;
-/// A table that runs out of room with fewer handles than this is only rid of its tombstones.
-const SPLIT_AT: usize = 2800;
+const BUCKET_HANDLES: usize = 12;
+/// A table grows when its buckets have this many handles on average.
+const FULL_HANDLES: usize = 10;
+/// A table of this many buckets splits instead of growing.
+const PART_BUCKETS: usize = 256;
 /// Keys that agree in this many bits are left to share one growing table.
 const MAX_DEPTH: u32 = 20;
 /// The directory uses bits that the tables do not: they take the lowest and the highest.
 const DIRECTORY_SHIFT: u32 = 24;
+/// The print of a place in a bucket that has no handle.
+const VACANT: u8 = 0;
 
 #[inline]
 pub(super) fn hash(key: &[u8]) -> u64 {
@@ -24,22 +30,102 @@ pub(super) fn hash(key: &[u8]) -> u64 {
     hasher.finish()
 }
 
+/// A byte of the hash, which spares most comparisons of keys.
+#[inline]
+fn print(hash: u64) -> u8 {
+    ((hash >> 56) as u8).max(VACANT + 1)
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    prints: [u8; BUCKET_HANDLES],
+    /// How many handles lie beyond this bucket because it was full.
+    passed: u32,
+    handles: [u32; BUCKET_HANDLES],
+}
+
+impl Bucket {
+    /// The places that have this print. All are compared at once, as the bytes of one number.
+    #[inline]
+    fn places(&self, print: u8) -> impl Iterator<Item = usize> + use<> {
+        const ONES: u128 = u128::MAX / 0xff;
+        const LOW_BITS: u128 = ONES * 0x7f;
+        let mut prints = [0; 16];
+        prints[..BUCKET_HANDLES].copy_from_slice(&self.prints);
+        let difference = u128::from_le_bytes(prints) ^ (ONES * u128::from(print));
+        let equal = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
+        let mut left = equal & ((1 << (8 * BUCKET_HANDLES)) - 1);
+        std::iter::from_fn(move || {
+            let place = (left != 0).then(|| left.trailing_zeros() as usize / 8)?;
+            left &= left - 1;
+            Some(place)
+        })
+    }
+}
+
+struct Part {
+    /// How many directory bits all of its keys share.
+    depth: u32,
+    len: u32,
+    /// Their number is a power of two.
+    buckets: Box<[Bucket]>,
+}
+
+impl Part {
+    fn new(depth: u32, buckets: usize) -> Self {
+        Self { depth, len: 0, buckets: vec![Bucket::default(); buckets].into() }
+    }
+
+    /// Every bucket once, in the order in which this hash tries them.
+    #[inline]
+    fn route(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
+        let (count, stride) = (self.buckets.len(), 2 * usize::from(print(hash)) + 1);
+        (0..count).map(move |step| (hash as usize).wrapping_add(step * stride) & (count - 1))
+    }
+
+    /// The bucket, and the place in it, of a handle that passes the test.
+    #[inline]
+    fn find(&self, hash: u64, is_it: impl Fn(u32) -> bool) -> Option<(usize, usize)> {
+        for at in self.route(hash) {
+            let bucket = &self.buckets[at];
+            match bucket.places(print(hash)).find(|&place| is_it(bucket.handles[place])) {
+                None if bucket.passed > 0 => {}
+                found => return found.map(|place| (at, place)),
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u64, handle: u32) {
+        self.len += 1;
+        for at in self.route(hash) {
+            let bucket = &mut self.buckets[at];
+            if let Some(place) = bucket.places(VACANT).next() {
+                (bucket.prints[place], bucket.handles[place]) = (print(hash), handle);
+                return;
+            }
+            bucket.passed += 1;
+        }
+        unreachable!("a table grows before it is full");
+    }
+
+    fn handles(&self) -> impl Iterator<Item = u32> {
+        let places = self.buckets.iter().flat_map(|it| it.prints.iter().zip(it.handles));
+        places.filter(|(print, _)| **print != VACANT).map(|(_, handle)| handle)
+    }
+}
+
 pub(super) struct Index {
     /// Which part has each value of the directory's bits. Its length is a power of two.
     directory: Vec<u32>,
     parts: Vec<Part>,
 }
 
-#[derive(Default)]
-struct Part {
-    /// How many directory bits all of its keys share.
-    depth: u32,
-    table: HashTable<u32>,
-}
-
 impl Default for Index {
     fn default() -> Self {
-        Self { directory: vec![0], parts: vec![Part::default()] }
+        Self { directory: vec![0], parts: vec![Part::new(0, 1)] }
     }
 }
 
@@ -51,45 +137,54 @@ impl Index {
 
     #[inline]
     pub fn find(&self, hash: u64, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        self.parts[self.part(hash)].table.find(hash, |&handle| is_it(handle)).copied()
+        let part = &self.parts[self.part(hash)];
+        part.find(hash, is_it).map(|(at, place)| part.buckets[at].handles[place])
     }
 
     /// Removes this very handle, and says whether it was there.
+    #[inline]
     pub fn remove(&mut self, hash: u64, handle: u32) -> bool {
         let part = self.part(hash);
-        let entry = self.parts[part].table.find_entry(hash, |&it| it == handle);
-        entry.map(|entry| entry.remove()).is_ok()
+        let part = &mut self.parts[part];
+        let Some((at, place)) = part.find(hash, |it| it == handle) else { return false };
+        part.route(hash).take_while(|&it| it != at).for_each(|it| part.buckets[it].passed -= 1);
+        (part.buckets[at].prints[place], part.len) = (VACANT, part.len - 1);
+        true
     }
 
     /// Adds a handle. `hash_of` gives the hash of any that is already there.
+    #[inline]
     pub fn insert(&mut self, hash: u64, handle: u32, hash_of: impl Fn(u32) -> u64) {
-        let Part { depth, table } = &self.parts[self.part(hash)];
-        let would_outgrow = table.len() == table.capacity() && table.len() >= PART_CAPACITY / 2;
-        if would_outgrow && *depth < MAX_DEPTH {
-            self.make_room(hash, &hash_of);
+        loop {
+            let at = self.part(hash);
+            let part = &mut self.parts[at];
+            if (part.len as usize) < FULL_HANDLES * part.buckets.len() {
+                return part.insert(hash, handle);
+            }
+            self.make_room(at, hash, &hash_of);
         }
-        let part = self.part(hash);
-        self.parts[part].table.insert_unique(hash, handle, |&it| hash_of(it));
     }
 
+    /// Splits or doubles part `at`, which has `hash`.
     #[cold]
-    fn make_room(&mut self, hash: u64, hash_of: &impl Fn(u32) -> u64) {
-        let at = self.part(hash);
-        let full = std::mem::take(&mut self.parts[at].table);
-        if full.len() < SPLIT_AT {
-            self.parts[at].table = HashTable::with_capacity(PART_CAPACITY);
-        } else {
-            self.split(at, hash);
-        }
+    fn make_room(&mut self, at: usize, hash: u64, hash_of: &impl Fn(u32) -> u64) {
+        let full = &self.parts[at];
+        let (depth, buckets) = (full.depth, full.buckets.len());
         // Hashing reads each key from wherever it lies. In a loop of its own, the misses overlap.
-        let hashed: Vec<_> = full.into_iter().map(|handle| (hash_of(handle), handle)).collect();
-        for (hash, handle) in hashed {
+        let handles: Vec<_> = full.handles().collect();
+        let hashes: Vec<_> = handles.iter().map(|&handle| hash_of(handle)).collect();
+        if buckets == PART_BUCKETS && depth < MAX_DEPTH {
+            self.split(at, hash);
+        } else {
+            self.parts[at] = Part::new(depth, 2 * buckets);
+        }
+        for (hash, handle) in hashes.into_iter().zip(handles) {
             let part = self.part(hash);
-            self.parts[part].table.insert_unique(hash, handle, |&it| hash_of(it));
+            self.parts[part].insert(hash, handle);
         }
     }
 
-    /// Gives half of the directory entries of part `at`, which has `hash`, to a new part.
+    /// Empties part `at`, which has `hash`, and gives half of its directory entries to a new part.
     fn split(&mut self, at: usize, hash: u64) {
         let (depth, sibling) = (self.parts[at].depth, self.parts.len() as u32);
         let bit = 1 << depth;
@@ -98,9 +193,8 @@ impl Index {
         }
         let first = (hash >> DIRECTORY_SHIFT) as usize & (bit - 1) | bit;
         self.directory[first..].iter_mut().step_by(2 * bit).for_each(|entry| *entry = sibling);
-        let half = || Part { depth: depth + 1, table: HashTable::with_capacity(PART_CAPACITY) };
-        self.parts[at] = half();
-        self.parts.push(half());
+        self.parts[at] = Part::new(depth + 1, PART_BUCKETS);
+        self.parts.push(Part::new(depth + 1, PART_BUCKETS));
     }
 }
 
@@ -108,19 +202,28 @@ impl Index {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_sliding_set_is_all_found_and_no_table_outgrows_its_size() {
-        let hash_of = |handle: u32| hash(&handle.to_le_bytes());
+    fn slide(hash_of: impl Fn(u32) -> u64 + Copy, total: u32, kept: u32) -> Index {
         let mut index = Index::default();
-        for handle in 0..300_000 {
+        for handle in 0..total {
             index.insert(hash_of(handle), handle, hash_of);
-            if let Some(old) = handle.checked_sub(50_000) {
+            if let Some(old) = handle.checked_sub(kept) {
                 assert!(index.remove(hash_of(old), old));
             }
         }
         let has = |handle| index.find(hash_of(handle), |it| it == handle).is_some();
-        assert!((0..300_000).all(|handle| has(handle) == (handle >= 250_000)));
-        assert!(index.parts.iter().all(|part| part.table.capacity() <= PART_CAPACITY));
+        assert!((0..total).all(|handle| has(handle) == (handle >= total - kept)));
+        index
+    }
+
+    #[test]
+    fn a_sliding_set_is_all_found_and_no_table_outgrows_its_size() {
+        let index = slide(|handle| hash(&handle.to_le_bytes()), 300_000, 50_000);
+        assert!(index.parts.iter().all(|part| part.buckets.len() <= PART_BUCKETS));
         assert!(index.parts.len() <= 32);
+    }
+
+    #[test]
+    fn keys_that_all_hash_alike_are_still_found() {
+        slide(|_| 7, 4_000, 3_000);
     }
 }
