@@ -1,7 +1,7 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Expiring, Out, Process, Queues, Side, State, Time, Timers};
+use tagline_stream::{Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
 
@@ -35,7 +35,7 @@ type Outcome = Either<Billable, Unbilled>;
 /// An impression. Its `ts` is its expiry less the attribution.
 #[derive(Serialize, Deserialize)]
 struct Held {
-    advertiser: Id,
+    advertiser: Packed,
     cpc: u64,
     charged: bool,
 }
@@ -52,7 +52,7 @@ pub struct Join {
     attribution: Time,
     /// Kept until *both* watermarks are past the attribution. By then no click that could match is
     /// still waiting, so an impression that is sent again later cannot be charged again.
-    held: Expiring<Id, Held>,
+    held: Expiring<Packed, Held>,
     /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
     waiting: Queues<Id, Waiting>,
     /// These follow the watermark of `impressions` alone.
@@ -70,17 +70,18 @@ impl Join {
     }
 
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        if self.held.get(id).is_some() {
+        let key = pack(id);
+        if self.held.get(&key).is_some() {
             return;
         }
         let Impression { advertiser, cpc, .. } = impression;
-        let mut held = Held { advertiser, cpc, charged: false };
+        let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
         let expiry = out.time().saturating_add(self.attribution);
         // Rule 6: a click that the watermark has passed stays `no_impression`.
         let matching = out.time().max(self.deadlines.watermark())..=expiry;
         self.waiting
             .retain(id, |it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
-        self.held.insert(id, &held, expiry);
+        self.held.insert(&key, &held, expiry);
         if held.charged {
             self.release(id, out);
         }
@@ -88,11 +89,12 @@ impl Join {
 
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
         let mut click = Waiting { click_id, ts: out.time(), reason: Reason::NoImpression };
-        if let Some((mut held, expiry)) = self.held.get(id)
+        let key = pack(id);
+        if let Some((mut held, expiry)) = self.held.get(&key)
             && (expiry - self.attribution..=expiry).contains(&click.ts)
             && charge(id, &mut held, &mut click, out)
         {
-            return self.held.insert(id, &held, expiry);
+            return self.held.insert(&key, &held, expiry);
         }
         if click.reason == Reason::NoImpression {
             self.deadlines.set(id, click.ts + 1);
@@ -111,6 +113,10 @@ impl Join {
     }
 }
 
+fn pack(id: &Id) -> Packed {
+    Packed::new(id).expect("an id has 1 to 64 bytes")
+}
+
 /// Charges a matching click if it is the impression's first, and says whether it was.
 fn charge(id: &Id, held: &mut Held, click: &mut Waiting, out: &mut Out<'_, Outcome>) -> bool {
     if held.charged {
@@ -118,7 +124,7 @@ fn charge(id: &Id, held: &mut Held, click: &mut Waiting, out: &mut Out<'_, Outco
         return false;
     }
     held.charged = true;
-    let Held { advertiser, cpc: amount, .. } = *held;
+    let (advertiser, amount) = (held.advertiser.text(), held.cpc);
     let Waiting { click_id, ts, .. } = *click;
     out.emit_at(
         ts,

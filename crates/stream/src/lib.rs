@@ -13,6 +13,7 @@
 mod encoding;
 mod flow;
 pub mod inspect;
+mod packed;
 mod plan;
 pub mod program;
 mod rehearsal;
@@ -26,6 +27,7 @@ pub use flow::{
     Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject, Sessions, Side,
     Sink, Source, State, Stream, Timers, Window, Windowed,
 };
+pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Written};

@@ -1,14 +1,16 @@
 //! A map for very many entries that are written once or twice and then expire.
 //!
-//! Entries are packed into chunks as they come, in the very bytes that go to the changelog, under
-//! an index of five bytes a bucket. Expiry logs nothing: a chunk is dropped when its entries have
+//! Entries are packed into chunks as they come, much as they go to the changelog, under an
+//! [index](super::index). Expiry logs nothing: a chunk is dropped when its entries have
 //! expired, and with it the need for its stretch of the changelog. Only entries that outlive their
 //! neighbours are written again.
 //!
 //! ```text
 //! delta = watermark, entry*
-//! entry = key, value, expiry          key and value each start with their length
+//! entry = key, value, expiry - base          key and value each start with their length
 //! ```
+//!
+//! In a chunk the base is its first entry's expiry. In a delta it is that of the entry before.
 
 use std::borrow::Borrow;
 use std::cell::RefCell;
@@ -19,23 +21,20 @@ use std::rc::Rc;
 
 use serde::Serialize;
 
+use super::chunk::{CHUNK_BYTES, Chunk, Entry, MAX_CHUNKS, OFFSET_BITS, entry_at, key_at};
 use super::index::{Index, hash};
 use super::{Store, View};
-use crate::encoding::{Misfit, put, put_bytes, recall, take, take_bytes};
+use crate::encoding::{Misfit, put, recall, take};
 use crate::{Data, Time};
 
-/// A handle is a chunk's number above this many bits of offset.
-const OFFSET_BITS: u32 = 16;
-const CHUNK_BYTES: usize = 1 << OFFSET_BITS;
-const MAX_CHUNKS: usize = 1 << (32 - OFFSET_BITS);
 /// The place of a chunk of which nothing is logged yet.
 const UNLOGGED: u64 = u64::MAX;
 
 /// A map whose entries each last until the watermark is above their expiry. Made by
 /// [`State::expiring`](crate::State::expiring).
 ///
-/// It takes about ten bytes more than each entry's encoding. Values are decoded on every read,
-/// so keep them small.
+/// It takes about a dozen bytes more than each entry's encoding. Values are decoded on every
+/// read, so keep them small. For ids, see [`Packed`](crate::Packed).
 pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,
     key: Vec<u8>,
@@ -50,7 +49,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
 
     pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
         Box::new(move |viewer| {
-            for Entry { key, value, expiry, .. } in RefCell::borrow(&arena).live() {
+            for Entry { key, value, expiry } in RefCell::borrow(&arena).live() {
                 viewer.show(&recall::<K>(key), Some(expiry), &recall::<V>(value));
             }
         })
@@ -78,63 +77,14 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.encode_key(key);
         self.value.clear();
         put(&mut self.value, value);
-        self.arena.borrow_mut().write(&self.key, &self.value, expiry);
+        self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry });
     }
 
     /// Removes the key before its time.
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
-        self.arena.borrow_mut().write(&self.key, &[], Time::MIN);
+        self.arena.borrow_mut().write(Entry { key: &self.key, value: &[], expiry: Time::MIN });
     }
-}
-
-struct Entry<'a> {
-    key: &'a [u8],
-    value: &'a [u8],
-    expiry: Time,
-    /// All of the above, encoded.
-    bytes: &'a [u8],
-}
-
-impl<'a> Entry<'a> {
-    #[inline]
-    fn take(input: &mut &'a [u8]) -> Result<Self, Misfit> {
-        let start = *input;
-        let (key, value, expiry) = (take_bytes(input)?, take_bytes(input)?, take(input)?);
-        Ok(Self { key, value, expiry, bytes: &start[..start.len() - input.len()] })
-    }
-}
-
-/// The entries of a chunk, each with its offset.
-fn entries(chunk: &[u8]) -> impl Iterator<Item = (u32, Entry<'_>)> {
-    let mut rest = chunk;
-    std::iter::from_fn(move || {
-        let offset = (chunk.len() - rest.len()) as u32;
-        Entry::take(&mut rest).ok().map(|entry| (offset, entry))
-    })
-}
-
-#[inline]
-fn bytes_at(chunks: &[Chunk], handle: u32) -> &[u8] {
-    &chunks[(handle >> OFFSET_BITS) as usize].bytes[handle as usize % CHUNK_BYTES..]
-}
-
-#[inline]
-fn key_at(chunks: &[Chunk], handle: u32) -> &[u8] {
-    take_bytes(&mut bytes_at(chunks, handle)).expect("a handle points at an entry")
-}
-
-fn entry_at(chunks: &[Chunk], handle: u32) -> Entry<'_> {
-    Entry::take(&mut bytes_at(chunks, handle)).expect("a handle points at an entry")
-}
-
-#[derive(Default)]
-struct Chunk {
-    bytes: Vec<u8>,
-    /// How many of its entries the index points to.
-    indexed: u32,
-    /// Counts the times that this number was given up, which outdates each [`ChunkId`] of it.
-    generation: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,6 +107,8 @@ pub(crate) struct Arena {
     /// Entries that expire below this are gone, whether or not their bytes are.
     watermark: Time,
     delta: Vec<u8>,
+    /// The expiry of the last entry in `delta`.
+    delta_base: Time,
     /// A replay must learn the watermark before the changelog of a dropped chunk is trimmed.
     has_dropped: bool,
     live_bytes: u64,
@@ -173,6 +125,7 @@ impl Arena {
             reviews: BinaryHeap::new(),
             watermark: Time::MIN + 1,
             delta: Vec::new(),
+            delta_base: 0,
             has_dropped: false,
             live_bytes: 0,
         }
@@ -192,7 +145,7 @@ impl Arena {
     /// The entries that have neither expired nor been written again.
     fn live(&self) -> impl Iterator<Item = Entry<'_>> {
         let all = (0_u32..).zip(&self.chunks).flat_map(|(number, chunk)| {
-            entries(&chunk.bytes).map(move |(offset, it)| (number << OFFSET_BITS | offset, it))
+            chunk.entries().map(move |(offset, it)| (number << OFFSET_BITS | offset, it))
         });
         let current = all.filter(|(handle, it)| self.find(hash(it.key), it.key) == Some(*handle));
         current.map(|(_, entry)| entry).filter(|entry| entry.expiry >= self.watermark)
@@ -202,22 +155,17 @@ impl Arena {
         self.chunks[id.number as usize].generation == id.generation
     }
 
-    fn write(&mut self, key: &[u8], value: &[u8], expiry: Time) {
-        let mut delta = std::mem::take(&mut self.delta);
-        let start = delta.len();
-        put_bytes(&mut delta, key);
-        put_bytes(&mut delta, value);
-        put(&mut delta, &expiry);
-        self.insert(&Entry { key, value, expiry, bytes: &delta[start..] }, UNLOGGED);
-        self.delta = delta;
+    fn write(&mut self, entry: Entry<'_>) {
+        entry.put(&mut self.delta, std::mem::replace(&mut self.delta_base, entry.expiry));
+        self.insert(entry, UNLOGGED);
     }
 
     /// An entry that has already expired only removes the one before it.
-    fn insert(&mut self, entry: &Entry<'_>, place: u64) {
+    fn insert(&mut self, entry: Entry<'_>, place: u64) {
         let key_hash = hash(entry.key);
         if let Some(old) = self.find(key_hash, entry.key) {
             self.index.remove(key_hash, old);
-            self.live_bytes -= entry_at(&self.chunks, old).bytes.len() as u64;
+            self.live_bytes -= entry_at(&self.chunks, old).weight();
             let number = old >> OFFSET_BITS;
             self.chunks[number as usize].indexed -= 1;
             self.release_if_unused(number);
@@ -225,18 +173,17 @@ impl Arena {
         if entry.expiry < self.watermark {
             return;
         }
-        let number = self.chunk_with_room(entry.bytes.len(), place);
+        let number = self.chunk_with_room(entry, place);
         let chunk = &mut self.chunks[number as usize];
-        let handle = number << OFFSET_BITS | chunk.bytes.len() as u32;
-        chunk.bytes.extend_from_slice(entry.bytes);
+        let handle = number << OFFSET_BITS | chunk.push(entry);
         chunk.indexed += 1;
-        self.live_bytes += entry.bytes.len() as u64;
+        self.live_bytes += entry.weight();
         self.index.insert(key_hash, handle, |it| hash(key_at(&self.chunks, it)));
     }
 
-    fn chunk_with_room(&mut self, bytes: usize, place: u64) -> u32 {
+    fn chunk_with_room(&mut self, entry: Entry<'_>, place: u64) -> u32 {
         match self.open.filter(|&open| self.is_current(open)) {
-            Some(open) if self.chunks[open.number as usize].bytes.len() + bytes <= CHUNK_BYTES => {
+            Some(open) if self.chunks[open.number as usize].has_room_for(entry) => {
                 return open.number;
             }
             Some(full) => self.schedule_review(full),
@@ -248,9 +195,7 @@ impl Arena {
             self.chunks.push(Chunk::default());
             count as u32
         });
-        let chunk = &mut self.chunks[number as usize];
-        chunk.bytes.reserve_exact(bytes.max(CHUNK_BYTES));
-        let id = ChunkId { number, generation: chunk.generation };
+        let id = ChunkId { number, generation: self.chunks[number as usize].generation };
         self.open = Some(id);
         self.ages.push_back((place, id));
         number
@@ -258,8 +203,8 @@ impl Arena {
 
     /// A chunk waits for its last entry to expire, unless that one is far out among the others.
     fn schedule_review(&mut self, id: ChunkId) {
-        let chunk = &self.chunks[id.number as usize].bytes;
-        let mut expiries: Vec<Time> = entries(chunk).map(|(_, entry)| entry.expiry).collect();
+        let chunk = &self.chunks[id.number as usize];
+        let mut expiries: Vec<Time> = chunk.entries().map(|(_, entry)| entry.expiry).collect();
         let count = expiries.len();
         let mut nth = |n| *expiries.select_nth_unstable(n).1;
         let (quartile, median, last) = (nth(count / 4), nth(count / 2), nth(count - 1));
@@ -279,13 +224,14 @@ impl Arena {
 
     /// Takes the chunk's expired entries out of the index.
     fn purge(&mut self, number: u32) {
-        let chunk = &mut self.chunks[number as usize];
-        for (offset, entry) in entries(&chunk.bytes).filter(|it| it.1.expiry < self.watermark) {
+        let (chunk, mut removed) = (&mut self.chunks[number as usize], 0);
+        for (offset, entry) in chunk.entries().filter(|it| it.1.expiry < self.watermark) {
             if self.index.remove(hash(entry.key), number << OFFSET_BITS | offset) {
-                chunk.indexed -= 1;
-                self.live_bytes -= entry.bytes.len() as u64;
+                removed += 1;
+                self.live_bytes -= entry.weight();
             }
         }
+        chunk.indexed -= removed;
         self.release_if_unused(number);
     }
 
@@ -294,21 +240,18 @@ impl Arena {
         self.has_dropped = true;
         self.open.take_if(|open| open.number == number);
         self.purge(number);
-        let start = self.delta.len();
-        for (offset, entry) in entries(&self.chunks[number as usize].bytes) {
-            if self.find(hash(entry.key), entry.key) == Some(number << OFFSET_BITS | offset) {
-                self.delta.extend_from_slice(entry.bytes);
-            }
-        }
-        let delta = std::mem::take(&mut self.delta);
-        entries(&delta[start..]).for_each(|(_, entry)| self.insert(&entry, UNLOGGED));
-        self.delta = delta;
+        let chunk = self.chunks[number as usize].clone();
+        let is_live = |(offset, entry): &(u32, Entry<'_>)| {
+            self.find(hash(entry.key), entry.key) == Some(number << OFFSET_BITS | offset)
+        };
+        let survivors: Vec<_> = chunk.entries().filter(is_live).collect();
+        survivors.into_iter().for_each(|(_, entry)| self.write(entry));
     }
 
     fn release_if_unused(&mut self, number: u32) {
         let chunk = &mut self.chunks[number as usize];
         if chunk.indexed == 0 {
-            *chunk = Chunk { generation: chunk.generation.wrapping_add(1), ..Chunk::default() };
+            chunk.give_up();
             self.free.push(number);
         }
     }
@@ -323,26 +266,39 @@ impl Store for Arena {
         put(out, &self.watermark);
         out.append(&mut self.delta);
         self.delta.shrink_to(CHUNK_BYTES / 4);
-        self.has_dropped = false;
+        (self.has_dropped, self.delta_base) = (false, 0);
         let fresh = self.ages.iter_mut().rev().take_while(|(place, _)| *place == UNLOGGED);
         fresh.for_each(|age| age.0 = place);
     }
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
         self.watermark = take(&mut delta)?;
+        let mut base = 0;
         while !delta.is_empty() {
-            self.insert(&Entry::take(&mut delta)?, place);
+            let entry = Entry::take(&mut delta, base)?;
+            self.insert(entry, place);
+            base = entry.expiry;
         }
         // Survivors stay where they are: the task writes them again, and that frees the chunk.
         while let Some(number) = self.next_review() {
             self.purge(number);
-            let Chunk { bytes, generation, .. } = &self.chunks[number as usize];
-            if let Some(last) = entries(bytes).map(|(_, entry)| entry.expiry).max() {
-                self.reviews.push(Reverse((last, ChunkId { number, generation: *generation })));
+            let chunk = &mut self.chunks[number as usize];
+            if let Some(last) = chunk.entries().map(|(_, entry)| entry.expiry).max() {
+                chunk.is_overdue = true;
+                self.reviews
+                    .push(Reverse((last, ChunkId { number, generation: chunk.generation })));
             }
         }
         self.oldest();
         Ok(())
+    }
+
+    /// A replay cuts chunks at other entries than the task did, so some have survivors that the task
+    /// never had cause to write again. They are put off no longer.
+    fn resume(&mut self) {
+        let overdue = (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_overdue);
+        let ids = overdue.map(|(number, chunk)| ChunkId { number, generation: chunk.generation });
+        self.reviews.extend(ids.map(|id| Reverse((Time::MIN, id))));
     }
 
     fn live_bytes(&self) -> u64 {

@@ -7,6 +7,7 @@
 
 mod agenda;
 mod changelog;
+mod chunk;
 mod expiring;
 mod index;
 mod queues;

@@ -5,8 +5,10 @@
 //! changes to slots that it does not know: their entries are logged whole further on.
 //!
 //! ```text
-//! delta = (slot * 4 + CHANGE, value | slot * 4 + WHOLE, key, value | slot * 4 + REMOVE)*
+//! delta = (step * 4 + CHANGE, value | step * 4 + WHOLE, key, value | step * 4 + REMOVE)*
 //! ```
+//!
+//! Slots are in order, and each is given as the step from the one before, which is often one byte.
 
 use std::borrow::Borrow;
 use std::cell::{Ref, RefCell, RefMut};
@@ -271,9 +273,11 @@ impl<V: Data> Store for Slots<V> {
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
-        let mut dirty = std::mem::take(&mut self.dirty);
+        let (mut dirty, mut previous) = (std::mem::take(&mut self.dirty), 0);
+        dirty.sort_unstable();
         for slot in dirty.drain(..) {
-            let (it, head) = (self.slot_mut(slot), u64::from(slot) << 2);
+            let step = slot - std::mem::replace(&mut previous, slot);
+            let (it, head) = (self.slot_mut(slot), u64::from(step) << 2);
             it.dirty = false;
             let Some(value) = &it.value else {
                 put(out, &(head | REMOVE));
@@ -292,9 +296,10 @@ impl<V: Data> Store for Slots<V> {
     }
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
+        let mut slot = 0;
         while !delta.is_empty() {
             let head: u64 = take(&mut delta)?;
-            let slot = u32::try_from(head >> 2).map_err(|_| Misfit)?;
+            slot = u32::try_from(u64::from(slot) + (head >> 2)).map_err(|_| Misfit)?;
             while self.end() <= slot {
                 self.grow();
             }
