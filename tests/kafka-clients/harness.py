@@ -64,6 +64,11 @@ class Tagline:
 
         return wait_until("the cluster has healed", find)
 
+    def pids(self):
+        """The nodes' processes, in the order of their addresses."""
+        command = [self.executable, "status", "--json", "--cluster", ",".join(self.addresses)]
+        return [node["pid"] for node in json.loads(subprocess.check_output(command))["nodes"] if node["role"] == "log"]
+
     def stop(self):
         os.killpg(self.up.pid, signal.SIGKILL)
         self.up.wait()

@@ -1,5 +1,6 @@
 """What every client must be able to do. See README.md."""
 
+import contextlib
 import itertools
 import logging
 import os
@@ -175,6 +176,42 @@ class Clients(unittest.TestCase):
         for client, consumer in zip(CLIENTS, consumers):
             wait_until(f"{client.name} has read everything", lambda: len(set(consumer.values())) == len(sent))
             self.assertTrue(set(consumer.leave()) == set(log), f"{client.name} read the same log")
+
+    @only_on_tagline
+    def test_a_client_that_only_asks_for_offsets_gets_over_what_it_was_told_during_an_outage(self):
+        topic, other = new_topic(3), new_topic(3)
+        cluster.settled_leader(0)
+        first, second, _ = cluster.pids()
+        early, late = (Consumer({"bootstrap.servers": cluster.addresses[2], "group.id": topic, "logger": QUIET}) for _ in "ab")
+
+        def has_offsets(client):
+            with contextlib.suppress(KafkaException):
+                return all(client.get_watermark_offsets(TopicPartition(topic, it), 5) == (0, 0) for it in range(3))
+
+        def ask_while_away(node, client, about):
+            os.kill(node, signal.SIGSTOP)
+            for _ in range(3):
+                with contextlib.suppress(KafkaException):
+                    client.list_topics(about, 1)
+                time.sleep(0.5)
+
+        # One knows the leaders, and then hears of the nodes while one is away. The other asks first when a shard has no leader.
+        self.assertTrue(has_offsets(early))
+        try:
+            ask_while_away(first, early, other)
+            ask_while_away(second, late, topic)
+        finally:
+            for node in [first, second]:
+                os.kill(node, signal.SIGCONT)
+        wait_until("both clients get offsets", lambda: has_offsets(early) and has_offsets(late))
+
+    def test_a_topic_can_limit_its_batches(self):
+        topic, outcomes = new_topic(1, config={"max.message.bytes": "1000"}), []
+        producer = Producer({"bootstrap.servers": bootstrap, "logger": QUIET})
+        for size in [500, 2000]:
+            producer.produce(topic, b"x" * size, on_delivery=lambda error, _: outcomes.append(error and error.code()))
+            producer.flush(PATIENCE_S)
+        self.assertEqual(outcomes, [None, KafkaError.MSG_SIZE_TOO_LARGE])
 
     def test_keys_headers_timestamps_and_nulls_come_back_and_are_found_by_time(self):
         topic, start = new_topic(1), int(time.time() * 1000)

@@ -62,6 +62,11 @@ pub enum Edit {
     User(String, UserEdit),
     /// Has everything moved off the node or worker with this id, or lets it be used again.
     Drain(u32, bool),
+    /// Sets the largest batch that clients may write to the stream of this name.
+    LimitBatches(String, Option<u32>),
+    /// Gives the stream of this name, which no job may be using, partitions on these shards. It
+    /// keeps its settings and its readers. No records move, so the asker must know it to be empty.
+    RecastStream(String, Vec<ShardId>),
 }
 
 impl Edit {
@@ -70,6 +75,7 @@ impl Edit {
         match self {
             Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
             Self::DeleteStream(name) | Self::SetRetention(name, _) => Some(name),
+            Self::LimitBatches(name, _) | Self::RecastStream(name, _) => Some(name),
             _ => None,
         }
     }
@@ -78,7 +84,7 @@ impl Edit {
     pub(crate) fn adds(&self) -> bool {
         use Edit::{CreateStream, GrowStream, NameTags, StartJob};
         matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
-            || matches!(self, Self::User(_, UserEdit::Add(..)))
+            || matches!(self, Self::RecastStream(..) | Self::User(_, UserEdit::Add(..)))
     }
 }
 
@@ -140,6 +146,10 @@ impl Catalog {
             Edit::SetRetention(name, retention) => {
                 Stream { retention: *retention, ..self.known_stream(name)? }.into()
             }
+            Edit::LimitBatches(name, bytes) => {
+                Stream { max_batch_bytes: *bytes, ..self.known_stream(name)? }.into()
+            }
+            Edit::RecastStream(name, homes) => self.recast_stream(name, homes)?,
             Edit::NameTags(names) => return self.name_tags(names),
             Edit::StartJob { plan, input_retention } => {
                 return self.start_job(plan, *input_retention);
@@ -205,7 +215,7 @@ impl Catalog {
         let (shards, space) = (self.data_shards(), self.next_space());
         let turn = if (partitions as usize) < shards.len() { space as usize } else { 0 };
         let homes = (0..partitions as usize).map(|i| shards[(turn + i) % shards.len()]).collect();
-        Ok(Stream { name: name.into(), space, homes, retention, owner: None }.into())
+        Ok(Stream::new(name, space, homes, retention).into())
     }
 
     fn grow_stream(&self, name: &str, partitions: u32) -> Result<Change, Rejection> {
@@ -219,6 +229,18 @@ impl Catalog {
         }
         stream.homes.extend(&self.spread(partitions)[stream.homes.len()..]);
         Ok(stream.into())
+    }
+
+    fn recast_stream(&self, name: &str, homes: &[ShardId]) -> Result<Change, Rejection> {
+        let stream = self.known_stream(name)?;
+        check_partitions(homes.len() as u32)?;
+        if let Some((job, _)) = self.users(&stream).next() {
+            Err(Rejection::StreamInUse { stream: name.into(), job: job.plan.name.clone() })
+        } else if let Some(shard) = homes.iter().find(|&it| !self.shards.contains_key(it)) {
+            Err(Rejection::InvalidPartitions(format!("there is no shard {shard}")))
+        } else {
+            Ok(Stream { homes: homes.into(), ..stream }.into())
+        }
     }
 
     fn name_tags(&self, names: &[String]) -> Result<Vec<Change>, Rejection> {
@@ -319,7 +341,7 @@ impl Catalog {
             Access::Write => (Some(id), Retention::DEFAULT),
         };
         let Some(stream) = self.stream(&name) else {
-            return Ok(Stream { name, space, homes, retention, owner });
+            return Ok(Stream { owner, ..Stream::new(&name, space, homes, retention) });
         };
         let rival = stream.owner.filter(|&it| it != id).and_then(|it| self.jobs.get(&it));
         let reason = if stream.homes.len() != homes.len() {

@@ -80,12 +80,13 @@ impl Door {
 
     async fn admit_and_serve(&self, client: Foreign) -> Result<Infallible, Hangup> {
         let Foreign { mut socket, from, stranger, .. } = client;
-        let login = match &self.host.gatekeeper {
+        let (login, is_librdkafka) = match &self.host.gatekeeper {
             Some(gatekeeper) => {
                 let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
-                Some(login.await.map_err(|_| Hangup::Idle)??)
+                let (login, is_librdkafka) = login.await.map_err(|_| Hangup::Idle)??;
+                (Some(login), is_librdkafka)
             }
-            None => None,
+            None => (None, false),
         };
         drop(stranger);
         let _place = self.connections.try_acquire().map_err(|_| Hangup::Crowded)?;
@@ -94,7 +95,7 @@ impl Door {
             return Err(Hangup::CutOff);
         }
         let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
-        let caller = Caller::new(self, from.ip(), login);
+        let caller = Caller::new(self, from.ip(), login, is_librdkafka);
         tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),

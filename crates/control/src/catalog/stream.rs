@@ -19,11 +19,17 @@ pub struct Stream {
     pub homes: Vec<ShardId>,
     /// How much of it is kept.
     pub retention: Retention,
+    /// The largest batch that a client may write, if that is less than usual.
+    pub max_batch_bytes: Option<u32>,
     /// The job whose output it is. Clients may read such a stream, but not write it.
     pub owner: Option<JobId>,
 }
 
 impl Stream {
+    pub(crate) fn new(name: &str, space: u32, homes: Vec<ShardId>, retention: Retention) -> Self {
+        Self { name: name.into(), space, homes, retention, max_batch_bytes: None, owner: None }
+    }
+
     /// How many partitions it has.
     pub fn partitions(&self) -> u32 {
         self.homes.len() as u32

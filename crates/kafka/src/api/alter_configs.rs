@@ -1,4 +1,4 @@
-//! IncrementalAlterConfigs: changes a topic's retention.
+//! IncrementalAlterConfigs: changes a topic's settings.
 
 use kafka_protocol::ResponseError::{InvalidConfig, InvalidRequest};
 use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
@@ -8,7 +8,8 @@ use kafka_protocol::messages::{
 };
 use tagline_control::{Edit, Right};
 
-use super::{Call, Complaint, topics};
+use super::topics::{self, Config};
+use super::{Call, Complaint};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
@@ -36,14 +37,19 @@ async fn alter(
         return Err(Complaint::new(InvalidRequest, "only topics have settings"));
     }
     let name = resource.resource_name.to_string();
-    let mut retention = call.caller.stream(Right::Admin, &name)?.retention;
+    let before = Config::from(&*call.caller.stream(Right::Admin, &name)?);
+    let mut after = before;
     for config in &resource.configs {
         let value = match config.config_operation {
             SET => config.value.as_deref(),
             DELETE => None,
             _ => return Err(Complaint::new(InvalidConfig, "no setting is a list")),
         };
-        topics::set(&mut retention, &config.name, value)?;
+        topics::set(&mut after, &config.name, value)?;
     }
-    topics::edit(call.caller, Edit::SetRetention(name, retention), only_judge).await
+    if after.max_batch_bytes != before.max_batch_bytes {
+        let edit = Edit::LimitBatches(name.clone(), after.max_batch_bytes);
+        topics::edit(call.caller, edit, only_judge).await?;
+    }
+    topics::edit(call.caller, Edit::SetRetention(name, after.retention), only_judge).await
 }

@@ -1,13 +1,22 @@
 //! ApiVersions: what is served here.
 
+use std::sync::atomic::Ordering;
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use super::{APIS, Call};
 
-pub async fn serve(_: &Call<'_>, _: ApiVersionsRequest) -> ApiVersionsResponse {
+pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
+    call.caller.is_librdkafka.store(is_librdkafka(&request), Ordering::Relaxed);
     listing()
+}
+
+/// Confluent's bindings of librdkafka give their own names.
+pub fn is_librdkafka(request: &ApiVersionsRequest) -> bool {
+    let name = &request.client_software_name;
+    name.contains("rdkafka") || name.starts_with("confluent-kafka")
 }
 
 /// The answer to a version that is too new.

@@ -4,23 +4,26 @@ use kafka_protocol::ResponseError::{InvalidPartitions, InvalidReplicationFactor}
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::{CreateTopicsRequest, CreateTopicsResponse};
-use tagline_control::{Edit, Retention};
+use tagline_control::Edit;
 
-use super::{Call, Complaint, topics};
+use super::topics::{self, Config};
+use super::{Call, Complaint};
 
 pub async fn serve(call: &Call<'_>, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
-        let created =
-            async { topics::edit(call.caller, edit(&topic)?, request.validate_only).await };
-        let (code, message) = Complaint::of(&created.await);
+        let (code, message) = Complaint::of(&create(call, &topic, request.validate_only).await);
         let result = CreatableTopicResult::default().with_name(topic.name);
         results.push(result.with_error_code(code).with_error_message(message));
     }
     CreateTopicsResponse::default().with_topics(results)
 }
 
-fn edit(topic: &CreatableTopic) -> Result<Edit, Complaint> {
+async fn create(
+    call: &Call<'_>,
+    topic: &CreatableTopic,
+    only_judge: bool,
+) -> Result<(), Complaint> {
     if !topic.assignments.is_empty() {
         return Err(topics::placement_is_ours());
     }
@@ -31,9 +34,15 @@ fn edit(topic: &CreatableTopic) -> Result<Edit, Complaint> {
         -1 => None,
         count => Some(count.try_into().map_err(|_| InvalidPartitions)?),
     };
-    let mut retention = Retention::DEFAULT;
+    let mut settings = Config::default();
     for config in &topic.configs {
-        topics::set(&mut retention, &config.name, config.value.as_deref())?;
+        topics::set(&mut settings, &config.name, config.value.as_deref())?;
     }
-    Ok(Edit::CreateStream { name: topic.name.to_string(), partitions, retention })
+    let (name, Config { retention, max_batch_bytes }) = (topic.name.to_string(), settings);
+    let edit = Edit::CreateStream { name: name.clone(), partitions, retention };
+    topics::edit(call.caller, edit, only_judge).await?;
+    if max_batch_bytes.is_some() && !only_judge {
+        topics::edit(call.caller, Edit::LimitBatches(name, max_batch_bytes), false).await?;
+    }
+    Ok(())
 }

@@ -1,6 +1,12 @@
 //! Metadata: the nodes, the topics, and who leads each partition.
+//!
+//! Most clients are told only of live nodes and proven leaders. But librdkafka, when it asks for
+//! offsets, takes a leader that is missing from its last answers as final, and does not ask again
+//! for a quarter of an hour. So it is told of every node that holds a shard, and where there is no
+//! leader this node stands in. Any node can give offsets, and for all else it is sent on as usual.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::metadata_response::{
@@ -43,15 +49,10 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     shards.extend(streams.iter().any(Result::is_err).then_some(&ShardId::CONTROL));
     let shards: Vec<_> = shards.into_iter().copied().collect();
 
-    // A client that is told to forget a node which leads its partitions may never recover. So one
-    // that seemed dead is left out only after a look at who leads its shards now.
     let catalog = door.catalog();
     let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
     let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
-    let in_doubt =
-        catalog.shards.iter().filter(|(_, it)| it.holders().any(|it| !alive.contains(&it)));
-    let sought: BTreeSet<_> = in_doubt.map(|(&shard, _)| shard).chain(shards.clone()).collect();
-    let leaders = door.scout.leaders(&Vec::from_iter(sought)).await;
+    let leaders = door.scout.leaders(&shards).await;
     alive.extend(leaders.values());
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
@@ -59,10 +60,14 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
         return Err(Hangup::CutOff);
     }
-    let brokers = catalog.nodes.iter().filter(|(id, _)| is_outnumbered || alive.contains(id));
+    let stand_in = caller.is_librdkafka.load(Ordering::Relaxed).then_some(&door.host.node);
+    let holds_a_shard = |id| catalog.shards.values().any(|it| it.holders().any(|it| it == id));
+    let brokers = catalog.nodes.iter().filter(|&(&id, _)| {
+        is_outnumbered || alive.contains(&id) || stand_in.is_some() && holds_a_shard(id)
+    });
 
-    let homes: BTreeMap<_, _> =
-        shards.iter().map(|&it| (it, home(&catalog, it, leaders.get(&it), &alive))).collect();
+    let home = |&it| (it, home(&catalog, it, leaders.get(&it).or(stand_in), &alive));
+    let homes: BTreeMap<_, _> = shards.iter().map(home).collect();
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         // Out of touch with the control shard, this node cannot know that there is no such topic.
         let is_in_touch = leaders.contains_key(&ShardId::CONTROL);

@@ -33,6 +33,7 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -42,6 +43,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tagline_security::Login;
 use tokio::sync::{Notify, oneshot};
 
@@ -61,17 +63,22 @@ pub struct Caller<'a> {
     address: IpAddr,
     /// None only if the door is not secured.
     login: Option<Login>,
+    /// Whether it has said that it is built on librdkafka, to which [`metadata`] tells a little more.
+    is_librdkafka: AtomicBool,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
+    /// How many partitions each stream had when it last fetched from it, by the stream's space.
+    widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
     setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>) -> Self {
-        let (news, fetch_session, setbacks) = Default::default();
-        Self { door, address, login, news, fetch_session, setbacks }
+    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, is_librdkafka: bool) -> Self {
+        let (news, fetch_session, widths, setbacks) = Default::default();
+        let is_librdkafka = is_librdkafka.into();
+        Self { door, address, login, is_librdkafka, news, fetch_session, widths, setbacks }
     }
 }
 

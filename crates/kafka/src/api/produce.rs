@@ -107,11 +107,13 @@ async fn pack(
     let mut work_bytes = 0;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
+        let limit = stream.as_ref().ok().and_then(|stream| stream.max_batch_bytes);
+        let max_bytes = limit.map_or(MAX_BATCH_BYTES, |it| MAX_BATCH_BYTES.min(it as usize));
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
             let item = destination(caller.door, request, &stream, partition.index)
-                .and_then(|tag| item(tag, partition.records.clone(), &mut work_bytes));
+                .and_then(|tag| item(tag, partition.records.clone(), max_bytes, &mut work_bytes));
             match item {
                 Ok(item) => {
                     let (shard, bytes) = (item.tag.anchor(), item.data.len() + ITEM_OVERHEAD_BYTES);
@@ -160,10 +162,15 @@ fn destination(
 }
 
 /// Validates a batch, adding what that cost to `work_bytes`.
-fn item(tag: Tag, records: Option<Bytes>, work_bytes: &mut usize) -> Result<Item, Complaint> {
+fn item(
+    tag: Tag,
+    records: Option<Bytes>,
+    max_bytes: usize,
+    work_bytes: &mut usize,
+) -> Result<Item, Complaint> {
     let data = records.unwrap_or_default();
-    if data.len() > MAX_BATCH_BYTES {
-        let message = format!("a batch may take {MAX_BATCH_BYTES} bytes, not {}", data.len());
+    if data.len() > max_bytes {
+        let message = format!("a batch may take {max_bytes} bytes, not {}", data.len());
         return Err(Complaint::new(MessageTooLarge, message));
     }
     let batch = Batch::parse(&data).map_err(invalid)?;

@@ -17,12 +17,12 @@ const MAX_REQUEST_BYTES: usize = 4096;
 const MAX_OPENING_REQUESTS: usize = 3;
 const APIS: [(ApiKey, i16); 2] = [(ApiKey::SaslHandshake, 1), (ApiKey::SaslAuthenticate, 2)];
 
-/// Reads no further than the end of the login.
+/// Reads no further than the end of the login. Also gives whether the client is librdkafka.
 pub async fn log_in(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     gatekeeper: &Gatekeeper,
-) -> Result<Login, Hangup> {
-    let mut client = Stranger(stream);
+) -> Result<(Login, bool), Hangup> {
+    let mut client = Stranger { stream, is_librdkafka: false };
     let (mut exchange, is_bare) = client.shake_hands().await?;
     loop {
         let (header, message) = client.message(is_bare).await?;
@@ -48,12 +48,15 @@ pub async fn log_in(
         }
         exchange = match outcome?.1 {
             Step::Going(next) => next,
-            Step::Done(login) => return Ok(login),
+            Step::Done(login) => return Ok((login, client.is_librdkafka)),
         };
     }
 }
 
-struct Stranger<'a, S>(&'a mut S);
+struct Stranger<'a, S> {
+    stream: &'a mut S,
+    is_librdkafka: bool,
+}
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
     /// The exchange that the client chose, and whether its messages will come without headers.
@@ -62,7 +65,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
             let (api, header, mut body) = self.request().await?;
             let version = header.request_api_version;
             match api {
-                ApiKey::ApiVersions => self.list_versions(header).await?,
+                ApiKey::ApiVersions => self.list_versions(header, body).await?,
                 ApiKey::SaslHandshake => {
                     let request = SaslHandshakeRequest::decode(&mut body, version);
                     let exchange = Exchange::begin(&request.map_err(undecodable)?.mechanism);
@@ -78,12 +81,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
         Err(Hangup::NoLogin)
     }
 
-    async fn list_versions(&mut self, header: RequestHeader) -> Result<(), Hangup> {
+    async fn list_versions(
+        &mut self,
+        header: RequestHeader,
+        mut body: Bytes,
+    ) -> Result<(), Hangup> {
         if !super::is_served(header.request_api_key, header.request_api_version) {
             return self
                 .answer(&header.with_request_api_version(0), &api_versions::refusal())
                 .await;
         }
+        let request = ApiVersionsRequest::decode(&mut body, header.request_api_version);
+        self.is_librdkafka = request.is_ok_and(|it| api_versions::is_librdkafka(&it));
         let mut listing = api_versions::listing();
         let ours =
             |(api, newest)| ApiVersion::default().with_api_key(api as i16).with_max_version(newest);
@@ -112,12 +121,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
     }
 
     async fn frame(&mut self) -> Result<Bytes, Hangup> {
-        let len = self.0.read_u32().await? as usize;
+        let len = self.stream.read_u32().await? as usize;
         if len > MAX_REQUEST_BYTES {
             return Err(Hangup::NoLogin);
         }
         let mut frame = vec![0; len];
-        self.0.read_exact(&mut frame).await?;
+        self.stream.read_exact(&mut frame).await?;
         Ok(frame.into())
     }
 
@@ -129,7 +138,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
     }
 
     async fn send(&mut self, frame: &[u8]) -> Result<(), Hangup> {
-        self.0.write_all(frame).await?;
-        Ok(self.0.flush().await?)
+        self.stream.write_all(frame).await?;
+        Ok(self.stream.flush().await?)
     }
 }

@@ -2,7 +2,7 @@
 //! stream's settings.
 
 use kafka_protocol::ResponseError::*;
-use tagline_control::{AdminError, Edit, Rejection, Retention, Right};
+use tagline_control::{AdminError, Edit, Rejection, Retention, Right, Stream};
 
 use super::{Caller, Complaint, MAX_BATCH_BYTES};
 
@@ -76,6 +76,19 @@ const FIXED: [(&str, &str); 2] =
 
 const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 
+/// Those of a stream's settings that Kafka clients can change.
+#[derive(Clone, Copy, Default)]
+pub struct Config {
+    pub retention: Retention,
+    pub max_batch_bytes: Option<u32>,
+}
+
+impl From<&Stream> for Config {
+    fn from(stream: &Stream) -> Self {
+        Self { retention: stream.retention, max_batch_bytes: stream.max_batch_bytes }
+    }
+}
+
 /// One of a topic's settings.
 pub struct Setting {
     pub name: &'static str,
@@ -84,25 +97,33 @@ pub struct Setting {
     pub is_fixed: bool,
 }
 
-pub fn settings(mut retention: Retention) -> Vec<Setting> {
+pub fn settings(Config { mut retention, max_batch_bytes }: Config) -> Vec<Setting> {
     let limits = LIMITS.map(|(name, limit)| {
         let (value, default) = (*limit(&mut retention), *limit(&mut Retention::default()));
         let text = value.map_or("-1".into(), |value| value.to_string());
         Setting { name, value: text, is_default: value == default, is_fixed: false }
     });
-    let fixed = FIXED.map(|(name, value)| (name, value.to_owned()));
-    let fixed = fixed.into_iter().chain([(MAX_MESSAGE_BYTES, MAX_BATCH_BYTES.to_string())]);
-    let fixed =
-        fixed.map(|(name, value)| Setting { name, value, is_default: true, is_fixed: true });
-    limits.into_iter().chain(fixed).collect()
+    let batch = Setting {
+        name: MAX_MESSAGE_BYTES,
+        value: max_batch_bytes.unwrap_or(MAX_BATCH_BYTES as u32).to_string(),
+        is_default: max_batch_bytes.is_none(),
+        is_fixed: false,
+    };
+    let fixed = FIXED.map(|(name, value)| Setting {
+        name,
+        value: value.into(),
+        is_default: true,
+        is_fixed: true,
+    });
+    limits.into_iter().chain([batch]).chain(fixed).collect()
 }
 
 /// Changes one setting, to its default if there is no value.
-pub fn set(retention: &mut Retention, name: &str, value: Option<&str>) -> Result<(), Complaint> {
+pub fn set(config: &mut Config, name: &str, value: Option<&str>) -> Result<(), Complaint> {
     let invalid = |problem: &str| Err(Complaint::new(InvalidConfig, format!("{name} {problem}")));
     let number = value.map(|value| value.trim().parse::<i64>());
     if let Some((_, limit)) = LIMITS.iter().find(|(it, _)| *it == name) {
-        *limit(retention) = match number {
+        *limit(&mut config.retention) = match number {
             None => *limit(&mut Retention::default()),
             Some(Ok(number @ -1..)) => number.try_into().ok(),
             Some(_) => return invalid("must be a whole number, or -1 for no limit"),
@@ -112,9 +133,11 @@ pub fn set(retention: &mut Retention, name: &str, value: Option<&str>) -> Result
             return invalid(&format!("can only be {only}"));
         }
     } else if name == MAX_MESSAGE_BYTES {
-        if number.is_some_and(|it| !it.is_ok_and(|it| it <= MAX_BATCH_BYTES as i64)) {
-            return invalid(&format!("cannot be raised above {MAX_BATCH_BYTES}"));
-        }
+        config.max_batch_bytes = match number {
+            None => None,
+            Some(Ok(bytes @ 0..)) if bytes <= MAX_BATCH_BYTES as i64 => Some(bytes as u32),
+            Some(_) => return invalid(&format!("must be from 0 to {MAX_BATCH_BYTES}")),
+        };
     } else if !IGNORED.contains(&name) {
         return invalid("is not a topic setting that Tagline has");
     }

@@ -2,6 +2,9 @@
 //!
 //! A task can write a stream only on its home shard, so each partition is put on the shard of the
 //! task that owns it. The first stage's inputs go there too, if they are new.
+//!
+//! Clients often make a job's streams before it starts. Inputs are taken as they are, however wide.
+//! Outputs keep their number of partitions if they can, and are placed afresh if they are empty.
 
 mod layout;
 
@@ -29,8 +32,8 @@ const MAX_TASKS: u32 = 20_000;
 pub struct JobSpec {
     /// Its name, if that is not its kind.
     pub name: Option<String>,
-    /// The partitions of each of its streams. By default as many as they have already, or one for
-    /// each task of the first stage.
+    /// The partitions of its outputs, and of those inputs that do not exist. By default as many as
+    /// its outputs have already, or else its inputs, or one for each task of the first stage.
     pub partitions: Option<u32>,
     /// How many tasks it has in all. By default one for each partition, and some for each later
     /// stage.
@@ -39,6 +42,9 @@ pub struct JobSpec {
     pub standbys: u32,
     /// Its parameters.
     pub params: Params,
+    /// Those of its [outputs](Definition::outputs) that exist, but are free to be
+    /// [recast](tagline_control::Edit::RecastStream).
+    pub empty_outputs: BTreeSet<String>,
 }
 
 /// Why a job cannot be started as asked.
@@ -72,6 +78,11 @@ fn unfit<T>(reason: String) -> Result<T, PlanError> {
 }
 
 impl Definition {
+    /// The streams that a job of this kind writes.
+    pub fn outputs(&self, params: &Params) -> Result<Vec<String>, PlanError> {
+        Ok(self.build(params)?.sinks.into_iter().map(|(_, stream)| stream).collect())
+    }
+
     /// What to ask of the cluster that has `catalog`, to run a job of this kind.
     ///
     /// A job that exists keeps its numbers of tasks and partitions, unless `spec` gives others.
@@ -80,8 +91,9 @@ impl Definition {
         let name = spec.name.as_deref().unwrap_or(self.kind());
         let mut planner = Planner::new(&graph, catalog)?;
         let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
-        let (partitions, counts) = planner.size(spec.partitions, tasks)?;
-        planner.check_partitions(partitions, spec.partitions.is_some())?;
+        let partitions = spec.partitions.or(planner.free_outputs(&spec.empty_outputs));
+        let (partitions, counts) = planner.size(partitions, tasks)?;
+        planner.check_partitions(partitions)?;
 
         // The smallest stage first: it can use the fewest shards, and may share an output.
         let mut order: Vec<usize> = (0..counts.len()).collect();
@@ -91,9 +103,13 @@ impl Definition {
             homes[stage] = planner.place(stage, counts[stage], partitions)?;
         }
 
+        // If an input is wider than the outputs, several of its partitions share one of theirs.
+        let lanes = planner.widest(Access::Read).unwrap_or(0).max(partitions);
+        homes[0] = homes[0].iter().copied().cycle().take(lanes as usize).collect();
+
         // A job's only task runs every stage, and shuffles to itself.
         let is_lone = tasks == Some(1);
-        if is_lone && homes.iter().any(|it| *it != homes[0]) {
+        if is_lone && homes.iter().flatten().any(|&it| it != homes[0][0]) {
             return unfit("the job's outputs are on different shards; use more tasks".into());
         }
 
@@ -111,16 +127,16 @@ impl Definition {
         }
         let mut layout = Vec::new();
         put(&mut layout, &Layout { shape: graph.shape(), stages, outline });
-        let stream = |(name, (access, known)): (&str, (Access, Option<Vec<ShardId>>))| StreamUse {
-            name: name.into(),
-            access,
-            homes: known.unwrap_or_else(|| homes[0].clone()),
+        let stream = |(&name, (access, known)): (&&str, &(Access, Option<Vec<ShardId>>))| {
+            let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
+            let homes = known.clone().unwrap_or_else(beside_tasks);
+            StreamUse { name: name.into(), access: *access, homes }
         };
         Ok(Plan {
             name: name.into(),
             kind: self.kind().into(),
             params: spec.params.clone(),
-            streams: planner.streams.into_iter().map(stream).collect(),
+            streams: planner.streams.iter().map(stream).collect(),
             spaces: 1 + 2 * graph.shuffles.len() as u32,
             tasks,
             standbys: spec.standbys,
@@ -160,6 +176,29 @@ impl<'a> Planner<'a> {
         self.streams[stream].1.as_ref()
     }
 
+    /// The most partitions that a stream has, of those that exist and are used in this way.
+    fn widest(&self, access: Access) -> Option<u32> {
+        let used = self.streams.values().filter(|it| it.0 == access);
+        used.filter_map(|it| Some(it.1.as_ref()?.len() as u32)).max()
+    }
+
+    /// A stream's partitions. A new one has `partitions`, unless it is joined to one that exists.
+    fn width(&self, stream: &str, partitions: u32) -> u32 {
+        let name = |&inlet: &usize| self.graph.inlets[inlet].stream.as_str();
+        let joins = self.graph.aligned.iter().filter(|it| it.iter().any(|it| name(it) == stream));
+        let mut models = [stream].into_iter().chain(joins.flatten().map(name));
+        models.find_map(|it| self.homes(it)).map_or(partitions, |it| it.len() as u32)
+    }
+
+    /// Forgets where the `empty` outputs are. Gives the partitions that the job has by default.
+    fn free_outputs(&mut self, empty: &BTreeSet<String>) -> Option<u32> {
+        let widest = self.widest(Access::Write);
+        for (_, output) in self.streams.iter_mut().filter(|(name, _)| empty.contains(**name)) {
+            output.1 = None;
+        }
+        self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
+    }
+
     /// The number of partitions, and of each stage's tasks.
     fn size(
         &self,
@@ -167,8 +206,7 @@ impl<'a> Planner<'a> {
         tasks: Option<u32>,
     ) -> Result<(u32, Vec<u32>), PlanError> {
         let (stages, shards) = (self.graph.stages() as u32, self.shards.len() as u32);
-        let existing = self.streams.values().filter_map(|it| Some(it.1.as_ref()?.len() as u32));
-        let partitions = partitions.or(existing.max());
+        let inputs = self.widest(Access::Read).unwrap_or(0);
         if partitions.is_some_and(|it| !(1..=MAX_PARTITIONS).contains(&it)) {
             return unfit(format!("a stream has 1 to {MAX_PARTITIONS} partitions"));
         }
@@ -177,7 +215,7 @@ impl<'a> Planner<'a> {
             (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(shards).min(tasks / stages)
         };
         let tasks = tasks.unwrap_or_else(|| {
-            let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards));
+            let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards)).max(inputs);
             let mut totals =
                 (first.max(stages)..MAX_TASKS).filter(|&it| it - (stages - 1) * later(it) >= first);
             totals.next().unwrap_or(MAX_TASKS)
@@ -191,19 +229,19 @@ impl<'a> Planner<'a> {
         }
         let first = tasks - (stages - 1) * later(tasks);
         let partitions = partitions.unwrap_or(first);
-        let (first, rest) = (first.min(partitions), tasks - first.min(partitions));
+        let first = first.min(partitions.max(inputs));
+        let rest = tasks - first;
         if stages == 1 && rest > 0 {
             return unfit(format!(
-                "the job has no shuffle, so {partitions} partitions can occupy only as many tasks"
+                "the job has no shuffle, so {first} partitions can occupy only as many tasks"
             ));
         }
         let later = (0..stages - 1).map(|stage| (rest + stage) / (stages - 1));
         Ok((partitions, [first].into_iter().chain(later).collect()))
     }
 
-    /// An input that exists may be narrower than the job, unless the number was asked for.
-    fn check_partitions(&self, partitions: u32, asked: bool) -> Result<(), PlanError> {
-        let width = |stream: &str| self.homes(stream).map_or(partitions, |it| it.len() as u32);
+    fn check_partitions(&self, partitions: u32) -> Result<(), PlanError> {
+        let width = |stream: &str| self.width(stream, partitions);
         for inlets in &self.graph.aligned {
             let streams: Vec<_> = inlets.iter().map(|&it| &self.graph.inlets[it].stream).collect();
             if let Some([a, b]) = streams.array_windows().find(|[a, b]| width(a) != width(b)) {
@@ -214,10 +252,10 @@ impl<'a> Planner<'a> {
                 ));
             }
         }
-        let mut fixed = self.streams.iter().filter(|(_, it)| asked || it.0 == Access::Write);
+        let mut fixed = self.streams.iter().filter(|(_, it)| it.0 == Access::Write);
         match fixed.find(|(stream, _)| width(stream) != partitions) {
             Some((stream, _)) => unfit(format!(
-                "stream {stream} exists with {} partitions, and the job is to have {partitions}",
+                "stream {stream} is in use with {} partitions, and the job is to have {partitions}",
                 width(stream)
             )),
             None => Ok(()),

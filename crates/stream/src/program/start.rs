@@ -1,7 +1,9 @@
 //! Starting a job: plan it, hand the plan to the controller, and wait until its tasks run.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
-use tagline_control::{Admin, Edit, Retention};
+use tagline_control::{Admin, Catalog, Edit, Retention};
 
 use crate::{Definition, JobSpec};
 
@@ -13,7 +15,7 @@ pub struct StartArgs {
     /// Its name [default: its kind]
     #[arg(long)]
     name: Option<String>,
-    /// Partitions for each of its streams [default: as they exist, or as suits the tasks]
+    /// Partitions for its outputs, and for inputs that do not exist yet [default: as they exist, or as suits the tasks]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
     /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
@@ -50,14 +52,46 @@ impl StartArgs {
         let earlier = catalog.job(&name).map(|job| job.plan.clone()).unwrap_or_default();
         let standbys = standbys.unwrap_or(earlier.standbys);
         let params = earlier.params.into_iter().chain(params).collect();
-        let spec = JobSpec { name: Some(name.clone()), partitions, tasks, standbys, params };
+        let outputs = definition.outputs(&params).context("the job cannot start")?;
+        let empty_outputs = empty(admin, &catalog, outputs).await?;
+        let spec = JobSpec {
+            name: Some(name.clone()),
+            partitions,
+            tasks,
+            standbys,
+            params,
+            empty_outputs,
+        };
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
         let tasks = plan.tasks.len();
         let partitions = plan.streams.iter().map(|it| it.homes.len()).max().unwrap_or(0);
         let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
         let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
+        for output in plan.streams.iter().filter(|it| spec.empty_outputs.contains(&it.name)) {
+            admin.edit(Edit::RecastStream(output.name.clone(), output.homes.clone())).await?;
+        }
         admin.edit(Edit::StartJob { plan, input_retention }).await?;
         admin.await_job(&name, *wait).await?;
         Ok(format!("started {name}: {tasks} tasks are running, on {partitions} partitions"))
     }
+}
+
+/// Those of `streams` that exist, have never had a record, and are not used by any job.
+async fn empty(
+    admin: &Admin,
+    catalog: &Catalog,
+    streams: Vec<String>,
+) -> anyhow::Result<BTreeSet<String>> {
+    let mut empty = BTreeSet::new();
+    let existing = streams.iter().filter_map(|name| catalog.stream(name));
+    for stream in existing.filter(|it| catalog.users(it).next().is_none()) {
+        let mut records = 0;
+        for &shard in BTreeSet::from_iter(&stream.homes) {
+            let tags = stream.tags().filter(|tag| tag.anchor() == shard).collect();
+            let partitions = admin.client().describe(shard, tags).await?;
+            records += partitions.iter().map(|it| it.end_offset()).sum::<u64>();
+        }
+        empty.extend((records == 0).then(|| stream.name.clone()));
+    }
+    Ok(empty)
 }

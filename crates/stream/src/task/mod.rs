@@ -156,7 +156,8 @@ impl Task {
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|store| store.2.clone());
         let changelog = Changelog::new(own.chain(jobs).collect());
-        let sink = |(_, stream): &(_, String)| wiring.job.tag(stream, partitions[0]).ok_or(Misfit);
+        let at_home = |tag: Tag| Tag::local(wiring.home(index), tag.space(), 0);
+        let sink = |(_, it): &(_, String)| wiring.job.tag(it, 0).map(at_home).ok_or(Misfit);
         let sinks = lanes[0].graph.sinks.iter().map(sink).collect::<Result<_, _>>()?;
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tagline_batch::BatchBuilder;
+use tagline_control::Access;
 use tagline_log::Tag;
 
 use super::marker::Part;
@@ -22,8 +23,9 @@ pub(crate) struct Outbox {
     wiring: Rc<Wiring>,
     /// A partition 0 tag for each sink, on the task's home shard.
     sinks: Vec<Tag>,
+    /// How many each sink has.
     partitions: u32,
-    /// The partitions that what is being run may write, in order.
+    /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
     pub(super) writable: Rc<[u32]>,
     batches: BTreeMap<Tag, BatchBuilder>,
     shuffled: BTreeMap<Tag, (u32, Vec<u8>)>,
@@ -36,8 +38,9 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub(super) fn new(wiring: Rc<Wiring>, sinks: Vec<Tag>) -> Self {
+        let output = wiring.job.plan.streams.iter().find(|it| it.access == Access::Write);
         Self {
-            partitions: wiring.layout.stages[0].partitions(),
+            partitions: output.map_or(1, |it| it.homes.len() as u32),
             wiring,
             sinks,
             writable: Rc::new([]),
@@ -72,7 +75,7 @@ impl Outbox {
                 writable[at.unwrap_or(hash as usize % writable.len())]
             }
             (writable, _) => writable[0],
-        };
+        } % self.partitions;
         let tag = Tag::local(self.sinks[sink].anchor(), self.sinks[sink].space(), partition);
         let batch = self.batches.entry(tag).or_default();
         let before = batch.size();

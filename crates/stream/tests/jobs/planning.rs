@@ -82,6 +82,29 @@ fn inputs_that_exist_stay_where_they_are_and_set_the_number_of_partitions() {
 }
 
 #[test]
+fn a_job_starts_and_resumes_whatever_inputs_and_empty_outputs_clients_have_made() {
+    let (numbers, widths) = ([None, Some(1), Some(2), Some(7)], [1, 2, 5]);
+    for (partitions, tasks) in numbers.into_iter().flat_map(|it| numbers.map(|t| (it, t))) {
+        for (input, output) in widths.into_iter().flat_map(|it| widths.map(|o| (it, o))) {
+            let mut catalog = cluster(3, &[("b", input), ("near", 1), ("far", output)]);
+            let empty_outputs = ["near".into(), "far".into()].into();
+            let spec = JobSpec { empty_outputs, ..spec(partitions, tasks) };
+            let plan = JOIN.plan(&spec, &catalog).unwrap();
+            for it in &plan.streams {
+                let is_input = it.access == Access::Read;
+                let wanted = if is_input { input } else { partitions.unwrap_or(output) };
+                assert_eq!(it.homes.len() as u32, wanted);
+                if !is_input {
+                    edit(&mut catalog, Edit::RecastStream(it.name.clone(), it.homes.clone()));
+                }
+            }
+            edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+            assert_eq!(JOIN.plan(&JobSpec::default(), &catalog), Ok(plan), "it resumes as it was");
+        }
+    }
+}
+
+#[test]
 fn what_cannot_work_is_refused_with_the_reason() {
     let (empty, any) = (cluster(3, &[]), spec(None, None));
     let with = |name: &str, value: &str| JobSpec {
@@ -102,8 +125,8 @@ fn what_cannot_work_is_refused_with_the_reason() {
             "a and b are joined partition by partition",
         ),
         (
-            refusal(&spec(Some(4), None), &cluster(3, &[("a", 2), ("b", 2)])),
-            "a exists with 2 partitions",
+            refusal(&spec(Some(4), None), &cluster(3, &[("far", 2)])),
+            "far is in use with 2 partitions",
         ),
         (refusal(&spec(None, Some(2)), &cluster(3, &[("far", 3)])), "far is on more shards"),
     ];

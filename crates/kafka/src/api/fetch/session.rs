@@ -65,7 +65,7 @@ impl Session {
         };
         session.catalog_version = catalog_version;
         for topic in &request.topics {
-            let stream = caller.stream(Right::Read, &topic.topic);
+            let stream = look_up(caller, &topic.topic);
             topic.partitions.iter().for_each(|it| session.note(&topic.topic, &stream, it));
         }
         Ok(session)
@@ -121,7 +121,17 @@ impl Session {
     fn look_up_again(&mut self, caller: &Caller<'_>, catalog_version: u64) {
         let is_current = self.catalog_version == catalog_version;
         for want in self.wants.iter_mut().filter(|want| !is_current || want.tag.is_err()) {
-            want.tag = tag_of(&caller.stream(Right::Read, &want.topic), want.partition);
+            want.tag = tag_of(&look_up(caller, &want.topic), want.partition);
         }
+    }
+}
+
+/// A stream to read. Clients look for new partitions only every few minutes, or after an error. So
+/// when their number has changed, one fetch fails.
+fn look_up(caller: &Caller<'_>, topic: &TopicName) -> Found {
+    let stream = caller.stream(Right::Read, topic)?;
+    match caller.widths.lock().insert(stream.space, stream.partitions()) {
+        Some(before) if before != stream.partitions() => Err(NotLeaderOrFollower),
+        _ => Ok(stream),
     }
 }
