@@ -1,9 +1,13 @@
 //! The two common joins. Both are ordinary [`Process`]es, and a model for writing others.
 
+use std::iter::successors;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 
-use crate::{Data, Either, Key, Keyed, Out, Process, Stream, Table, Time, Timers};
+use crate::time::floor;
+use crate::{Data, Either, Key, Keyed, Out, Process, Queues, Stream, Table, Time, Timers};
+
+const BUCKETS_PER_INTERVAL: Time = 4;
 
 impl<K: Key, L: Data + Clone> Keyed<K, L> {
     /// Every pair of events with the same key for which the right one's time, less the left
@@ -15,9 +19,15 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         right: Keyed<K, R>,
         within: RangeInclusive<Time>,
     ) -> Stream<(L, R)> {
+        let (least, most) = (*within.start(), *within.end());
+        let width = most.saturating_sub(least).max(0) / BUCKETS_PER_INTERVAL + 1;
         self.connect(right).process(|state| IntervalJoin {
-            lefts: state.table(&format!("{name} left")),
-            rights: state.table(&format!("{name} right")),
+            lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },
+            rights: Buckets {
+                events: state.queues(&format!("{name} right")),
+                width,
+                reach: least.saturating_neg(),
+            },
             expiries: state.timers(&format!("{name} expiries")),
             within,
         })
@@ -39,9 +49,46 @@ impl<K: Key, L: Data> Keyed<K, L> {
     }
 }
 
+/// One side's events, in a queue for each key and stretch of time. So however many events a key
+/// has, each is logged once, and is looked at by few others than those that it pairs with.
+struct Buckets<K, T> {
+    /// By key, and by the start of the stretch.
+    events: Queues<(K, Time), (Time, T)>,
+    width: Time,
+    /// How long after an event its last partner may be.
+    reach: Time,
+}
+
+impl<K: Key, T: Data> Buckets<K, T> {
+    /// Gives the watermark at which to [forget](Buckets::forget) it.
+    fn keep(&mut self, key: &K, time: Time, event: T) -> Time {
+        let start = floor(time, self.width);
+        self.events.push(&(key.clone(), start), (time, event));
+        start.saturating_add(self.width).saturating_add(self.reach)
+    }
+
+    fn visit(&mut self, key: &K, times: RangeInclusive<Time>, mut visit: impl FnMut(Time, &T)) {
+        let (first, width) = (floor(*times.start(), self.width), self.width);
+        let next = |start: &Time| start.checked_add(width).map(|it| floor(it, width));
+        for start in successors(Some(first), next).take_while(|start| start <= times.end()) {
+            self.events.for_each(&(key.clone(), start), |(time, event)| {
+                if times.contains(time) {
+                    visit(*time, event);
+                }
+            });
+        }
+    }
+
+    /// Drops the key's latest stretch that no event at or after `watermark` can pair with.
+    fn forget(&mut self, key: &K, watermark: Time) {
+        let within = watermark.saturating_sub(self.reach).saturating_sub(self.width);
+        self.events.retain(&(key.clone(), floor(within, self.width)), |_| false);
+    }
+}
+
 struct IntervalJoin<K, L, R> {
-    lefts: Table<K, Vec<(Time, L)>>,
-    rights: Table<K, Vec<(Time, R)>>,
+    lefts: Buckets<K, L>,
+    rights: Buckets<K, R>,
     expiries: Timers<K>,
     within: RangeInclusive<Time>,
 }
@@ -52,43 +99,28 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
     type Out = (L, R);
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
-        let time = out.time();
-        let mut pair = |(left_time, left): (Time, &L), (right_time, right): (Time, &R)| {
-            if self.within.contains(&right_time.saturating_sub(left_time)) {
-                out.emit_at(left_time.max(right_time), (left.clone(), right.clone()));
-            }
+        let (time, least, most) = (out.time(), *self.within.start(), *self.within.end());
+        let mut pair = |at: Time, left: &L, right: &R| {
+            out.emit_at(time.max(at), (left.clone(), right.clone()));
         };
-        let last_partner = match event {
+        let expiry = match event {
             Either::Left(left) => {
-                if let Some(rights) = self.rights.get(key) {
-                    rights.iter().for_each(|(at, right)| pair((time, &left), (*at, right)));
-                }
-                self.lefts.entry(key).push((time, left));
-                time.saturating_add(*self.within.end())
+                let times = time.saturating_add(least)..=time.saturating_add(most);
+                self.rights.visit(key, times, |at, right| pair(at, &left, right));
+                self.lefts.keep(key, time, left)
             }
             Either::Right(right) => {
-                if let Some(lefts) = self.lefts.get(key) {
-                    lefts.iter().for_each(|(at, left)| pair((*at, left), (time, &right)));
-                }
-                self.rights.entry(key).push((time, right));
-                time.saturating_sub(*self.within.start())
+                let times = time.saturating_sub(most)..=time.saturating_sub(least);
+                self.lefts.visit(key, times, |at, left| pair(at, left, &right));
+                self.rights.keep(key, time, right)
             }
         };
-        self.expiries.set(key, last_partner.saturating_add(1));
+        self.expiries.set(key, expiry);
     }
 
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
-        forget(&mut self.lefts, key, out.time().saturating_sub(*self.within.end()));
-        forget(&mut self.rights, key, out.time().saturating_add(*self.within.start()));
-    }
-}
-
-fn forget<K: Key, T: Data>(events: &mut Table<K, Vec<(Time, T)>>, key: &K, through: Time) {
-    let Some(mut kept) = events.get_mut(key) else { return };
-    kept.retain(|&(time, _)| time > through);
-    if kept.is_empty() {
-        drop(kept);
-        events.remove(key);
+        self.lefts.forget(key, out.time() + 1);
+        self.rights.forget(key, out.time() + 1);
     }
 }
 

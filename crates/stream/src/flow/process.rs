@@ -101,7 +101,7 @@ impl<K: Key> State<K> {
     }
 
     /// A queue for each key, whose items stay until they are taken.
-    pub fn queues<V: Data>(&mut self, name: &str) -> Queues<K, V> {
+    pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
         let queues = Queues::new();
         self.keep(name, queues.items.store(), queues.view());
         self.keep(&format!("{name} spans"), queues.spans.store(), queues.spans.view());

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::View;
-use crate::{Data, Key, Table};
+use crate::{Data, Table};
 
 /// A first-in, first-out queue for each key, of any length. Made by
 /// [`State::queues`](crate::State::queues).
@@ -16,7 +16,7 @@ pub struct Queues<K, V> {
     pub(crate) items: Table<(K, u64), V>,
 }
 
-impl<K: Key, V: Data> Queues<K, V> {
+impl<K: Data + Clone, V: Data> Queues<K, V> {
     pub(crate) fn new() -> Self {
         Self { spans: Table::new(), items: Table::new() }
     }
@@ -52,6 +52,13 @@ impl<K: Key, V: Data> Queues<K, V> {
             self.spans.remove(key);
         }
         self.items.remove(&front)
+    }
+
+    /// Visits the key's items in order.
+    pub fn for_each(&mut self, key: &K, mut visit: impl FnMut(&V)) {
+        for number in self.spans.get(key).map(|span| span.clone()).into_iter().flatten() {
+            visit(&self.items.get(&(key.clone(), number)).expect("a span has no gaps"));
+        }
     }
 
     /// Visits the key's items in order, and keeps those for which `keep` is true.

@@ -101,6 +101,22 @@ fn an_interval_join_finds_every_pair_once() {
 }
 
 #[test]
+fn a_hot_key_costs_an_interval_join_no_more_for_each_event() {
+    fn define(job: &mut Job) {
+        let pairs = events(job, "left").interval_join("j", events(job, "right"), 0..=100_000);
+        pairs.write(Sink::json("out"));
+    }
+    let mut job = rehearse(define, 1, 2);
+    for time in 0..2_000 {
+        job.send("left", "", &(1, time));
+        job.run();
+    }
+    job.send("right", "", &(1, 2_000));
+    assert_eq!(job.take::<(Event, Event)>("out").len(), 2_000);
+    assert!(job.changelog_bytes_written() < 2_000 * 300, "{}", job.changelog_bytes_written());
+}
+
+#[test]
 fn a_table_join_sees_the_latest_row() {
     fn define(job: &mut Job) {
         events(job, "events").table_join("rows", events(job, "rows")).write(Sink::json("out"));
