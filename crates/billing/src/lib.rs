@@ -17,6 +17,7 @@ mod spend;
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use tagline_stream::{Definition, Job, Sink, Source, millis};
 
 use events::{Bid, Budget, Click, Impression};
@@ -32,6 +33,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 fn billing(job: &mut Job) {
     let attribution = millis(job.duration("attribution", 10 * MINUTE));
     let lateness = job.duration("lateness", Duration::from_secs(5));
+    let pace_above = job.param("pace-above", ByteSize::mib(64));
     job.name_stages(["join", "ledger"]);
 
     // Rules 6 and 7: event time, and bad input.
@@ -42,6 +44,7 @@ fn billing(job: &mut Job) {
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1 and 2: every click has exactly one outcome.
+    job.pace(["impressions", "clicks"], pace_above.as_u64());
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id)

@@ -64,6 +64,13 @@ struct Reader {
     feeds: Vec<(Feed, Vec<Tag>, Stamp)>,
 }
 
+impl Reader {
+    fn subscribe(&mut self) {
+        let feeds = self.task.feeds().map(|feed| (feed, self.task.subscription(feed)));
+        self.feeds = feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();
+    }
+}
+
 /// What is retained of one tag.
 #[derive(Default)]
 struct Tail {
@@ -181,6 +188,10 @@ impl Rehearsal {
                 let slices = &mut self.log.entry(tag).or_default().slices;
                 slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
             }
+            if task.poll_regrouped() {
+                reader.subscribe();
+                self.offer(reader);
+            }
         }
         let due = tasks.iter().filter_map(|reader| reader.task.due()).min();
         self.tasks = tasks;
@@ -198,10 +209,9 @@ impl Rehearsal {
                 self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
             changelog.try_for_each(|slice| task.replay(slice))?;
             task.resume(1, None)?;
-            let feeds = task.feeds().map(|feed| (feed, task.subscription(feed)));
-            let feeds =
-                feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();
-            Ok(Reader { task, feeds })
+            let mut reader = Reader { task, feeds: Vec::new() };
+            reader.subscribe();
+            Ok(reader)
         };
         let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));

@@ -9,6 +9,8 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tagline_log::Tag;
+
 use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
 use crate::task::Outbox;
@@ -101,6 +103,8 @@ pub(crate) enum Feed {
     Ahead,
     /// Like `Ahead`, for partial aggregates, which must not delay anything else.
     Bulk,
+    /// One partition that has had to wait for another, and is read by itself from then on.
+    Apart(Tag),
 }
 
 /// A stream that the job reads.
@@ -108,7 +112,14 @@ pub(crate) struct Inlet {
     pub stream: String,
     pub feed: Feed,
     pub clock: Clock,
+    pub lateness: Time,
     pub push: Intake,
+}
+
+/// Two streams of which neither may run far ahead: see [`Job::pace`](crate::Job::pace).
+pub(crate) struct Pairing {
+    pub inlets: [usize; 2],
+    pub state_bytes: u64,
 }
 
 /// Decodes one record, and pushes it on.
@@ -143,6 +154,7 @@ pub(crate) struct Graph {
     pub views: Vec<(usize, String, View)>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
+    pub pairings: Vec<Pairing>,
     pub stage_names: Vec<String>,
     /// `None` to mark whenever there is output.
     pub marker_interval: Option<Duration>,

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::graph::{Graph, Outlet};
+use super::graph::{Graph, Outlet, Pairing};
 use crate::time::Clock;
 use crate::{PlanError, Reject, Source, Stream};
 
@@ -99,6 +99,19 @@ impl Job {
     pub fn rejects(&mut self) -> Stream<Reject> {
         let timeless = Stream::new(self.graph.clone(), Clock::least(Vec::new()), Vec::new());
         Stream { outlet: self.rejects.clone(), ..timeless }
+    }
+
+    /// Bounds the state that waits for event time in a join of two streams that the job has read.
+    ///
+    /// While a partition's state is over `state_bytes`, and one stream's watermark there is over a
+    /// minute beyond all that has come from the other, the one that leads is left in the log. So a
+    /// silent partition costs disk instead of memory. The one that lags is always read. A stream
+    /// that has once waited keeps its own order, but no longer the log's order with other streams.
+    pub fn pace(&mut self, streams: [&str; 2], state_bytes: u64) {
+        let mut graph = self.graph.borrow_mut();
+        let inlet = |stream| graph.inlets.iter().position(|it| it.stream == stream);
+        let inlets = streams.map(|it| inlet(it).expect("a stream is read before it is paced"));
+        graph.pairings.push(Pairing { inlets, state_bytes });
     }
 
     /// Names the job's tasks: first those that read its sources, then those after each shuffle.

@@ -129,6 +129,6 @@ impl<T: 'static> Source<T> {
                 );
             }
         };
-        Inlet { stream, feed, clock, push: Box::new(push) }
+        Inlet { stream, feed, clock, lateness, push: Box::new(push) }
     }
 }

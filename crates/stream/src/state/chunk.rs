@@ -6,7 +6,6 @@ use crate::encoding::{Misfit, put, put_bytes, take, take_bytes};
 /// A handle is a chunk's number above this many bits of offset.
 pub(super) const OFFSET_BITS: u32 = 16;
 pub(super) const CHUNK_BYTES: usize = 1 << OFFSET_BITS;
-pub(super) const MAX_CHUNKS: usize = 1 << (32 - OFFSET_BITS);
 /// The most that two lengths and an expiry can take.
 const MAX_FRAME_BYTES: usize = 20;
 /// What they usually take.
@@ -91,17 +90,23 @@ impl Chunk {
 }
 
 #[inline]
-fn locate(chunks: &[Chunk], handle: u32) -> (&[u8], Time) {
+fn locate(chunks: &[Chunk], handle: u64) -> (&[u8], Time) {
     let chunk = &chunks[(handle >> OFFSET_BITS) as usize];
     (&chunk.bytes[handle as usize % CHUNK_BYTES..], chunk.base)
 }
 
 #[inline]
-pub(super) fn key_at(chunks: &[Chunk], handle: u32) -> &[u8] {
+pub(super) fn key_at(chunks: &[Chunk], handle: u64) -> &[u8] {
     take_bytes(&mut locate(chunks, handle).0).expect("a handle points at an entry")
 }
 
-pub(super) fn entry_at(chunks: &[Chunk], handle: u32) -> Entry<'_> {
+pub(super) fn entry_at(chunks: &[Chunk], handle: u64) -> Entry<'_> {
     let (mut bytes, base) = locate(chunks, handle);
     Entry::take(&mut bytes, base).expect("a handle points at an entry")
+}
+
+/// Where an entry is, given its chunk's number and its offset in that.
+#[inline]
+pub(super) fn handle(number: u32, offset: u32) -> u64 {
+    u64::from(number) << OFFSET_BITS | u64::from(offset)
 }

@@ -21,8 +21,8 @@ use std::rc::Rc;
 
 use serde::Serialize;
 
-use super::chunk::{CHUNK_BYTES, Chunk, Entry, MAX_CHUNKS, OFFSET_BITS, entry_at, key_at};
-use super::index::{Index, hash};
+use super::chunk::{CHUNK_BYTES, Chunk, Entry, OFFSET_BITS, entry_at, handle, key_at};
+use super::index::{WideIndex, hash};
 use super::{Store, View};
 use crate::encoding::{Misfit, put, recall, take};
 use crate::{Data, Time};
@@ -99,7 +99,7 @@ pub(crate) struct Arena {
     free: Vec<u32>,
     /// The chunk that is being filled.
     open: Option<ChunkId>,
-    index: Index,
+    index: WideIndex,
     /// Each chunk with the place of its first entry, oldest first.
     ages: VecDeque<(u64, ChunkId)>,
     /// Each full chunk with the watermark above which it is looked at.
@@ -120,7 +120,7 @@ impl Arena {
             chunks: Vec::new(),
             free: Vec::new(),
             open: None,
-            index: Index::default(),
+            index: WideIndex::default(),
             ages: VecDeque::new(),
             reviews: BinaryHeap::new(),
             watermark: Time::MIN + 1,
@@ -138,14 +138,14 @@ impl Arena {
     }
 
     #[inline]
-    fn find(&self, hash: u64, key: &[u8]) -> Option<u32> {
+    fn find(&self, hash: u64, key: &[u8]) -> Option<u64> {
         self.index.find(hash, |handle| key_at(&self.chunks, handle) == key)
     }
 
     /// The entries that have neither expired nor been written again.
     fn live(&self) -> impl Iterator<Item = Entry<'_>> {
         let all = (0_u32..).zip(&self.chunks).flat_map(|(number, chunk)| {
-            chunk.entries().map(move |(offset, it)| (number << OFFSET_BITS | offset, it))
+            chunk.entries().map(move |(offset, it)| (handle(number, offset), it))
         });
         let current = all.filter(|(handle, it)| self.find(hash(it.key), it.key) == Some(*handle));
         current.map(|(_, entry)| entry).filter(|entry| entry.expiry >= self.watermark)
@@ -166,7 +166,7 @@ impl Arena {
         if let Some(old) = self.find(key_hash, entry.key) {
             self.index.remove(key_hash, old);
             self.live_bytes -= entry_at(&self.chunks, old).weight();
-            let number = old >> OFFSET_BITS;
+            let number = (old >> OFFSET_BITS) as u32;
             self.chunks[number as usize].indexed -= 1;
             self.release_if_unused(number);
         }
@@ -175,7 +175,7 @@ impl Arena {
         }
         let number = self.chunk_with_room(entry, place);
         let chunk = &mut self.chunks[number as usize];
-        let handle = number << OFFSET_BITS | chunk.push(entry);
+        let handle = handle(number, chunk.push(entry));
         chunk.indexed += 1;
         self.live_bytes += entry.weight();
         self.index.insert(key_hash, handle, |it| hash(key_at(&self.chunks, it)));
@@ -190,10 +190,8 @@ impl Arena {
             None => {}
         }
         let number = self.free.pop().unwrap_or_else(|| {
-            let count = self.chunks.len();
-            assert!(count < MAX_CHUNKS, "over 4 GiB of expiring state; use more partitions");
             self.chunks.push(Chunk::default());
-            count as u32
+            self.chunks.len() as u32 - 1
         });
         let id = ChunkId { number, generation: self.chunks[number as usize].generation };
         self.open = Some(id);
@@ -226,7 +224,7 @@ impl Arena {
     fn purge(&mut self, number: u32) {
         let (chunk, mut removed) = (&mut self.chunks[number as usize], 0);
         for (offset, entry) in chunk.entries().filter(|it| it.1.expiry < self.watermark) {
-            if self.index.remove(hash(entry.key), number << OFFSET_BITS | offset) {
+            if self.index.remove(hash(entry.key), handle(number, offset)) {
                 removed += 1;
                 self.live_bytes -= entry.weight();
             }
@@ -242,7 +240,7 @@ impl Arena {
         self.purge(number);
         let chunk = self.chunks[number as usize].clone();
         let is_live = |(offset, entry): &(u32, Entry<'_>)| {
-            self.find(hash(entry.key), entry.key) == Some(number << OFFSET_BITS | offset)
+            self.find(hash(entry.key), entry.key) == Some(handle(number, *offset))
         };
         let survivors: Vec<_> = chunk.entries().filter(is_live).collect();
         survivors.into_iter().for_each(|(_, entry)| self.write(entry));

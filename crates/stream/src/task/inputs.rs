@@ -5,6 +5,7 @@
 //! and whatever lies below an offset is skipped, so a commit may fall in the middle of a slice.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ pub(super) struct Reached {
     pub stamp: Stamp,
     /// A source partition's watermark.
     pub watermark: Option<Time>,
+    /// Whether the tag has a feed of its own.
+    pub is_apart: bool,
 }
 
 pub(super) struct Inputs {
@@ -50,16 +53,42 @@ pub(super) struct Inputs {
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<Feed, VecDeque<Slice>>,
     pub reached: Table<(Tag, ShardId), Reached>,
+    /// Whether a tag has changed its feed, and the driver has not heard.
+    pub is_regrouped: bool,
 }
 
 impl Inputs {
     pub fn new() -> Self {
-        Self { roles: FxHashMap::default(), queues: BTreeMap::new(), reached: Table::new() }
+        let (roles, queues) = Default::default();
+        Self { roles, queues, reached: Table::new(), is_regrouped: false }
     }
 
     pub fn add(&mut self, tag: Tag, feed: Feed, input: Input) {
         self.roles.insert(tag, (feed, input));
         self.queues.entry(feed).or_default();
+    }
+
+    /// Gives a partition that has been read from a feed of its own.
+    pub fn set_apart(&mut self, tag: Tag) {
+        self.reached.get_mut(&(tag, tag.anchor())).expect("it has a watermark").is_apart = true;
+        self.regroup();
+        self.is_regrouped = true;
+    }
+
+    /// Makes the feeds what the state says that they are, and empty.
+    pub fn regroup(&mut self) {
+        self.reached.for_each(|(tag, _), reached| {
+            if reached.is_apart {
+                self.roles.entry(tag).and_modify(|role| role.0 = Feed::Apart(tag));
+            }
+        });
+        self.queues = self.roles.values().map(|role| (role.0, VecDeque::new())).collect();
+    }
+
+    /// The feed that is served after this one, or first.
+    pub fn feed_after(&self, feed: Option<Feed>) -> Option<Feed> {
+        let from = feed.map_or(Bound::Unbounded, Bound::Excluded);
+        self.queues.range((from, Bound::Unbounded)).next().map(|(&feed, _)| feed)
     }
 
     pub fn store(&self) -> SharedStore {

@@ -10,6 +10,7 @@ mod inputs;
 mod marker;
 mod meter;
 mod outbox;
+mod pacing;
 mod pins;
 mod trail;
 mod turn;
@@ -199,6 +200,7 @@ impl Task {
                 self.lanes[lane].graph.inlets[inlet].clock.raise(watermark);
             }
         });
+        self.inputs.regroup();
         self.suspect = suspect;
         Ok(())
     }

@@ -22,12 +22,13 @@ impl Task {
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), Fault> {
         self.step.now = now;
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
-        let mut events = 0;
-        for feed in [Feed::Ordered, Feed::Ahead, Feed::Bulk] {
+        let (mut events, mut served) = (0, None);
+        while let Some(feed) = self.inputs.feed_after(served) {
+            served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
             while self.step.fuel > 0
                 && !self.is_blocked()
-                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(|it| it.pop_front())
+                && let Some(slice) = self.next_slice(feed)
             {
                 let (done, is_finished) = self.consume(&slice, unpacker)?;
                 (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
@@ -47,9 +48,19 @@ impl Task {
         Ok(())
     }
 
+    fn next_slice(&mut self, feed: Feed) -> Option<Slice> {
+        let tag = self.inputs.queues.get(&feed)?.front()?.tag;
+        if !self.must_wait(tag) {
+            return self.inputs.queues.get_mut(&feed)?.pop_front();
+        } else if feed != Feed::Apart(tag) {
+            self.inputs.set_apart(tag);
+        }
+        None
+    }
+
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
-        match (self.is_blocked(), self.inputs.has_backlog()) {
+        match (self.is_blocked(), self.has_work()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => self.lanes.iter().filter_map(|lane| lane.wake).min(),
@@ -65,7 +76,7 @@ impl Task {
     /// was, and whether it came to the end.
     fn consume(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
-        let input = self.inputs.roles[&tag].1;
+        let (feed, input) = self.inputs.roles[&tag];
         // A stream may have been trimmed before the job started. Nothing else may have a gap.
         let unread = if let Input::Source { .. } = input { mark.offset } else { 0 };
         let start = self.inputs.reached.get(&(tag, shard)).map_or(unread, |it| it.offset);
@@ -125,7 +136,8 @@ impl Task {
         if !had_output && !step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);
         }
-        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp: mark.stamp, watermark });
+        let (stamp, is_apart) = (mark.stamp, feed == Feed::Apart(tag));
+        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp, watermark, is_apart });
         Ok(((offset - start) as usize, offset == mark.end_offset()))
     }
 }

@@ -38,6 +38,9 @@ impl Live {
     ) -> Result<(), Fault> {
         self.refill(link, task)?;
         task.turn(now, unpacker)?;
+        if task.poll_regrouped() {
+            std::mem::replace(self, Self::open(link, task)).close(link);
+        }
         while let Some(marker) = task.poll_marker(now) {
             let mut record = Record::new();
             marker.into_iter().for_each(|part| record.push(part.tag, part.count, part.data));

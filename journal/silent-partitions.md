@@ -1,0 +1,21 @@
+# A partition that says nothing
+
+The contract holds an impression until the watermark of `clicks` has passed it, and has no idleness timeout. So while a `clicks`
+partition was silent its task grew without bound, and at 4 GiB it panicked, again after every restart.
+
+- **Stop the whole task.** It reads its inputs in one order, so the heartbeat that would free it lies behind what it refuses. A deadlock.
+- **Always keep the two sides in step.** A test, or a quiet hour, with no clicks would get no `rejects` for its impressions. It would
+  also give up the log's order between inputs for everyone, to guard against a rare case.
+- **Spill to disk.** The log is the only storage, and the unread input is already in it.
+- **Leave the side that leads in the log, once the state is large.** Chosen. Only this one was built.
+
+The side that lags is always read, so there is no deadlock. The other waits only while its watermark is a minute beyond everything
+that has come from its partner. By then every click that was read has its outcome, and the lagging side is what holds windows open.
+
+The hard part was the cursor. A feed has one, and a skipped slice would lie behind it after a restart. So the waiting partition gets a
+feed of its own, and the task's state says so. It never goes back, because a job that joins on event time is right in any order.
+
+The job asks for this by name, with `Job::pace`. Doing it for every join would be wrong: a table join whose rows are rarely updated
+has a large state and a silent side, and is perfectly well.
+
+The limit itself came from 32-bit handles. Wider ones would cost every entry more, so instead there is one index for each 4 GiB.
