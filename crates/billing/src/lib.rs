@@ -34,6 +34,8 @@ fn billing(job: &mut Job) {
     let attribution = millis(job.duration("attribution", 10 * MINUTE));
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let pace_above = job.param("pace-above", ByteSize::mib(64));
+    job.adjustable("lateness");
+    job.adjustable("pace-above");
     job.name_stages(["join", "ledger"]);
 
     // Rules 6 and 7: event time, and bad input.

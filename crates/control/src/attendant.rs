@@ -5,12 +5,14 @@
 //! controller, duties stay as they were.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tagline_log::protocol::{self as log, Inquiry};
 use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use crate::protocol::{decode, encode};
 use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
@@ -21,6 +23,8 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 /// An attendant's own connection wakes once in so many ticks.
 const STRIDE: u32 = 5;
+/// A worker that is leaving does not wait longer than this for a controller.
+const ABANDONED: Duration = Duration::from_secs(2);
 /// Errors are cut to this length, so that a beat stays small.
 const MAX_ERROR_BYTES: usize = 1024;
 
@@ -31,6 +35,8 @@ pub struct Attendant {
     duties: Duties,
     version: u64,
     has_news: bool,
+    /// If it is leaving, when it will go unless the controller tells it to wait.
+    leave_at: Option<Duration>,
     reports: BTreeMap<TaskId, TaskReport>,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
@@ -50,6 +56,7 @@ impl Attendant {
             duties: Duties::default(),
             version: 0,
             has_news: false,
+            leave_at: None,
             reports: BTreeMap::new(),
             controller: None,
             search_at: now,
@@ -60,26 +67,33 @@ impl Attendant {
         }
     }
 
-    /// Attends on a connection of its own, until `reports` closes. Run it on a thread that nothing
-    /// blocks: a worker that is silent for a third of a second is replaced.
+    /// Attends on a connection of its own, until `reports` closes, or until `stop` has come and
+    /// the tasks are handed over. Run it on a thread that nothing blocks: a worker that is silent
+    /// for a third of a second is replaced.
     pub async fn attend(
         contact: impl Into<Contact>,
         worker: Worker,
         duties: watch::Sender<Duties>,
         mut reports: mpsc::Receiver<(TaskId, TaskReport)>,
+        stop: impl Future<Output = ()>,
     ) {
-        let contact = contact.into();
+        let (contact, mut stop) = (contact.into(), pin!(stop.fuse()));
         let (mut transport, mut session) = loop {
             match Transport::connect(contact.clone()).await {
                 Ok(connected) => break connected,
                 Err(error) => tracing::warn!(%error, "waiting for the cluster"),
             }
-            sleep(WIDE_SEARCH_PAUSE).await;
+            if timeout(WIDE_SEARCH_PAUSE, &mut stop).await.is_ok() {
+                return;
+            }
         };
         transport.set_stride(STRIDE);
         let start = Instant::now();
         let mut attendant = Self::new(Duration::ZERO, worker);
-        while !reports.is_closed() {
+        while !reports.is_closed() && !attendant.may_go(start.elapsed()) {
+            if stop.as_mut().now_or_never().is_some() {
+                attendant.leave(start.elapsed());
+            }
             attendant.poll(start.elapsed(), &mut session);
             transport.exchange(&mut session).await;
             while let Ok((task, report)) = reports.try_recv() {
@@ -92,6 +106,16 @@ impl Attendant {
                 duties.send_replace(news);
             }
         }
+    }
+
+    /// Asks for the worker's tasks to be moved, so that it can stop.
+    pub fn leave(&mut self, now: Duration) {
+        self.leave_at = Some(now + ABANDONED);
+    }
+
+    /// Whether it is leaving, and there is nothing more to wait for.
+    pub fn may_go(&self, now: Duration) -> bool {
+        self.leave_at.is_some_and(|at| at <= now)
     }
 
     /// Says how a duty is going. It travels with the next beat.
@@ -123,7 +147,12 @@ impl Attendant {
             Some(log::Reply::Owner(Some(bytes))) => decode(bytes),
             _ => None,
         };
+        if let (Some(at), Some(Reply::Noted | Reply::Duties { .. })) = (&mut self.leave_at, &reply)
+        {
+            *at = now + ABANDONED;
+        }
         match reply {
+            Some(Reply::Dismissed) => self.leave_at = self.leave_at.and(Some(now)),
             Some(Reply::Noted) => self.controller = Some(node),
             Some(Reply::Duties { version, duties }) => {
                 self.controller = Some(node);
@@ -173,7 +202,8 @@ impl Attendant {
             worker: self.worker.clone(),
             searching: self.controller.is_none(),
             version: self.version,
-            jobs: self.duties.jobs.keys().copied().collect(),
+            leaving: self.leave_at.is_some(),
+            jobs: self.duties.jobs.values().map(|job| (job.id, job.revision)).collect(),
             reports: self.reports.clone().into_iter().collect(),
         };
         self.beats.insert(session.ask(node, encode(&Request::Worker(beat))), node);
@@ -191,7 +221,7 @@ impl Attendant {
         }
         if version > self.version {
             self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
-            self.has_news |= duties.tasks != self.duties.tasks;
+            self.has_news |= duties != self.duties;
             (self.version, self.duties) = (version, duties);
         }
     }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId, Tag};
 
 use crate::{
-    Access, Catalog, Change, Job, JobId, MAX_PARTITIONS, NAMED_SPACE, Node, Plan, Retention,
-    Settings, Stream, StreamUse, UserEdit, WorkerId,
+    Access, Catalog, Change, Job, JobId, MAX_PARTITIONS, NAMED_SPACE, Node, Plan, Release,
+    Retention, Settings, Stream, StreamUse, UserEdit, WorkerId,
 };
 
 const MAX_NAME_BYTES: usize = 249;
@@ -67,6 +67,10 @@ pub enum Edit {
     /// Gives the stream of this name, which no job may be using, partitions on these shards. It
     /// keeps its settings and its readers. No records move, so the asker must know it to be empty.
     RecastStream(String, Vec<ShardId>),
+    /// Has the job of this name go on from its state with another release.
+    UpgradeJob(String, Release),
+    /// Removes the node or worker with this id, which must hold nothing.
+    Forget(u32),
 }
 
 impl Edit {
@@ -117,6 +121,12 @@ pub enum Rejection {
     /// The plan is unsound, or does not fit what exists.
     #[error("the job cannot start: {0}")]
     InvalidPlan(String),
+    /// The release cannot go on from the job's state.
+    #[error("the new version does not fit the job's state, so the old one goes on: {0}")]
+    Misfit(String),
+    /// No worker has the code to which a running job is to be upgraded.
+    #[error("no worker has {0}; start some first")]
+    NoWorker(String),
     /// The node's id is taken, unknown or out of range, or the cluster cannot do without it.
     #[error("{0}")]
     InvalidNode(String),
@@ -163,6 +173,8 @@ impl Catalog {
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
+            Edit::UpgradeJob(name, release) => self.upgrade_job(name, release)?.into(),
+            Edit::Forget(id) => self.forget(*id)?,
         };
         Ok(vec![change])
     }
@@ -180,6 +192,31 @@ impl Catalog {
         } else {
             Ok(Change::Draining(id, drain))
         }
+    }
+
+    fn forget(&self, id: u32) -> Result<Change, Rejection> {
+        let reason = if self.burden(id) > 0 {
+            format!("{id} still holds replicas or tasks; `tagline drain {id}` moves them")
+        } else if self.nodes.contains_key(&NodeId(id)) {
+            return Ok(Change::NodeGone(NodeId(id)));
+        } else if self.workers.contains_key(&WorkerId(id)) {
+            return Ok(Change::WorkerGone(WorkerId(id)));
+        } else {
+            format!("there is no node or worker {id}")
+        };
+        Err(Rejection::InvalidNode(reason))
+    }
+
+    fn upgrade_job(&self, name: &str, release: &Release) -> Result<Job, Rejection> {
+        let mut job = self.known_job(name)?;
+        job.plan.release.check_successor(release).map_err(Rejection::Misfit)?;
+        if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
+            return Err(Rejection::NoWorker(release.code.to_string()));
+        } else if job.plan.release != *release {
+            job.previous = Some(std::mem::replace(&mut job.plan.release, release.clone()));
+            job.revision += 1;
+        }
+        Ok(job)
     }
 
     fn known_stream(&self, name: &str) -> Result<Stream, Rejection> {
@@ -284,8 +321,11 @@ impl Catalog {
         if first_space > Tag::MAX_SPACE - plan.spaces {
             return Err(Rejection::Full);
         }
-        changes
-            .push(Job { id, plan: plan.clone(), stream_spaces, first_space, running: true }.into());
+        let (revision, previous) =
+            earlier.map_or((1, None), |it| (it.revision, it.previous.clone()));
+        let plan = plan.clone();
+        let job = Job { id, plan, stream_spaces, first_space, running: true, revision, previous };
+        changes.push(job.into());
         Ok(changes)
     }
 
@@ -320,8 +360,11 @@ impl Catalog {
 
     /// A job's state and cursors only make sense under the plan and streams that produced them.
     fn check_resumable(&self, job: &Job, plan: &Plan) -> Result<(), String> {
-        if job.plan.params != plan.params {
-            return Err(format!("it exists with the parameters {:?}", job.plan.params));
+        if job.plan.release != plan.release {
+            let Release { code, params, .. } = &job.plan.release;
+            return Err(format!(
+                "it exists as {code} with the parameters {params:?}, which `job upgrade` changes"
+            ));
         }
         if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
             return Err(format!("it exists in another shape, of {} tasks", job.plan.tasks.len()));

@@ -14,6 +14,7 @@ mod entry;
 mod founding;
 pub mod protocol;
 mod report;
+mod restart;
 pub mod status;
 
 pub use admin::{Admin, AdminError, NotRunning};

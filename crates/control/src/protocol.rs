@@ -62,6 +62,8 @@ pub enum Reply {
     },
     /// What the node has seen for itself.
     Sightings(Sightings),
+    /// The worker that is leaving runs nothing that another could take over.
+    Dismissed,
 }
 
 /// A worker's sign of life.
@@ -74,8 +76,10 @@ pub struct WorkerBeat {
     pub searching: bool,
     /// The version of its duties.
     pub version: u64,
-    /// The jobs whose plans it has.
-    pub jobs: Vec<JobId>,
+    /// Whether it wants to stop, once it is [dismissed](Reply::Dismissed).
+    pub leaving: bool,
+    /// The jobs whose plans it has, each with its revision.
+    pub jobs: Vec<(JobId, u32)>,
     /// How its duties are going.
     pub reports: Vec<(TaskId, TaskReport)>,
 }
@@ -99,6 +103,8 @@ pub struct NodeBeat {
 pub struct Sightings {
     /// Whether the node is the controller.
     pub controller: bool,
+    /// Whether it is, and may yet move tasks or replicas.
+    pub is_placing: bool,
     /// The version of its catalog.
     pub catalog_version: u64,
     /// Each worker's last beat, and its age in milliseconds.

@@ -51,6 +51,8 @@ pub enum Phase {
 pub struct TaskReport {
     /// How far it is.
     pub phase: Phase,
+    /// The [revision](Job::revision) of its job that it was made from.
+    pub revision: u32,
     /// The instance that its fence gave it, or 0 before that.
     pub instance: u64,
     /// How many markers that instance has saved.

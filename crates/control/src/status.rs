@@ -11,7 +11,9 @@ use serde::Serialize;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId};
 
 use crate::protocol::Sightings;
-use crate::{Admin, Catalog, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId};
+use crate::{
+    Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
+};
 
 /// How long a node has to answer.
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -23,6 +25,8 @@ pub struct Status {
     pub cluster: String,
     /// The node that acts as the controller.
     pub controller: Option<NodeId>,
+    /// Whether it may yet move tasks or replicas, although nothing more happens.
+    pub is_placing: bool,
     /// Log nodes, then workers.
     pub nodes: Vec<NodeStatus>,
     /// The control shard, then the data shards.
@@ -62,6 +66,10 @@ pub struct NodeStatus {
     pub dir: String,
     /// Whether it answered just now or, for a worker, was heard within the last second.
     pub up: bool,
+    /// Whether it is to hold nothing.
+    pub draining: bool,
+    /// The jobs that a worker can run.
+    pub codes: Vec<String>,
     /// What a log node's files take.
     pub disk_bytes: u64,
     /// What a log node has written since it started.
@@ -100,6 +108,14 @@ pub struct JobStatus {
     pub name: String,
     /// Its code.
     pub kind: String,
+    /// The version of that code.
+    pub version: u32,
+    /// How many releases it has had: an upgrade or a rollback makes one more.
+    pub revision: u32,
+    /// The version that a rollback would return to.
+    pub previous_version: Option<u32>,
+    /// Why its rollout has halted, if it has.
+    pub rollout_failure: Option<String>,
     /// Whether it should be running.
     pub running: bool,
     /// Its parameters.
@@ -108,6 +124,8 @@ pub struct JobStatus {
     pub tasks: usize,
     /// How many of them are processing input.
     pub tasks_running: usize,
+    /// How many of those run its present revision.
+    pub tasks_current: usize,
     /// How many standbys each should have.
     pub standbys: u32,
     /// The sum of its tasks' lags.
@@ -145,6 +163,7 @@ struct Survey {
     catalog: Catalog,
     nodes: BTreeMap<NodeId, log::NodeStatus>,
     controller: Option<NodeId>,
+    is_placing: bool,
     /// By worker's name, the freshest beat of the incarnation that the catalog knows.
     beats: BTreeMap<String, WorkerBeat>,
 }
@@ -180,13 +199,14 @@ impl Survey {
     ) -> Self {
         let controllers = sightings.iter().filter(|(_, it)| it.controller);
         let controller = controllers.max_by_key(|(_, it)| it.catalog_version).map(|(&id, _)| id);
+        let is_placing = sightings.values().any(|it| it.is_placing);
         let known: BTreeMap<_, _> =
             catalog.workers.values().map(|it| (it.name.clone(), it.incarnation)).collect();
         let mut beats: Vec<_> = sightings.into_values().flat_map(|it| it.workers).collect();
         beats.retain(|(it, _)| known.get(&it.worker.name) == Some(&it.worker.incarnation));
         beats.sort_by_key(|&(_, age_ms)| std::cmp::Reverse(age_ms));
         let beats = beats.into_iter().map(|(beat, _)| (beat.worker.name.clone(), beat)).collect();
-        Self { catalog, nodes, controller, beats }
+        Self { catalog, nodes, controller, is_placing, beats }
     }
 
     fn into_status(self) -> Status {
@@ -194,13 +214,19 @@ impl Survey {
         for job in self.catalog.jobs.values() {
             let own = self.tasks(job);
             let (watermark_ms, held_by) = event_time(&own);
+            let running = own.iter().filter(|it| it.report.phase == Phase::Running);
             jobs.push(JobStatus {
                 name: job.plan.name.clone(),
-                kind: job.plan.kind.clone(),
+                kind: job.plan.release.code.kind.clone(),
+                version: job.plan.release.code.version,
+                revision: job.revision,
+                previous_version: job.previous.as_ref().map(|it| it.code.version),
+                rollout_failure: self.rollout_failure(job),
                 running: job.running,
-                params: job.plan.params.clone(),
+                params: job.plan.release.params.clone(),
                 tasks: job.plan.tasks.len(),
-                tasks_running: own.iter().filter(|it| it.report.phase == Phase::Running).count(),
+                tasks_running: running.clone().count(),
+                tasks_current: running.filter(|it| it.report.revision == job.revision).count(),
                 standbys: job.plan.standbys,
                 lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
                 watermark_ms,
@@ -213,6 +239,7 @@ impl Survey {
         Status {
             cluster: self.catalog.cluster.to_string(),
             controller: self.controller,
+            is_placing: self.is_placing,
             nodes: self.processes(),
             warnings: self.warnings(&shards),
             shards,
@@ -230,6 +257,8 @@ impl Survey {
             rack: node.rack.clone(),
             dir: node.dir.clone(),
             up: self.nodes.contains_key(id),
+            draining: self.catalog.draining.contains(&id.0),
+            codes: Vec::new(),
             disk_bytes: self.nodes.get(id).map_or(0, |it| it.disk_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
             disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
@@ -242,6 +271,8 @@ impl Survey {
             rack: worker.rack.clone(),
             dir: worker.dir.clone(),
             up: self.beats.contains_key(&worker.name),
+            draining: self.catalog.draining.contains(&id.0),
+            codes: worker.codes.iter().map(Code::to_string).collect(),
             disk_bytes: 0,
             written_bytes: 0,
             disk_full: false,
@@ -305,6 +336,20 @@ impl Survey {
         tasks.collect()
     }
 
+    /// A failure of the present revision, in a task or its standby, while others await their turn.
+    fn rollout_failure(&self, job: &Job) -> Option<String> {
+        let mut assignments = job.tasks().filter_map(|it| self.catalog.assignments.get(&it.0));
+        assignments.find(|it| it.revision != job.revision)?;
+        let code = &job.plan.release.code;
+        let able = self.beats.values().filter(|beat| beat.worker.codes.contains(code));
+        able.flat_map(|beat| &beat.reports).find_map(|(task, report)| {
+            let is_new = task.job == job.id && report.revision == job.revision;
+            let error = report.error.as_ref().filter(|_| is_new)?;
+            let name = &job.plan.tasks.get(task.index as usize)?.name;
+            Some(format!("task {name} fails as {code}: {error}"))
+        })
+    }
+
     fn warnings(&self, shards: &[ShardStatus]) -> Vec<String> {
         let mut warnings = Vec::new();
         for shard in shards.iter().filter(|shard| shard.leader.is_none()) {
@@ -344,10 +389,13 @@ impl Survey {
             }
         }
         for job in self.catalog.jobs.values().filter(|job| job.running) {
-            if !self.beats.values().any(|beat| beat.worker.kinds.contains(&job.plan.kind)) {
-                let (name, kind) = (&job.plan.name, &job.plan.kind);
-                warnings.push(format!("job {name} waits for a worker that can run {kind}"));
+            let (name, code) = (&job.plan.name, &job.plan.release.code);
+            if !self.beats.values().any(|beat| beat.worker.codes.contains(code)) {
+                warnings.push(format!("job {name} waits for a worker that can run {code}"));
             }
+            let failure = self.rollout_failure(job);
+            warnings
+                .extend(failure.map(|it| format!("the rollout of job {name} has halted: {it}")));
         }
         warnings
     }

@@ -100,6 +100,8 @@ pub enum Inquiry {
     Vouch,
     /// Passed to the program that embeds the node. Gets [`Reply::Owner`].
     Owner(Bytes),
+    /// Has the node hand over whatever it leads, now or in the next second. Gets [`Reply::Status`].
+    StepDown,
 }
 
 /// The outcome of an [`Inquiry`].

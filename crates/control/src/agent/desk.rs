@@ -170,6 +170,7 @@ impl Desk {
         };
         Sightings {
             controller: self.office.is_some(),
+            is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
             catalog_version: self.catalog.borrow().version,
             workers: self.sightings.values().map(aged).collect(),
         }

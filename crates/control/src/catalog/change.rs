@@ -49,6 +49,8 @@ pub enum Change {
     AccountGone(String),
     /// Says whether the node or worker with this id is to hold nothing.
     Draining(u32, bool),
+    /// Forgets a log node that has no replicas.
+    NodeGone(NodeId),
 }
 
 impl Catalog {
@@ -62,6 +64,11 @@ impl Catalog {
                 if old.is_none_or(|old| old.address != node.address) {
                     self.topology_version += 1;
                 }
+            }
+            Change::NodeGone(id) => {
+                self.nodes.remove(&id);
+                self.draining.remove(&id.0);
+                self.topology_version += 1;
             }
             Change::Shard(id, placement) => {
                 self.shards.insert(id, placement);
@@ -104,7 +111,9 @@ impl Catalog {
                 }
             }
             Change::Assign(task, worker, standbys) => {
-                self.assignments.insert(task, Assignment { worker, claim: self.version, standbys });
+                let (claim, job) = (self.version, self.jobs.get(&task.job));
+                let revision = job.map_or(0, |job| job.revision);
+                self.assignments.insert(task, Assignment { worker, claim, revision, standbys });
             }
             Change::Standbys(task, standbys) => {
                 if let Some(assignment) = self.assignments.get_mut(&task) {

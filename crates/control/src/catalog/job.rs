@@ -1,12 +1,11 @@
 //! Jobs, as far as placing them needs: what a task computes is no concern of the catalog.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{HolderId, ShardId, Tag, WriterId};
 
-use crate::WorkerId;
+use crate::{Release, WorkerId};
 
 /// A job. Counts from 1, and is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,10 +45,8 @@ impl TaskId {
 pub struct Plan {
     /// Unique in the cluster.
     pub name: String,
-    /// Names its code. Only workers that list this kind get its tasks.
-    pub kind: String,
-    /// Its parameters, as text.
-    pub params: BTreeMap<String, String>,
+    /// What its tasks are made from.
+    pub release: Release,
     /// The streams that it reads and writes.
     pub streams: Vec<StreamUse>,
     /// How many spaces it needs for itself, for changelogs, shuffles and the like.
@@ -108,6 +105,10 @@ pub struct Job {
     pub first_space: u32,
     /// A stopped job has no assignments, but keeps its state and its unread input.
     pub running: bool,
+    /// Counts its releases, from 1. A task that was assigned under an earlier one is outdated.
+    pub revision: u32,
+    /// The release before this one.
+    pub previous: Option<Release>,
 }
 
 impl Job {
@@ -137,6 +138,8 @@ pub struct Assignment {
     /// The catalog version that gave it to that worker. The task fences with this, so a worker
     /// that acts late on an older assignment is refused.
     pub claim: u64,
+    /// The job's [revision](Job::revision) at that time.
+    pub revision: u32,
     /// Workers that follow its state, ready to take over.
     pub standbys: Vec<WorkerId>,
 }

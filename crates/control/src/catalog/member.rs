@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Code;
+
 /// A log node, as it last described itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
@@ -58,6 +60,6 @@ pub struct Worker {
     pub pid: u32,
     /// Its folder, if it has one.
     pub dir: String,
-    /// The kinds of job whose code it has.
-    pub kinds: Vec<String>,
+    /// The jobs that it can run.
+    pub codes: Vec<Code>,
 }

@@ -7,6 +7,7 @@ mod account;
 mod change;
 mod job;
 mod member;
+mod release;
 mod stream;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use account::*;
 pub use change::Change;
 pub use job::*;
 pub use member::*;
+pub use release::*;
 pub use stream::*;
 
 /// The tag that holds the catalog.
@@ -166,6 +168,14 @@ impl Catalog {
     /// Whether `claim` was given to the present incarnation of `worker`, not to an earlier one.
     pub fn is_current(&self, worker: WorkerId, claim: u64) -> bool {
         self.arrivals.get(&worker).is_some_and(|&arrival| arrival < claim)
+    }
+
+    /// How many replicas, tasks and standbys the node or worker with this id has.
+    pub fn burden(&self, id: u32) -> usize {
+        let replicas = self.shards.values().flat_map(|place| place.holders()).map(|node| node.0);
+        let duties =
+            self.assignments.values().flat_map(|it| it.standbys.iter().chain([&it.worker]));
+        replicas.chain(duties.map(|worker| worker.0)).filter(|&holder| holder == id).count()
     }
 
     /// Whether the edit with this token was made lately.

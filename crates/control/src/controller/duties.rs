@@ -53,6 +53,11 @@ impl DutyRoll {
                 touched.insert(worker);
             }
         }
+        for difference in before.jobs.diff(&self.saved.jobs) {
+            let DiffItem::Update { new: (&job, _), .. } = difference else { continue };
+            let has_part = |sheet: &Sheet| sheet.tasks.keys().any(|task| task.job == job);
+            touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
+        }
         for &worker in &touched {
             self.sheets.entry(worker).or_default().version = self.saved.version;
         }
@@ -63,12 +68,18 @@ impl DutyRoll {
         self.sheets.get(&worker).is_none_or(|sheet| sheet.tasks.is_empty())
     }
 
+    /// The jobs of which the worker should be running a task.
+    pub fn jobs_run_by(&self, worker: WorkerId) -> BTreeSet<JobId> {
+        let tasks = self.sheets.get(&worker).into_iter().flat_map(|sheet| &sheet.tasks);
+        tasks.filter(|(_, duty)| **duty != Duty::Standby).map(|(task, _)| task.job).collect()
+    }
+
     pub fn forget(&mut self, worker: WorkerId) {
         self.sheets.remove(&worker);
     }
 
     /// The worker's duties, if they changed after version `have`, without the jobs that it has.
-    pub fn news(&self, worker: WorkerId, have: u64, has_jobs: &[JobId]) -> Option<Duties> {
+    pub fn news(&self, worker: WorkerId, have: u64, has_jobs: &[(JobId, u32)]) -> Option<Duties> {
         let sheet = self.sheets.get(&worker);
         if have >= sheet.map_or(self.first_version, |sheet| sheet.version) {
             return None;
@@ -78,9 +89,9 @@ impl DutyRoll {
             Duty::Run { claim } => self.saved.is_current(worker, claim),
             Duty::Standby => true,
         });
-        let jobs = tasks.keys().map(|task| task.job).filter(|job| !has_jobs.contains(job));
-        let jobs = jobs.filter_map(|id| Some((id, self.saved.jobs.get(&id)?.clone()))).collect();
-        Some(Duties { tasks, jobs })
+        let jobs = tasks.keys().filter_map(|task| self.saved.jobs.get(&task.job));
+        let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, job.revision)));
+        Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks })
     }
 }
 

@@ -22,17 +22,20 @@ pub(crate) struct Healer {
     silent: BTreeMap<NodeId, u32>,
     heard: BTreeSet<NodeId>,
     next_round: Duration,
+    /// Whether the last round found nothing to do or to wait for, and no node has appeared since.
+    pub is_content: bool,
 }
 
 impl Healer {
     pub fn new(now: Duration) -> Self {
-        Self { silent: BTreeMap::new(), heard: BTreeSet::new(), next_round: now + ROUND }
+        let (silent, heard) = Default::default();
+        Self { silent, heard, next_round: now + ROUND, is_content: false }
     }
 
     /// Notes a beat, and ends the moves that it reports complete.
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeBeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);
-        self.heard.insert(beat.id);
+        self.is_content &= !self.heard.insert(beat.id);
         let current = beat.topology_version == catalog.topology_version();
         let settled = beat.voters.iter().filter(|_| current).filter_map(|(shard, voters)| {
             let place = catalog.shards.get(shard).filter(|place| !place.leaving.is_empty())?;
@@ -60,7 +63,9 @@ impl Healer {
                 .or_else(|| survey.better_leader())
                 .or_else(|| survey.better_replica())
         };
-        let (shard, place) = survey.replacement().or_else(|| quiet.then(tidy)?)?;
+        let step = survey.replacement().or_else(|| quiet.then(tidy)?);
+        self.is_content = quiet && step.is_none();
+        let (shard, place) = step?;
         tracing::info!(%shard, replicas = ?place.replicas, leaving = ?place.leaving, "placing");
         Some(Change::Shard(shard, place))
     }

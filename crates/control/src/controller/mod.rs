@@ -7,11 +7,13 @@
 mod duties;
 mod healing;
 mod liveness;
+mod moves;
 mod placement;
 mod pool;
 mod scribe;
+mod word;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,10 +23,10 @@ use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::Scribe;
+use word::Word;
 
 use crate::{
-    Catalog, Change, Edit, JobId, NodeBeat, Phase, Rejection, Reply, TaskId, Worker, WorkerBeat,
-    WorkerId,
+    Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, Worker, WorkerBeat, WorkerId,
 };
 
 /// How often [`Controller::handle_tick`] should be called.
@@ -53,7 +55,7 @@ struct Held {
     until: Duration,
     incarnation: u64,
     version: u64,
-    jobs: Vec<JobId>,
+    jobs: Vec<(JobId, u32)>,
 }
 
 /// Decides everything in the catalog, for one term of the control shard.
@@ -64,7 +66,7 @@ pub struct Controller {
     placer: Placer,
     healer: Healer,
     names: BTreeMap<String, WorkerId>,
-    following: BTreeMap<WorkerId, BTreeSet<TaskId>>,
+    words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
     askers: BTreeMap<Asker, WorkerId>,
     replies: VecDeque<(Asker, Reply)>,
@@ -84,7 +86,7 @@ impl Controller {
             scribe: Scribe::new(catalog),
             placer: Placer::default(),
             healer: Healer::new(now),
-            following: BTreeMap::new(),
+            words: BTreeMap::new(),
             held: BTreeMap::new(),
             askers: BTreeMap::new(),
             replies: VecDeque::new(),
@@ -96,6 +98,11 @@ impl Controller {
     /// The latest catalog that is known to be saved.
     pub fn catalog(&self) -> &Catalog {
         self.roll.saved()
+    }
+
+    /// Whether tasks, standbys or replicas may yet be moved although nothing more happens.
+    pub fn is_placing(&self) -> bool {
+        self.place_at.is_some() || !self.healer.is_content
     }
 
     /// Makes or refuses an edit.
@@ -119,8 +126,12 @@ impl Controller {
                 | Edit::RemoveJob(_)
                 | Edit::Configure(_)
                 | Edit::Drain(..)
+                | Edit::UpgradeJob(..)
         ) {
             self.place_at = Some(now);
+        }
+        if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
+            self.drop_worker(WorkerId(id));
         }
         let version = self.scribe.ahead().version;
         self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
@@ -135,9 +146,16 @@ impl Controller {
         if self.liveness.heard(now, id, interval) {
             self.stir(now);
         }
-        let following = beat.reports.iter().filter(|(_, it)| it.phase == Phase::Following);
-        self.following.insert(id, following.map(|&(task, _)| task).collect());
+        self.words.insert(id, Word::of(beat));
         self.answer(id, Reply::Noted);
+        if beat.leaving {
+            self.place_at.get_or_insert(now);
+            if !self.has_heirs(now, id) {
+                self.liveness.hung_up(now, id);
+                self.stir(now);
+                return self.replies.push_back((asker, Reply::Dismissed));
+            }
+        }
         let (incarnation, version) = (beat.worker.incarnation, beat.version);
         let until = now + interval - TICK / 2;
         self.held.insert(id, Held { asker, until, incarnation, version, jobs: beat.jobs.clone() });
@@ -171,7 +189,7 @@ impl Controller {
         let lost = self.liveness.tick(now);
         if !lost.is_empty() {
             tracing::warn!(workers = ?Vec::from_iter(lost.iter().map(|it| it.0)), "gone silent");
-            self.following.retain(|id, _| !lost.contains(id));
+            self.words.retain(|id, _| !lost.contains(id));
             self.stir(now);
         }
         let due = self.held.iter().filter(|(_, held)| held.until <= now).map(|(&id, _)| id);
@@ -231,16 +249,31 @@ impl Controller {
     }
 
     fn forget_the_long_gone(&mut self, now: Duration) {
-        self.names.retain(|_, &mut id| {
+        let is_gone = |&id: &WorkerId| {
             let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
-            let gone = matches!(self.liveness.standing(id), Standing::Down(since) if long(since));
-            if gone {
-                self.scribe.stage([Change::WorkerGone(id)]);
-                self.liveness.forget(id);
-                self.roll.forget(id);
-            }
-            !gone
-        });
+            matches!(self.liveness.standing(id), Standing::Down(since) if long(since))
+        };
+        for id in Vec::from_iter(self.names.values().copied().filter(is_gone)) {
+            self.scribe.stage([Change::WorkerGone(id)]);
+            self.drop_worker(id);
+        }
+    }
+
+    /// Drops all that is known of a worker that the catalog no longer has.
+    fn drop_worker(&mut self, id: WorkerId) {
+        self.names.retain(|_, it| *it != id);
+        self.words.remove(&id);
+        self.liveness.forget(id);
+        self.roll.forget(id);
+    }
+
+    /// Whether another worker could take over a task that this one runs.
+    fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
+        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let scene = Scene { now, catalog, liveness, words, calm: false };
+        let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
+        let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
+        jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
     }
 
     fn beat_interval(&self) -> Duration {
@@ -257,8 +290,8 @@ impl Controller {
 
     fn place(&mut self, now: Duration) {
         let calm = now >= self.stirred + CALM;
-        let (catalog, liveness, following) = (self.scribe.ahead(), &self.liveness, &self.following);
-        let changes = self.placer.place(&Scene { now, catalog, liveness, following, calm });
+        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let changes = self.placer.place(&Scene { now, catalog, liveness, words, calm });
         let settled = calm && changes.is_empty() && !self.placer.is_moving();
         self.place_at = (!settled).then_some(now + PLACE_AGAIN);
         self.scribe.stage(changes);

@@ -1,63 +1,61 @@
 //! Who runs which task.
 //!
-//! A task without a worker goes to one of its standbys, or else to the least loaded worker. All
-//! else waits until workers have stopped coming and going: standbys are replaced, on other racks,
-//! and load is evened out. A task is only moved to a worker that already follows its state, and
-//! only if that narrows the gap between the two, so a balanced cluster stays as it is.
-//! A worker that is being drained loses its tasks in the same way, unless it is the last.
+//! A task without a worker goes to one of its standbys, or else to the least loaded worker, and
+//! only ever to one that has its job's present code. Standbys are replaced, on other racks, once
+//! workers have stopped coming and going. Tasks that have a worker [move](super::moves) gently.
 //!
 //! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
 //! workers there may carry up to half as much again as the mean.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_log::ShardId;
 
 use super::liveness::{Liveness, Standing};
+use super::moves::Moves;
 use super::pool::Pool;
+use super::word::Word;
 use crate::{Catalog, Change, Job, TaskId, WorkerId};
 
 /// When workers start together, the first must not get everything.
 const GATHER: Duration = Duration::from_millis(200);
-/// A move goes ahead after this long even if its target has not caught up.
-const WARM_UP_LIMIT: Duration = Duration::from_secs(60);
-/// How many tasks may be warming up on other workers at once.
-const MOVES_AT_ONCE: usize = 64;
 
 /// What placing needs to know.
 pub(crate) struct Scene<'a> {
     pub now: Duration,
     pub catalog: &'a Catalog,
     pub liveness: &'a Liveness,
-    /// The tasks with which each worker has caught up as a standby.
-    pub following: &'a BTreeMap<WorkerId, BTreeSet<TaskId>>,
+    pub words: &'a BTreeMap<WorkerId, Word>,
     /// Whether workers have stopped coming and going.
     pub calm: bool,
 }
 
-/// The moves under way: each task's next worker, and when that began to warm up.
 #[derive(Default)]
 pub(crate) struct Placer {
-    moves: BTreeMap<TaskId, (WorkerId, Duration)>,
+    moves: Moves,
+    /// Whether a rollout is unfinished.
+    is_waiting: bool,
 }
 
 /// A task and its workers, as they will be.
-struct Seat {
-    task: TaskId,
+pub(super) struct Seat {
+    pub task: TaskId,
     home: ShardId,
-    weight: u64,
-    worker: Option<WorkerId>,
+    pub weight: u64,
+    pub worker: Option<WorkerId>,
     /// Whether it needs a new claim.
-    moved: bool,
-    standbys: Vec<WorkerId>,
+    pub moved: bool,
+    /// Whether it runs an earlier revision of its job.
+    pub is_outdated: bool,
+    pub standbys: Vec<WorkerId>,
 }
 
 /// For each shard, the workers on its preferred leader's machine, and the most that they may carry.
-struct Nearness {
+pub(super) struct Nearness {
     workers: BTreeMap<ShardId, Vec<WorkerId>>,
-    cap: u64,
+    pub cap: u64,
 }
 
 impl Nearness {
@@ -77,12 +75,12 @@ impl Nearness {
         Self { workers: workers.collect(), cap }
     }
 
-    fn is_near(&self, seat: &Seat, worker: WorkerId) -> bool {
+    pub fn is_near(&self, seat: &Seat, worker: WorkerId) -> bool {
         self.workers.get(&seat.home).is_some_and(|near| near.contains(&worker))
     }
 
     /// The least loaded worker near the task's home, if it has room for the task.
-    fn best(&self, seat: &Seat, pool: &Pool) -> Option<WorkerId> {
+    pub fn best(&self, seat: &Seat, pool: &Pool) -> Option<WorkerId> {
         let lightest =
             self.workers.get(&seat.home)?.iter().copied().min_by_key(|&it| pool.load(it));
         lightest.filter(|&it| pool.load(it) + seat.weight <= self.cap)
@@ -95,12 +93,34 @@ impl Scene<'_> {
             || !self.catalog.workers.contains_key(&worker)
     }
 
-    fn is_draining(&self, worker: WorkerId) -> bool {
+    pub fn is_draining(&self, worker: WorkerId) -> bool {
         self.catalog.draining.contains(&worker.0)
     }
 
-    fn follows(&self, worker: WorkerId, task: TaskId) -> bool {
-        self.following.get(&worker).is_some_and(|tasks| tasks.contains(&task))
+    fn is_leaving(&self, worker: WorkerId) -> bool {
+        self.words.get(&worker).is_some_and(|word| word.is_leaving)
+    }
+
+    pub fn wants_out(&self, worker: WorkerId) -> bool {
+        self.is_draining(worker) || self.is_leaving(worker)
+    }
+
+    /// Whether the worker has the job's code, and is neither down nor about to be.
+    pub fn can_take(&self, worker: WorkerId, job: &Job) -> bool {
+        !self.is_down(worker)
+            && !self.is_leaving(worker)
+            && self.catalog.workers[&worker].codes.contains(&job.plan.release.code)
+    }
+
+    pub fn follows(&self, worker: WorkerId, task: TaskId) -> bool {
+        let revision = self.catalog.jobs[&task.job].revision;
+        self.words.get(&worker).is_some_and(|word| word.following.contains(&(task, revision)))
+    }
+
+    /// Whether the job's present revision fails on any of these workers.
+    fn is_failing(&self, job: &Job, workers: &[WorkerId]) -> bool {
+        let mut words = workers.iter().filter_map(|it| self.words.get(it));
+        words.any(|word| word.failing.contains(&(job.id, job.revision)))
     }
 
     fn rack(&self, worker: WorkerId) -> &str {
@@ -114,7 +134,7 @@ impl Scene<'_> {
         let mut gathered = false;
         for (&id, worker) in &self.catalog.workers {
             if let Standing::Up(since) = self.liveness.standing(id)
-                && worker.kinds.contains(&job.plan.kind)
+                && self.can_take(id, job)
             {
                 gathered |= self.now >= since + GATHER;
                 ranked
@@ -140,6 +160,7 @@ impl Scene<'_> {
                 weight: plan.weight.max(1).into(),
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
+                is_outdated: now.is_some_and(|it| it.revision != job.revision),
                 standbys: standbys.filter(|&it| !self.is_down(it)).collect(),
             }
         });
@@ -151,20 +172,19 @@ impl Scene<'_> {
 
 impl Placer {
     pub fn is_moving(&self) -> bool {
-        !self.moves.is_empty()
+        !self.moves.is_empty() || self.is_waiting
     }
 
     /// The changes that bring every running job closer to where it should be.
     pub fn place(&mut self, scene: &Scene) -> Vec<Change> {
-        self.moves.retain(|task, &mut (to, _)| {
-            scene.catalog.assignments.contains_key(task) && !scene.is_down(to)
-        });
+        self.moves.review(scene);
+        self.is_waiting = false;
         let running = scene.catalog.jobs.values().filter(|job| job.running);
         let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job))).collect();
         let mut loads = BTreeMap::new();
         for seat in jobs.iter().flat_map(|(_, seats)| seats) {
             if let Some(worker) = seat.worker {
-                let bound_for = self.moves.get(&seat.task).map_or(worker, |&(to, _)| to);
+                let bound_for = self.moves.target(seat.task).unwrap_or(worker);
                 *loads.entry(bound_for).or_default() += seat.weight;
             }
         }
@@ -175,13 +195,14 @@ impl Placer {
             let mut pool = Pool::new(&candidates, &mut loads);
             let starting = seats.iter().all(|it| !scene.catalog.assignments.contains_key(&it.task));
             self.seat_orphans(scene, seats, &near, &mut pool);
-            self.finish_moves(scene, seats);
-            if scene.calm {
-                self.start_moves(scene, seats, &near, &mut pool);
-            }
+            self.moves.finish(scene, seats);
+            let is_halted = scene.is_failing(job, &candidates);
+            self.moves.start(scene, seats, &near, &mut pool, is_halted);
+            self.is_waiting |= seats.iter().any(|seat| seat.is_outdated);
             if scene.calm || starting {
-                self.choose_standbys(scene, seats, &candidates, job.plan.standbys as usize);
+                Self::choose_standbys(scene, seats, &candidates, job.plan.standbys as usize);
             }
+            seats.iter_mut().for_each(|seat| seat.warm_up(self.moves.target(seat.task)));
         }
         let seats = jobs.into_iter().flat_map(|(_, seats)| seats);
         seats.filter_map(|seat| seat.into_change(scene.catalog)).collect()
@@ -197,7 +218,7 @@ impl Placer {
         // Tasks that have a reason to be somewhere choose first.
         for anywhere in [false, true] {
             for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
-                self.moves.remove(&seat.task);
+                self.moves.cancel(seat.task);
                 let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
                 let chosen = standbys
                     .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
@@ -211,75 +232,7 @@ impl Placer {
         }
     }
 
-    fn finish_moves(&mut self, scene: &Scene, seats: &mut [Seat]) {
-        for seat in seats {
-            if let Some(&(to, since)) = self.moves.get(&seat.task)
-                && (scene.follows(to, seat.task) || scene.now >= since + WARM_UP_LIMIT)
-            {
-                self.moves.remove(&seat.task);
-                seat.give_to(to);
-            }
-        }
-    }
-
-    fn start_moves(&mut self, scene: &Scene, seats: &[Seat], near: &Nearness, pool: &mut Pool) {
-        let mut movable: BTreeMap<WorkerId, Vec<&Seat>> = BTreeMap::new();
-        for seat in seats {
-            let is_still = !seat.moved && !self.moves.contains_key(&seat.task);
-            let Some(from) = seat.worker.filter(|_| is_still) else { continue };
-            if !pool.contains(from) {
-                let to = near.best(seat, pool).or_else(|| pool.lightest_first().next());
-                if let Some(to) = to.filter(|_| scene.is_draining(from) && self.has_room()) {
-                    pool.shift(to, seat.weight as i64);
-                    self.moves.insert(seat.task, (to, scene.now));
-                }
-                continue;
-            }
-            let is_better = |&to: &WorkerId| {
-                !near.is_near(seat, from) || pool.load(to) + seat.weight < pool.load(from)
-            };
-            match near.best(seat, pool).filter(is_better) {
-                Some(to) if self.has_room() => self.start_move(scene, seat, from, to, pool),
-                _ => movable.entry(from).or_default().push(seat),
-            }
-        }
-        while self.has_room() {
-            let Some(to) = pool.lightest_first().next() else { return };
-            let gap = |from| pool.load(from) - pool.load(to);
-            let mut givers = pool.lightest_first().rev().take_while(|&from| gap(from) > 1);
-            let choice = givers.find_map(|from| {
-                let is_near = |seat| near.is_near(seat, from);
-                let helpful = movable.get(&from)?.iter().enumerate().filter(|&(_, &seat)| {
-                    seat.weight < gap(from) && (!is_near(seat) || pool.load(from) > near.cap)
-                });
-                let (at, _) =
-                    helpful.min_by_key(|&(_, &it)| (is_near(it), !it.standbys.contains(&to)))?;
-                Some((from, at))
-            });
-            drop(givers);
-            let Some((from, at)) = choice else { return };
-            self.start_move(scene, movable.entry(from).or_default().remove(at), from, to, pool);
-        }
-    }
-
-    fn has_room(&self) -> bool {
-        self.moves.len() < MOVES_AT_ONCE
-    }
-
-    fn start_move(
-        &mut self,
-        scene: &Scene,
-        seat: &Seat,
-        from: WorkerId,
-        to: WorkerId,
-        pool: &mut Pool,
-    ) {
-        pool.shift(from, -(seat.weight as i64));
-        pool.shift(to, seat.weight as i64);
-        self.moves.insert(seat.task, (to, scene.now));
-    }
-
-    fn choose_standbys(&self, scene: &Scene, seats: &mut [Seat], all: &[WorkerId], wanted: usize) {
+    fn choose_standbys(scene: &Scene, seats: &mut [Seat], all: &[WorkerId], wanted: usize) {
         let mut loads = BTreeMap::new();
         for seat in &*seats {
             seat.standbys.iter().for_each(|&it| *loads.entry(it).or_default() += seat.weight);
@@ -289,10 +242,9 @@ impl Placer {
         // One worker's tasks are dealt in a row, so that its loss is shared among many.
         seats.sort_by_key(|seat| seat.worker);
         for seat in seats {
-            let Some(worker) = seat.worker else { continue };
+            let Some(worker) = seat.worker.filter(|_| !seat.is_outdated) else { continue };
             let apart = |it| it != worker && !(many_racks && scene.rack(it) == scene.rack(worker));
-            let target = self.moves.get(&seat.task).map(|&(to, _)| to);
-            seat.standbys.retain(|&it| apart(it) && !scene.is_draining(it));
+            seat.standbys.retain(|&it| apart(it) && !scene.wants_out(it));
             seat.standbys.truncate(wanted);
             while seat.standbys.len() < wanted {
                 let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);
@@ -300,18 +252,22 @@ impl Placer {
                 pool.shift(standby, seat.weight as i64);
                 seat.standbys.push(standby);
             }
-            if let Some(target) = target.filter(|it| !seat.standbys.contains(it)) {
-                seat.standbys.push(target);
-            }
         }
     }
 }
 
 impl Seat {
-    fn give_to(&mut self, worker: WorkerId) {
+    pub fn give_to(&mut self, worker: WorkerId) {
         self.standbys.retain(|&it| it != worker);
         self.worker = Some(worker);
-        self.moved = true;
+        (self.moved, self.is_outdated) = (true, false);
+    }
+
+    /// Makes the task's next worker a standby. An outdated task has no other, or all would read
+    /// their state again at once, for the new code.
+    fn warm_up(&mut self, target: Option<WorkerId>) {
+        self.standbys.retain(|_| !self.is_outdated);
+        self.standbys.extend(target.filter(|it| !self.standbys.contains(it)));
     }
 
     fn into_change(self, catalog: &Catalog) -> Option<Change> {

@@ -1,6 +1,7 @@
 //! The controller's decisions, with no sockets and no real time.
 
 mod edits;
+mod rollouts;
 mod shards;
 mod tasks;
 mod world;

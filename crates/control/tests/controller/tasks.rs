@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use tagline_control::{Edit, Plan, Settings};
+use tagline_control::{Code, Edit, Plan, Release, Settings};
 use tagline_log::ShardId;
 
 use crate::world::{World, millis, plan};
@@ -29,7 +29,12 @@ fn heavy_tasks_count_for_more() {
 #[test]
 fn a_job_waits_for_a_worker_that_has_its_code() {
     let mut world = World::new(2);
-    world.start(Plan { kind: "other".into(), ..plan(4, 0) }).unwrap();
+    world
+        .start(Plan {
+            release: Release { code: Code::first("other"), ..Release::default() },
+            ..plan(4, 0)
+        })
+        .unwrap();
     world.run(millis(5000));
     assert!(world.catalog.assignments.is_empty());
 }

@@ -1,6 +1,7 @@
 //! A controller among scripted workers and nodes, on a clock that the test turns.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tagline_control::controller::{Asker, Controller, Draft, TICK};
@@ -8,10 +9,17 @@ use tagline_control::protocol::{NodeBeat, Reply, WorkerBeat, decode};
 use tagline_control::*;
 use tagline_log::{NodeId, ShardId};
 
+#[derive(Default)]
 pub struct Process {
     pub worker: Worker,
     pub duties: Duties,
     pub frozen: bool,
+    pub leaving: bool,
+    pub dismissed: bool,
+    /// The version of the job whose tasks fail here.
+    pub broken: Option<u32>,
+    /// The job as it was when each task was given to it to run.
+    pub started: BTreeMap<(TaskId, u64), Arc<Job>>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -35,6 +43,10 @@ pub fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+pub fn release(version: u32) -> Release {
+    Release { code: Code { version, ..Code::first("count") }, ..Release::default() }
+}
+
 pub fn plan(tasks: u32, standbys: u32) -> Plan {
     let task = |index| TaskPlan {
         name: format!("task-{index}"),
@@ -46,7 +58,7 @@ pub fn plan(tasks: u32, standbys: u32) -> Plan {
         |name: &str, access| StreamUse { name: name.into(), access, homes: vec![ShardId(1)] };
     Plan {
         name: "count".into(),
-        kind: "count".into(),
+        release: release(1),
         streams: vec![stream("in", Access::Read), stream("out", Access::Write)],
         spaces: 2,
         tasks: (0..tasks).map(task).collect(),
@@ -162,10 +174,10 @@ impl World {
             name: format!("worker-{at}"),
             incarnation: self.asker().0,
             rack: format!("rack-{}", at % 4),
-            kinds: vec!["count".into()],
+            codes: vec![Code::first("count")],
             ..Worker::default()
         };
-        Process { worker, duties: Duties::default(), frozen: false, version: 0, waiting: None }
+        Process { worker, ..Process::default() }
     }
 
     fn asker(&mut self) -> Asker {
@@ -179,16 +191,23 @@ impl World {
         }
         let asker = self.asker();
         let process = &mut self.workers[at];
-        let report = |(&task, duty): (_, &Duty)| {
+        let report = |(&task, duty): (&TaskId, &Duty)| {
             let phase = if *duty == Duty::Standby { Phase::Following } else { Phase::Running };
-            (task, TaskReport { phase, ..TaskReport::default() })
+            let mut job = &process.duties.jobs[&task.job];
+            if let Duty::Run { claim } = *duty {
+                job = process.started.entry((task, claim)).or_insert_with(|| job.clone());
+            }
+            let is_broken = process.broken == Some(job.plan.release.code.version);
+            let error = (is_broken && phase == Phase::Running).then(|| "panicked".into());
+            (task, TaskReport { phase, revision: job.revision, error, ..TaskReport::default() })
         };
         let reports = process.duties.tasks.iter().map(report).collect();
-        let (worker, version) = (process.worker.clone(), process.version);
+        let (worker, version, leaving) = (process.worker.clone(), process.version, process.leaving);
         process.waiting = Some(asker);
         self.askers.insert(asker, at);
         self.beats += 1;
-        let beat = WorkerBeat { worker, searching: false, version, jobs: Vec::new(), reports };
+        let beat =
+            WorkerBeat { worker, searching: false, version, leaving, jobs: Vec::new(), reports };
         self.controller.handle_worker(self.now, asker, &beat);
     }
 
@@ -218,6 +237,7 @@ impl World {
             match (process.filter(|it| it.waiting == Some(asker)), reply) {
                 (Some(process), reply) => {
                     process.waiting = None;
+                    process.dismissed |= reply == Reply::Dismissed;
                     if let Reply::Duties { version, duties } = reply {
                         (process.version, process.duties) = (version, duties);
                     }

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub store: Store,
     pub rng: SmallRng,
     pub ticks: u64,
+    /// Until this tick the node hands over whatever it leads, because it is about to stop.
+    pub shuns_lead_until: u64,
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
     pub(super) now: Now,

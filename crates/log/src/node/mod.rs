@@ -124,6 +124,7 @@ impl Node {
             store,
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,
+            shuns_lead_until: 0,
             replay_allowance_bytes: 0,
             now,
             outputs: Default::default(),

@@ -9,6 +9,7 @@ use crate::{Command, Operation, Query, Refusal, ShardId, Stamp};
 pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
 /// The most tags that one connection may be subscribed to, counting each subscription's.
 const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
+const STEP_DOWN_TICKS: u64 = 100;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.
 const HORIZON_NS: u64 = 100 * 365 * 86_400 * 1_000_000_000;
 
@@ -105,6 +106,10 @@ impl Node {
             Inquiry::Status => Reply::Status(self.status()),
             Inquiry::Vouch => {
                 self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
+                Reply::Status(self.status())
+            }
+            Inquiry::StepDown => {
+                self.context.shuns_lead_until = self.context.ticks + STEP_DOWN_TICKS;
                 Reply::Status(self.status())
             }
             Inquiry::Owner(question) => {

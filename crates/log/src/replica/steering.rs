@@ -1,5 +1,6 @@
 //! A leader's housekeeping: changing the group towards the topology, and handing over when another
-//! replica should lead, because it is preferred or because this one's disk has fallen behind.
+//! replica should lead, because it is preferred, or this one's disk has fallen behind, or its node
+//! is about to stop.
 
 use std::collections::BTreeMap;
 
@@ -84,8 +85,9 @@ impl Replica {
 
     fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
         let is_slow = self.steering().slow_periods >= SLOW_DISK_PERIODS;
-        let needed = if is_slow { 1 } else { HANDOVER_PERIODS };
-        let preferred = cx.wanted(self.shard).iter().take_while(|&&node| is_slow || node != cx.me);
+        let is_urgent = is_slow || cx.ticks < cx.shuns_lead_until;
+        let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
+        let preferred = cx.wanted(self.shard).iter().take_while(|&&it| is_urgent || it != cx.me);
         let voters = &self.state.members.voters;
         let mut able =
             preferred.filter(|&&node| voters.contains(&node) && self.streak(node) >= needed);

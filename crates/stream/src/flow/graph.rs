@@ -5,17 +5,18 @@
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
 use std::cell::RefCell;
-use std::fmt::Write;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_log::Tag;
 
+use super::anatomy::{Anatomy, anatomy};
 use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
 use crate::task::Outbox;
 use crate::time::Clock;
-use crate::{Message, Time};
+use crate::{Data, Message, Params, Time};
 
 /// What operators share while a task runs them.
 pub(crate) struct Step {
@@ -138,6 +139,7 @@ pub(crate) struct Shuffle {
     /// The least watermark of all senders.
     pub received: Clock,
     pub receive: Receiver,
+    pub anatomy: fn() -> Anatomy,
 }
 
 #[derive(Default)]
@@ -160,10 +162,27 @@ pub(crate) struct Graph {
     pub marker_interval: Option<Duration>,
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
+    /// The values of the parameters that are not adjustable.
+    pub fixed: Params,
+    /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
+    pub constants: Vec<(String, String)>,
+    /// The types of the stores' keys and values, each under its subject.
+    types: Vec<(String, fn() -> Anatomy)>,
 }
 
 impl Graph {
-    pub fn keep(&mut self, stage: usize, name: &str, store: SharedStore, view: View) {
+    /// Adds a store of this `kind`, with keys `K` and values `V`.
+    pub fn keep<K: Data, V: Data>(
+        &mut self,
+        (stage, kind, name): (usize, &str, &str),
+        store: SharedStore,
+        view: View,
+    ) {
+        let number = 1 + self.stores.iter().filter(|store| store.0 == stage).count();
+        let subject = format!("state {name:?}");
+        self.types.push((format!("{subject} key"), anatomy::<K>));
+        self.types.push((format!("{subject} value"), anatomy::<V>));
+        self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push((stage, name.into(), store));
         self.views.push((stage, name.into(), view));
     }
@@ -173,19 +192,32 @@ impl Graph {
     }
 
     /// What must stay the same for a job's cursors and state to keep their meaning.
-    pub fn shape(&self) -> String {
-        let mut shape = String::new();
+    pub fn shape(&self) -> BTreeMap<String, String> {
+        let (mut facts, mut types) = (self.constants.clone(), self.types.clone());
         for Inlet { stream, feed, .. } in &self.inlets {
-            write!(shape, "read {stream} {feed:?}; ").expect("strings grow");
+            facts.push((format!("input {stream}"), format!("read {feed:?}")));
         }
-        for Shuffle { from, to, feed, .. } in &self.shuffles {
-            write!(shape, "shuffle {from}-{to} {feed:?}; ").expect("strings grow");
+        for (number, it) in self.shuffles.iter().enumerate() {
+            let Shuffle { from, to, feed, .. } = it;
+            let time = if it.received.grain().is_some() { "with" } else { "without" };
+            let fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
+            facts.push((format!("shuffle {number}"), fact));
+            types.push((format!("shuffle {number} event"), it.anatomy));
         }
-        for (stage, name, _) in &self.stores {
-            write!(shape, "keep {name} in {stage}; ").expect("strings grow");
+        for Pairing { inlets, .. } in &self.pairings {
+            let [one, other] = inlets.map(|it| &self.inlets[it].stream);
+            facts.push((format!("input {one}"), format!("paced with {other}")));
         }
         for (stage, stream) in &self.sinks {
-            write!(shape, "write {stream} from {stage}; ").expect("strings grow");
+            facts.push((format!("output {stream}"), format!("written by stage {stage}")));
+        }
+        for (subject, anatomy) in types {
+            facts.extend(anatomy().into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
+        }
+        // Two stores may share a name, and two sinks a stream.
+        let mut shape = BTreeMap::<_, String>::new();
+        for (subject, fact) in facts {
+            shape.entry(subject).and_modify(|it| *it += &format!(", and {fact}")).or_insert(fact);
         }
         shape
     }

@@ -1,7 +1,6 @@
 //! Where a job's definition starts: its parameters and its sources.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::rc::Rc;
 use std::str::FromStr;
@@ -9,75 +8,77 @@ use std::time::Duration;
 
 use super::graph::{Graph, Outlet, Pairing};
 use crate::time::Clock;
-use crate::{PlanError, Reject, Source, Stream};
-
-/// A job's parameters, as given on the command line.
-pub type Params = BTreeMap<String, String>;
-
-/// A kind of job: a name, and a function that says what such a job does.
-///
-/// The function is run when the job is planned and again for every task, so it must build the
-/// same thing from the same parameters, and do nothing else.
-#[derive(Clone, Copy, Debug)]
-pub struct Definition {
-    kind: &'static str,
-    define: fn(&mut Job),
-}
-
-impl Definition {
-    /// The kind of job that is started by this name.
-    pub const fn new(kind: &'static str, define: fn(&mut Job)) -> Self {
-        Self { kind, define }
-    }
-
-    /// Its name.
-    pub fn kind(&self) -> &'static str {
-        self.kind
-    }
-
-    pub(crate) fn build(&self, params: &Params) -> Result<Graph, PlanError> {
-        let mut job = Job {
-            graph: Rc::default(),
-            rejects: Outlet::new(),
-            params: params.clone(),
-            known: Vec::new(),
-            error: None,
-        };
-        (self.define)(&mut job);
-        let interval = job.duration("marker-interval", Duration::ZERO);
-        let history = job.duration("history", Duration::ZERO);
-        if let Some(name) = params.keys().find(|&name| !job.known.contains(name)) {
-            return Err(PlanError::UnknownParameter { name: name.clone(), known: job.known });
-        }
-        let marker_interval = Some(interval).filter(|it| !it.is_zero());
-        job.error.map_or_else(|| Ok(Graph { marker_interval, history, ..job.graph.take() }), Err)
-    }
-}
+use crate::{Params, PlanError, Reject, Source, Stream};
 
 /// A job while it is being defined.
 ///
 /// Every job has the parameter `marker-interval`. If it is set, tasks commit at that interval
 /// instead of as soon as they have output, which trades latency for fewer, larger markers.
 /// It also has `history`: how long its markers are kept beyond need, for [`inspect`](crate::inspect).
+/// Both are [adjustable](Job::adjustable).
 pub struct Job {
     graph: Rc<RefCell<Graph>>,
     rejects: Outlet<Reject>,
     params: Params,
-    /// The parameters that were asked for.
-    known: Vec<String>,
+    /// The parameters that were asked for, with their values.
+    known: Vec<(String, String)>,
+    adjustable: Vec<String>,
     error: Option<PlanError>,
 }
 
 impl Job {
+    /// Runs a job's function.
+    pub(super) fn define(define: fn(&mut Self), params: &Params) -> Self {
+        let mut job = Self {
+            graph: Rc::default(),
+            rejects: Outlet::new(),
+            params: params.clone(),
+            known: Vec::new(),
+            adjustable: vec!["marker-interval".into(), "history".into()],
+            error: None,
+        };
+        define(&mut job);
+        let interval = job.duration("marker-interval", Duration::ZERO);
+        job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
+        job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);
+        job
+    }
+
+    pub(super) fn knows(&self, parameter: &str) -> bool {
+        self.known.iter().any(|(name, _)| name == parameter)
+    }
+
+    pub(super) fn into_graph(mut self) -> Result<Graph, PlanError> {
+        if let Some(name) = self.params.keys().find(|name| !self.knows(name)).cloned() {
+            let known = self.known.into_iter().map(|(name, _)| name).collect();
+            return Err(PlanError::UnknownParameter { name, known });
+        }
+        self.known.retain(|(name, _)| !self.adjustable.contains(name));
+        let mut graph = self.graph.take();
+        graph.fixed = self.known.into_iter().collect();
+        self.error.map_or(Ok(graph), Err)
+    }
+
     /// The value of `--param name=...`. If it does not parse, the job is refused.
-    pub fn param<T: FromStr<Err: Display>>(&mut self, name: &str, default: T) -> T {
-        self.known.push(name.into());
-        let Some(text) = self.params.get(name) else { return default };
-        text.parse().unwrap_or_else(|error: T::Err| {
-            let (name, value, reason) = (name.into(), text.clone(), error.to_string());
-            self.error.get_or_insert(PlanError::BadParameter { name, value, reason });
-            default
-        })
+    ///
+    /// It is fixed for as long as the job keeps its state, unless it is [`Job::adjustable`].
+    pub fn param<T: FromStr<Err: Display> + Display>(&mut self, name: &str, default: T) -> T {
+        let value = match self.params.get(name).map(|text| (text, text.parse::<T>())) {
+            None => default,
+            Some((_, Ok(value))) => value,
+            Some((text, Err(error))) => {
+                let (name, value, reason) = (name.into(), text.clone(), error.to_string());
+                self.error.get_or_insert(PlanError::BadParameter { name, value, reason });
+                default
+            }
+        };
+        self.known.push((name.into(), value.to_string()));
+        value
+    }
+
+    /// Lets an upgrade change a parameter: what the job has stored means the same for any value.
+    pub fn adjustable(&mut self, name: &str) {
+        self.adjustable.push(name.into());
     }
 
     /// A parameter that is written like `250ms` or `10m`.

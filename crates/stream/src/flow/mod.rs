@@ -1,5 +1,7 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
+mod anatomy;
+mod definition;
 mod graph;
 mod job;
 mod join;
@@ -12,8 +14,9 @@ mod source;
 mod stream;
 mod window;
 
+pub use definition::{Definition, Params};
 pub(crate) use graph::{Feed, Graph, Step};
-pub use job::{Definition, Job, Params};
+pub use job::Job;
 pub use keyed::Keyed;
 pub use process::{Out, Process, Side, State, Timers};
 pub use session::Sessions;

@@ -96,15 +96,16 @@ impl<K: Key> State<K> {
     /// A map whose entries stay until they are removed.
     pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
         let table = Table::new();
-        self.keep(name, table.store(), table.view());
+        self.keep::<Q, V>("a table", name, table.store(), table.view());
         table
     }
 
     /// A queue for each key, whose items stay until they are taken.
     pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
         let queues = Queues::new();
-        self.keep(name, queues.items.store(), queues.view());
-        self.keep(&format!("{name} spans"), queues.spans.store(), queues.spans.view());
+        self.keep::<K, V>("queues", name, queues.items.store(), queues.view());
+        let (name, spans) = (format!("{name} spans"), &queues.spans);
+        self.keep::<K, ()>("queues", &name, spans.store(), spans.view());
         queues
     }
 
@@ -112,7 +113,7 @@ impl<K: Key> State<K> {
     pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
         let arena = Rc::new(RefCell::new(Arena::new()));
         self.clock.demand(1);
-        self.keep(name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
+        self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
         Expiring::new(arena)
     }
@@ -131,13 +132,13 @@ impl<K: Key> State<K> {
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         clock.demand(1);
-        self.keep(name, agenda.clone(), Agenda::view(agenda.clone()));
+        self.keep::<K, ()>("timers", name, agenda.clone(), Agenda::view(agenda.clone()));
         self.timers.push(Timers { agenda: agenda.clone(), clock: clock.clone() });
         Timers { agenda, clock }
     }
 
-    fn keep(&mut self, name: &str, store: SharedStore, view: View) {
-        self.graph.borrow_mut().keep(self.stage, name, store, view);
+    fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
+        self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view);
     }
 }
 

@@ -38,6 +38,8 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
         let gap = self.gap;
+        let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
+        self.keyed.stream.graph.borrow_mut().constants.push(span);
         let width = (gap / PANES_PER_GAP).max(1);
         let panes = self.keyed.panes(name, width, move |run: &mut Run<A>, time, event| {
             run.cover(time, time.saturating_add(gap));

@@ -4,6 +4,7 @@
 //! slice = (time, event)*
 //! ```
 
+use super::anatomy::anatomy;
 use super::graph::{Feed, Shuffle, Step};
 use crate::encoding::{partition_hash, put, spell, take};
 use crate::time::Clock;
@@ -30,7 +31,8 @@ impl<T: Data> Stream<T> {
         });
         let shuffles = &mut self.graph.borrow_mut().shuffles;
         let number = shuffles.len();
-        shuffles.push(Shuffle { from: self.stage, to, feed, sent: self.clock, received, receive });
+        let (from, sent) = (self.stage, self.clock);
+        shuffles.push(Shuffle { from, to, feed, sent, received, receive, anatomy: anatomy::<T> });
         self.outlet.attach(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
             step.outbox.send(number, to, hash, |out| put(out, &(time, &event)));

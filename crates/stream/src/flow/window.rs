@@ -86,6 +86,8 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
         let Self { keyed, size, hop } = self;
+        let span = (format!("window {name:?}"), format!("{size} ms, every {hop} ms"));
+        keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
         let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
         let windows = panes.fold(name.into(), width, None, move |agenda, _, time, (key, pane)| {
@@ -125,7 +127,8 @@ impl<T: 'static> Stream<T> {
         let closer =
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();
-        graph.keep(self.stage, &name, agenda.clone(), Agenda::view(agenda.clone()));
+        let (kind, view) = (format!("panes of {width} ms"), Agenda::view(agenda.clone()));
+        graph.keep::<K, A>((self.stage, &kind, &name), agenda.clone(), view);
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         self.outlet.attach(move |step, event| {
             let end = floor(step.time, width).saturating_add(width);

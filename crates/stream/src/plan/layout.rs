@@ -6,6 +6,7 @@
 //!                            its watermarks, one tag that all receiving tasks read
 //! ```
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,14 +14,14 @@ use serde::{Deserialize, Serialize};
 use tagline_control::Job;
 use tagline_log::{ShardId, Tag};
 
+use crate::Definition;
 use crate::encoding::{Misfit, take};
 use crate::inspect::Outline;
+use crate::task::Fault;
 
 /// What the planner tells the workers, in [`Plan::layout`](tagline_control::Plan::layout).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
-    /// See [`Graph::shape`](crate::flow::Graph::shape).
-    pub shape: String,
     pub stages: Vec<Stage>,
     pub outline: Outline,
 }
@@ -65,11 +66,21 @@ impl Stage {
 pub(crate) struct Wiring {
     pub job: Arc<Job>,
     pub layout: Layout,
+    verdict: OnceCell<Result<(), Fault>>,
 }
 
 impl Wiring {
     pub fn new(job: Arc<Job>) -> Result<Self, Misfit> {
-        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job })
+        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job, verdict: OnceCell::new() })
+    }
+
+    /// Whether the code from which its tasks are made fits the job's state.
+    pub fn check(&self, definition: &Definition) -> Result<(), Fault> {
+        let release = &self.job.plan.release;
+        let check = || {
+            release.check_successor(&definition.release(&release.params)?).map_err(Fault::Reshaped)
+        };
+        self.verdict.get_or_init(check).clone()
     }
 
     /// The stages that the job's task with this index runs, and its number within them. That is one

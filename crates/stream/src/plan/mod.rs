@@ -126,7 +126,7 @@ impl Definition {
             stages.push(stage);
         }
         let mut layout = Vec::new();
-        put(&mut layout, &Layout { shape: graph.shape(), stages, outline });
+        put(&mut layout, &Layout { stages, outline });
         let stream = |(&name, (access, known)): (&&str, &(Access, Option<Vec<ShardId>>))| {
             let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
             let homes = known.clone().unwrap_or_else(beside_tasks);
@@ -134,8 +134,7 @@ impl Definition {
         };
         Ok(Plan {
             name: name.into(),
-            kind: self.kind().into(),
-            params: spec.params.clone(),
+            release: self.release(&spec.params)?,
             streams: planner.streams.iter().map(stream).collect(),
             spaces: 1 + 2 * graph.shuffles.len() as u32,
             tasks,

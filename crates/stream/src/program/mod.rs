@@ -1,4 +1,5 @@
-//! The command line of a program that has jobs: running a worker, starting a job, showing its state.
+//! The command line of a program that has jobs: running a worker, and starting, upgrading and
+//! inspecting a job.
 //!
 //! The `tagline` program has these for its own jobs. Any other gets them from [`main`].
 
@@ -7,6 +8,7 @@ mod config;
 mod serve;
 mod start;
 mod state;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -18,6 +20,7 @@ pub use config::parse_with_config;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;
+pub use upgrade::{RolloutArgs, UpgradeArgs};
 
 use crate::Definition;
 
@@ -34,15 +37,17 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Run tasks of this program's jobs, until killed
+    /// Run tasks of this program's jobs, until it is stopped
     Worker(WorkerArgs),
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
+    /// Have a job go on from its state with this program's code, or with other parameters
+    Upgrade(UpgradeArgs),
     /// Show a job's committed state, now or as of a position
     State(StateArgs),
 }
 
-/// The whole of a program's `main`: gives it the subcommands `worker`, `start` and `state`.
+/// The whole of a program's `main`: gives it `worker`, `start`, `upgrade` and `state`.
 ///
 /// ```no_run
 /// # use tagline_stream::{Definition, Job};
@@ -70,6 +75,10 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
             }
             Command::State(args) => {
                 println!("{}", args.show(&cluster.connect().await?, definitions).await?);
+                Ok(())
+            }
+            Command::Upgrade(args) => {
+                println!("{}", args.upgrade(&cluster.connect().await?, definitions).await?);
                 Ok(())
             }
             Command::Start(args) => {

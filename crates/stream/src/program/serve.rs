@@ -13,6 +13,7 @@ use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Transport};
 use tagline_security::check_exposure;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use super::board::Board;
@@ -48,8 +49,8 @@ pub struct WorkerArgs {
 }
 
 impl WorkerArgs {
-    /// Runs whatever tasks of these kinds of job the cluster assigns. Returns only on failure.
-    /// Call it on a runtime that nothing else blocks.
+    /// Runs whatever tasks of these kinds of job the cluster assigns. After SIGTERM it hands
+    /// them over and returns. Call it on a runtime that nothing else blocks.
     pub async fn serve(
         self,
         cluster: &str,
@@ -75,7 +76,7 @@ impl WorkerArgs {
             address: listening.map_or(host, |it| it.to_string()),
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
-            kinds: definitions.iter().map(|it| it.kind().into()).collect(),
+            codes: definitions.iter().map(Definition::code).collect(),
         };
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
@@ -98,9 +99,14 @@ impl WorkerArgs {
         };
         let nodes = cluster.addresses.clone();
         let serve = async { Some(board.clone().serve(listener?, nodes, membership).await) };
+        let mut terminate = signal(SignalKind::terminate())?;
+        let stop = async {
+            terminate.recv().await;
+            tracing::info!("handing over its tasks");
+        };
         tokio::select! {
             Some(Err(error)) = serve => return Err(error.into()),
-            () = Attendant::attend(cluster, worker, duties, all_reports) => {}
+            () = Attendant::attend(cluster, worker, duties, all_reports, stop) => return Ok(()),
             () = share_out => {}
             _ = futures::future::select_all(threads.iter().map(|it| Box::pin(it.closed()))) => {}
         }

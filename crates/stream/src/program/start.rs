@@ -35,7 +35,7 @@ pub struct StartArgs {
     wait: humantime::Duration,
 }
 
-fn parameter(text: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("a parameter is written NAME=VALUE")?;
     Ok((name.into(), value.into()))
 }
@@ -44,14 +44,17 @@ impl StartArgs {
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.
     pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
         let Self { kind, name, partitions, tasks, standbys, params, input_retention, wait } = self;
-        let definition = definitions.iter().find(|it| it.kind() == kind).with_context(|| {
-            let kinds: Vec<_> = definitions.iter().map(Definition::kind).collect();
-            format!("this program has no job of the kind {kind}; it has {}", kinds.join(", "))
+        let newest = Definition::find(definitions, &kind, None).with_context(|| {
+            let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
+            let kinds = Vec::from_iter(kinds).join(", ");
+            format!("this program has no job of the kind {kind}; it has {kinds}")
         })?;
         let (catalog, name) = (admin.catalog().await?, name.unwrap_or(kind));
         let earlier = catalog.job(&name).map(|job| job.plan.clone()).unwrap_or_default();
+        let version = Some(earlier.release.code.version);
+        let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let standbys = standbys.unwrap_or(earlier.standbys);
-        let params = earlier.params.into_iter().chain(params).collect();
+        let params = earlier.release.params.into_iter().chain(params).collect();
         let outputs = definition.outputs(&params).context("the job cannot start")?;
         let empty_outputs = empty(admin, &catalog, outputs).await?;
         let spec = JobSpec {

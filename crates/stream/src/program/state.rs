@@ -32,12 +32,14 @@ impl StateArgs {
         let Self { name, key, stage, at, json } = self;
         let catalog = admin.catalog().await?;
         let job = catalog.job(&name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
-        let definition = definitions.iter().find(|it| it.kind() == job.plan.kind);
+        let code = &job.plan.release.code;
+        let find = |version| Definition::find(definitions, &code.kind, version);
+        let definition = find(Some(code.version)).or_else(|| find(None));
         let definition = definition.with_context(|| {
-            format!("only the program that has the code of {} can read its state", job.plan.kind)
+            format!("only the program that has the code of {} can read its state", code.kind)
         })?;
         let query = StateQuery { key, stage, at };
-        let view = inspect::state(admin.client(), definition, job, &query).await?;
+        let view = inspect::state(admin.client(), &definition, job, &query).await?;
         if json {
             return Ok(serde_json::to_string(&view)?);
         }

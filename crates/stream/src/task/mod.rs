@@ -48,7 +48,7 @@ pub(crate) enum Fault {
     Misfit(#[from] Misfit),
     #[error(transparent)]
     Plan(#[from] PlanError),
-    #[error("this worker's version of the job does not fit the one that was started: {0}")]
+    #[error("this program's build of the job does not fit its state: {0}")]
     Reshaped(String),
     #[error("slices of tag {0} that the task needs are no longer in the log")]
     Lost(Tag),
@@ -82,10 +82,7 @@ impl Lane {
         stage: usize,
         writable: &[u32],
     ) -> Result<Self, Fault> {
-        let mut graph = definition.build(&wiring.job.plan.params)?;
-        if graph.shape() != wiring.layout.shape {
-            return Err(Fault::Reshaped(wiring.layout.shape.clone()));
-        }
+        let mut graph = definition.build(&wiring.job.plan.release.params)?;
         graph.operators.retain(|operator| operator.0 == stage);
         graph.stores.retain(|store| store.0 == stage);
         graph.views.retain(|view| view.0 == stage);
@@ -115,6 +112,7 @@ pub(crate) struct Task {
 impl Task {
     /// A task with no state yet.
     pub fn new(definition: &Definition, wiring: Rc<Wiring>, index: u32) -> Result<Self, Fault> {
+        wiring.check(definition)?;
         let (stages, number) = wiring.locate(index);
         let partitions = wiring.layout.stages[stages.start].partitions_of(number);
         let mut lanes = Vec::new();

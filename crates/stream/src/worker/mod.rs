@@ -70,9 +70,10 @@ impl Worker {
     /// Makes `duties` all that it does.
     pub fn assign(&mut self, session: &mut Session, duties: &Duties) {
         let owners = &mut self.owners;
-        for (task, mut runner) in
-            self.runners.extract_if(.., |it, _| !duties.tasks.contains_key(it))
-        {
+        let is_over = |task: &TaskId, runner: &mut Runner| {
+            !duties.tasks.get(task).is_some_and(|&it| runner.suits(it, &duties.jobs[&task.job]))
+        };
+        for (task, mut runner) in self.runners.extract_if(.., is_over) {
             runner.stop(&mut Link { session, owners, task });
             self.reported.remove(&task);
             self.reports.remove(&task);
@@ -85,9 +86,10 @@ impl Worker {
                     runner.reassign(&mut Link { session, owners: &mut self.owners, task }, duty)
                 }
                 None => {
-                    let make = || recipe(&self.definitions, &duties.jobs[&task.job]);
+                    let job = &duties.jobs[&task.job];
+                    let make = || recipe(&self.definitions, job);
                     let recipe = recipes.entry(task.job).or_insert_with(make).clone();
-                    self.runners.insert(task, Runner::new(recipe, duty));
+                    self.runners.insert(task, Runner::new(recipe, job.revision, duty));
                 }
             }
             self.reported.remove(&task);

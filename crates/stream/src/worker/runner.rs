@@ -43,9 +43,10 @@ const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 pub(super) type Recipe = Result<(Definition, Rc<Wiring>), String>;
 
 pub(super) fn recipe(definitions: &[Definition], job: &Arc<Job>) -> Recipe {
-    let definition = definitions.iter().find(|it| it.kind() == job.plan.kind);
-    let definition = definition.ok_or(format!("this worker cannot run {}", job.plan.kind))?;
-    Ok((*definition, Rc::new(Wiring::new(job.clone()).map_err(|error| error.to_string())?)))
+    let code = &job.plan.release.code;
+    let definition = Definition::find(definitions, &code.kind, Some(code.version));
+    let definition = definition.ok_or(format!("this worker cannot run {code}"))?;
+    Ok((definition, Rc::new(Wiring::new(job.clone()).map_err(|error| error.to_string())?)))
 }
 
 enum State {
@@ -85,7 +86,7 @@ pub(super) struct Runner {
 }
 
 impl Runner {
-    pub fn new(recipe: Recipe, duty: Duty) -> Self {
+    pub fn new(recipe: Recipe, revision: u32, duty: Duty) -> Self {
         Self {
             recipe,
             duty,
@@ -96,7 +97,7 @@ impl Runner {
             suspect: None,
             has_met_gap: false,
             ends: BTreeMap::new(),
-            report: TaskReport::default(),
+            report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
             is_queued: false,
         }
@@ -108,6 +109,11 @@ impl Runner {
 
     pub fn report(&self) -> &TaskReport {
         &self.report
+    }
+
+    /// Whether it is of use for `duty`. A running task keeps its revision until it is replaced.
+    pub fn suits(&self, duty: Duty, job: &Job) -> bool {
+        self.report.revision == job.revision || self.duty == duty && duty != Duty::Standby
     }
 
     /// A standby that is told to run keeps its state. Any other change starts afresh.
@@ -123,7 +129,8 @@ impl Runner {
             (state, _) => {
                 self.state = state;
                 self.stop(link);
-                *self = Self { is_queued: self.is_queued, ..Self::new(self.recipe.clone(), duty) };
+                let fresh = Self::new(self.recipe.clone(), self.report.revision, duty);
+                *self = Self { is_queued: self.is_queued, ..fresh };
             }
         }
     }

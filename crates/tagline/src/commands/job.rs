@@ -1,8 +1,8 @@
-//! `tagline job`: starting, watching and stopping jobs.
+//! `tagline job`: starting, upgrading, watching and stopping jobs.
 
 use tagline_control::status::JobStatus;
 use tagline_control::{Admin, Edit, Rejection};
-use tagline_stream::program::{StartArgs, StateArgs};
+use tagline_stream::program::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
 use crate::ClusterArg;
@@ -20,6 +20,10 @@ pub struct Args {
 enum Action {
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
+    /// Have a job go on from its state with this program's code, or with other parameters
+    Upgrade(UpgradeArgs),
+    /// Have a job go on with the code and parameters that it had before its last upgrade
+    Rollback(RolloutArgs),
     /// List the jobs
     List {
         /// Print a JSON array
@@ -45,6 +49,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     match args.action {
         Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
+        Action::Upgrade(job) => line(job.upgrade(&admin, JOBS).await?)?,
+        Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
         Action::List { json: true } => output::json(&admin.status().await.jobs)?,
         Action::List { json: false } => print_jobs(&admin.status().await.jobs)?,
         Action::Show { name, json } => show(&admin, &name, json).await?,
@@ -65,14 +71,19 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
     let rows = jobs.into_iter().map(|job| {
         [
             job.name.clone(),
-            if job.running { "running" } else { "stopped" }.into(),
+            job.version.to_string(),
+            match job.tasks_running - job.tasks_current {
+                _ if !job.running => "stopped".into(),
+                0 => "running".into(),
+                left => format!("upgrading ({left} left)"),
+            },
             format!("{}/{}", job.tasks_running, job.tasks),
             job.standbys.to_string(),
             job.lag.to_string(),
             list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
         ]
     });
-    table(["JOB", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
+    table(["JOB", "VERSION", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
 }
 
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
@@ -91,13 +102,34 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
             list(task.worker),
             list(&task.standbys),
             format!("{:?}", task.report.phase).to_lowercase(),
+            task.report.revision.to_string(),
             task.report.instance.to_string(),
             task.report.lag.to_string(),
             list(task.report.watermark_ms.map(time)),
             task.report.error.clone().unwrap_or_default(),
         ]
     });
-    table(["TASK", "WORKER", "STANDBYS", "PHASE", "INSTANCE", "LAG", "WATERMARK", "ERROR"], rows)?;
+    let header = [
+        "TASK",
+        "WORKER",
+        "STANDBYS",
+        "PHASE",
+        "REVISION",
+        "INSTANCE",
+        "LAG",
+        "WATERMARK",
+        "ERROR",
+    ];
+    table(header, rows)?;
+    if let Some(before) = job.previous_version {
+        let (now, version) = (job.revision, job.version);
+        line(format_args!(
+            "\nrevision {now} is of version {version}; the one before was of {before}"
+        ))?;
+    }
+    if let Some(failure) = &job.rollout_failure {
+        line(format_args!("\nthe rollout has halted: {failure}"))?;
+    }
     if let Some(culprit) = &job.held_by {
         let at = job.watermark_ms.map(|ms| format!(", at {}", time(ms))).unwrap_or_default();
         line(format_args!("\nevent time is held back by {culprit}{at}"))?;

@@ -6,12 +6,14 @@ mod explain;
 mod job;
 mod log;
 mod node;
+mod remove;
 mod settings;
 mod status;
 mod stream;
 mod trial;
 mod up;
 mod user;
+mod wait;
 mod worker;
 
 use clap::CommandFactory;
@@ -34,6 +36,10 @@ pub enum Command {
     Log(log::Args),
     /// Move everything off a log node or a worker, so that it can be switched off
     Drain(drain::Args),
+    /// Forget a log node or a worker that holds nothing and is switched off
+    Remove(remove::Args),
+    /// Wait until all is up and has caught up, so that the next process can be restarted
+    Wait(wait::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
     /// Make the certificates that secure a cluster, a folder for each host
@@ -63,6 +69,8 @@ impl Command {
             Self::Stream(args) => stream::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Drain(args) => drain::run(args).await,
+            Self::Remove(args) => remove::run(args).await,
+            Self::Wait(args) => wait::run(args).await,
             Self::Settings(args) => settings::run(args).await,
             Self::Certs(args) => certs::run(&args),
             Self::User(args) => user::run(args).await,

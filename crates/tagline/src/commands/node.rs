@@ -1,4 +1,4 @@
-//! `tagline node`: one log node, with its agent.
+//! `tagline node`: one log node, with its agent. After SIGTERM it hands over what it leads.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -18,6 +18,7 @@ use tagline_log::{
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -162,13 +163,18 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let site = Site::start(tagline_console::routes(console))?;
     kafka.spawn(serve_foreigners(host, site, connections));
 
-    let error = tokio::select! {
-        reason = failed => anyhow!(reason),
-        crash = agent.failed() => crash.into(),
-        Err(error) = enrol(&admin, id, node) => error,
+    let mut terminate = signal(SignalKind::terminate())?;
+    let outcome = tokio::select! {
+        reason = failed => Err(anyhow!(reason)),
+        crash = agent.failed() => Err(crash.into()),
+        Err(error) = enrol(&admin, id, node) => Err(error),
+        _ = terminate.recv() => {
+            admin.step_down(id).await;
+            Ok(())
+        }
     };
     kafka.shutdown_background();
-    Err(error)
+    outcome
 }
 
 async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receiver<Foreign>) {

@@ -30,7 +30,11 @@ fn print(status: &Status) -> std::io::Result<()> {
             Role::Log => ("log", ByteSize(node.disk_bytes).to_string()),
             Role::Worker => ("worker", format!("{} tasks", tasks.count())),
         };
-        let state = if node.up { "up" } else { "DOWN" };
+        let state = match (node.up, node.draining) {
+            (true, false) => "up",
+            (true, true) => "drained",
+            (false, _) => "DOWN",
+        };
         let (rack, address) = (node.rack.clone(), node.address.clone());
         [node.id.to_string(), role.into(), state.into(), rack, address, node.pid.to_string(), load]
     });

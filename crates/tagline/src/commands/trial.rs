@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use tagline_testbed::commands::{
-    BenchBilling, BenchCrowd, BenchLog, BenchMarkers, BenchRecovery, Chaos, Demo,
+    BenchBilling, BenchCrowd, BenchLog, BenchMarkers, BenchMoves, BenchRecovery, Chaos, Demo,
 };
 
 #[derive(clap::Subcommand)]
@@ -30,6 +30,8 @@ pub enum Bench {
     Recovery(Box<BenchRecovery>),
     /// Billing on up to a thousand worker processes: what each process needs as the cluster grows
     Crowd(BenchCrowd),
+    /// How long charges wait while processes are added, drained and restarted, and the job upgraded
+    Moves(Box<BenchMoves>),
 }
 
 impl Trial {
@@ -40,6 +42,7 @@ impl Trial {
             Self::Chaos(chaos) => chaos.run(tagline),
             Self::Bench(Bench::Recovery(bench)) => bench.run(tagline),
             Self::Bench(Bench::Crowd(bench)) => bench.run(tagline),
+            Self::Bench(Bench::Moves(bench)) => bench.run(tagline),
             Self::Bench(Bench::Log(bench)) => bench.run(tagline),
             Self::Bench(Bench::Markers(bench)) => bench.run(tagline),
             Self::Bench(Bench::Billing(bench)) => bench.run(tagline),

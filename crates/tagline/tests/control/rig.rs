@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tagline_control::status::Status;
-use tagline_control::{Access, Admin, Plan, StreamUse, TaskPlan};
+use tagline_control::{Access, Admin, Code, Plan, Release, StreamUse, TaskPlan};
 use tagline_log::{Client, ShardId};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
 
@@ -59,7 +59,7 @@ pub fn plan(tasks: u32) -> Plan {
     };
     Plan {
         name: "count".into(),
-        kind: "count".into(),
+        release: Release { code: Code::first("count"), ..Release::default() },
         streams: vec![StreamUse {
             name: "in".into(),
             access: Access::Read,

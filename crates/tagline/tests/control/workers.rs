@@ -1,7 +1,9 @@
 //! The controller and workers' attendants over real sockets. The tasks do nothing.
 
+use std::future::pending;
+
 use tagline_control::status::Status;
-use tagline_control::{Attendant, Duties, Duty, Edit, Phase, TaskReport, Worker};
+use tagline_control::{Attendant, Code, Duties, Duty, Edit, Phase, TaskReport, Worker};
 use tagline_testbed::cluster::LocalCluster;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
@@ -11,8 +13,8 @@ use crate::rig::{cluster, connect, kill, log_node, plan, status_when};
 /// A worker whose tasks are ready as soon as they are given, and report their claim as instance.
 fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
     let (name, address) = (name.to_owned(), cluster.address().to_owned());
-    let kinds = vec!["count".into()];
-    let worker = Worker { name, incarnation: rand::random(), kinds, ..Worker::default() };
+    let codes = vec![Code::first("count")];
+    let worker = Worker { name, incarnation: rand::random(), codes, ..Worker::default() };
     let ((publisher, mut duties), (reports, inbox)) =
         (watch::channel(Duties::default()), mpsc::channel(64));
     let work = async move {
@@ -23,13 +25,16 @@ fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
                     Duty::Standby => (Phase::Following, 0),
                 };
                 reports
-                    .try_send((task, TaskReport { phase, instance, ..TaskReport::default() }))
+                    .try_send((
+                        task,
+                        TaskReport { phase, instance, revision: 1, ..TaskReport::default() },
+                    ))
                     .unwrap();
             }
         }
     };
     tokio::spawn(async move {
-        tokio::join!(Attendant::attend(&address, worker, publisher, inbox), work);
+        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, pending()), work);
     })
 }
 

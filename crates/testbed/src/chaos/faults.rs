@@ -64,6 +64,13 @@ impl Scene<'_> {
             Fault::Ambush(node, amnesia) => self.forget(node, amnesia, true),
             Fault::Corrupt { node, restart } => self.corrupt(node, restart),
             Fault::Fill(node) => self.fill(node),
+            Fault::Restart(victim) => {
+                self.choose(victim)?.into_iter().try_for_each(|it| self.restart(it))
+            }
+            Fault::Drain(victim) => {
+                self.choose(victim)?.into_iter().try_for_each(|it| self.drain(it))
+            }
+            Fault::Upgrade => self.upgrade(),
         }
     }
 

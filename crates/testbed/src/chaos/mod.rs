@@ -7,6 +7,7 @@ mod caller;
 mod disk;
 mod faults;
 mod network;
+mod planned;
 mod schedule;
 mod stage;
 mod zombies;

@@ -75,6 +75,10 @@ pub(crate) enum Fault {
         restart: bool,
     },
     Fill(u16),
+    /// By SIGTERM.
+    Restart(Victim),
+    Drain(Victim),
+    Upgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,17 @@ impl Schedule {
         let mut log = track(&mut dice.fork(), duration, |dice| log_faults(dice, layout));
         keep_within_the_model(&mut log);
         Self { tracks: vec![workers, log] }
+    }
+
+    /// A track of planned changes, beside the kills, pauses and partitions of the random schedule.
+    /// Its other faults must know where things are, and that they will stay there.
+    pub fn planned(seed: u64, duration: Duration, layout: &Layout) -> Self {
+        let Self { mut tracks } = Self::random(seed, duration, layout);
+        let is_plain =
+            |it: &Step| matches!(it.fault, Fault::Kill(_) | Fault::Pause(_) | Fault::Partition(..));
+        tracks.iter_mut().for_each(|track| track.retain(is_plain));
+        tracks.push(track(&mut Dice::seed_from_u64(!seed), duration, |it| changes(it, layout)));
+        Self { tracks }
     }
 
     /// Each kind of zombie in turn, with nothing else going on, and how long that takes.
@@ -190,6 +205,19 @@ fn log_faults(dice: &mut Dice, layout: &Layout) -> Vec<Fault> {
     ]
 }
 
+fn changes(dice: &mut Dice, layout: &Layout) -> Vec<Fault> {
+    let mut any = |count: u16| dice.random_range(1..=count);
+    vec![
+        Fault::Restart(Victim::Worker(any(layout.workers))),
+        Fault::Restart(Victim::LeaderOf(any(layout.shards))),
+        Fault::Restart(Victim::Controller),
+        Fault::Drain(Victim::Worker(any(layout.workers))),
+        Fault::Drain(Victim::LogNode(any(layout.log_nodes))),
+        Fault::Upgrade,
+        Fault::Upgrade,
+    ]
+}
+
 /// Nobody can see that a flipped bit has been repaired. So once a disk is corrupt, it takes all
 /// further harm, until it has been wiped.
 fn keep_within_the_model(steps: &mut [Step]) {
@@ -237,6 +265,9 @@ impl fmt::Display for Fault {
             Self::Corrupt { node, restart: false } => write!(f, "corrupt log node {node}"),
             Self::Corrupt { node, restart: true } => write!(f, "kill and corrupt log node {node}"),
             Self::Fill(node) => write!(f, "fill the disk of log node {node}"),
+            Self::Restart(victim) => write!(f, "restart {victim}"),
+            Self::Drain(victim) => write!(f, "drain {victim}"),
+            Self::Upgrade => write!(f, "upgrade the job"),
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Faults overlap, so every action is harmless when repeated: killing the dead does nothing.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,8 @@ pub(crate) struct Stage {
     cast: Vec<(Node, Vec<String>)>,
     /// The process that should be alive for each member.
     processes: Mutex<Vec<Option<Process>>>,
+    /// Those that were asked to stop.
+    terminated: Mutex<BTreeSet<Process>>,
     cluster: Mutex<LocalCluster>,
     pub(super) network: Network,
 }
@@ -48,6 +51,7 @@ impl Stage {
         Ok(Self {
             cli: Cli::new(tagline, addresses.collect::<Vec<_>>().join(",")),
             processes: Mutex::new(cast.iter().map(|(node, _)| Some(node.process())).collect()),
+            terminated: Mutex::default(),
             cast,
             cluster: Mutex::new(cluster),
             network,
@@ -74,13 +78,13 @@ impl Stage {
         files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
     }
 
-    /// Restarts the processes that ended by themselves, and returns their names.
+    /// Restarts the processes that have ended, and names those that nobody asked to.
     pub fn revive_the_fallen(&self) -> Result<Vec<String>> {
         let (mut processes, mut fallen) = (self.processes.lock(), Vec::new());
         for (member, process) in processes.iter_mut().enumerate() {
-            if process.is_some_and(Process::has_ended) {
+            if let Some(ended) = process.filter(|it| it.has_ended()) {
                 *process = Some(self.spawn(member, &[])?);
-                fallen.push(self.name(member));
+                fallen.extend((!self.terminated.lock().remove(&ended)).then(|| self.name(member)));
             }
         }
         Ok(fallen)
@@ -144,6 +148,14 @@ impl Stage {
             sleep(Duration::from_millis(1));
         }
         Ok(())
+    }
+
+    /// Asks it to stop, if it is alive, and returns its process.
+    pub(super) fn terminate(&self, member: Member) -> Result<Option<Process>> {
+        let processes = self.processes.lock();
+        let living = processes[member].filter(|process| !process.has_ended());
+        self.terminated.lock().extend(living);
+        living.map(|process| process.terminate().map(|()| process)).transpose()
     }
 
     /// Starts those that are dead, with `arguments` after their own.

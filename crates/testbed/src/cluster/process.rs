@@ -44,6 +44,11 @@ impl Process {
         self.signal(Signal::KILL)
     }
 
+    /// Asks it to hand over its work and stop.
+    pub fn terminate(self) -> Result<()> {
+        self.signal(Signal::TERM)
+    }
+
     /// Freezes it with its sockets open, as a long stall would.
     pub fn pause(self) -> Result<()> {
         self.signal(Signal::STOP)

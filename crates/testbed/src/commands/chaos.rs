@@ -41,6 +41,9 @@ pub struct Chaos {
     /// then read again halfway through that time
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     output_retention: Option<Duration>,
+    /// Restart and drain processes and upgrade the job, amid kills, pauses and partitions
+    #[arg(long, conflicts_with = "zombies")]
+    planned: bool,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -73,6 +76,8 @@ impl Chaos {
         let mut schedule = Schedule::random(seed, duration, &layout);
         if self.zombies {
             (schedule, duration) = Schedule::zombies(seed);
+        } else if self.planned {
+            schedule = Schedule::planned(seed, duration, &layout);
         }
         let cores = available_parallelism().map_or(2, |cores| cores.get() as u64);
         let load = Load {

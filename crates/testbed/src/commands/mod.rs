@@ -8,6 +8,7 @@ mod chaos;
 mod crowd;
 mod demo;
 mod log;
+mod moves;
 mod recovery;
 mod setup;
 
@@ -16,4 +17,5 @@ pub use chaos::Chaos;
 pub use crowd::BenchCrowd;
 pub use demo::Demo;
 pub use log::{BenchLog, BenchMarkers};
+pub use moves::BenchMoves;
 pub use recovery::BenchRecovery;

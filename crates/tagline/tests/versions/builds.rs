@@ -1,0 +1,57 @@
+//! The programs that the tests roll out. Each has one version of one job, and no other.
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Definition, Job, Out, Sink, Source};
+
+pub fn definition(build: &str) -> Definition {
+    match build {
+        "billing-2" => tagline_billing::BILLING.version(2),
+        "sums-1" => Definition::new("sums", |job| sums::<Sum>(job, "first")),
+        "sums-2" => Definition::new("sums", |job| sums::<Sum>(job, "second")).version(2),
+        "sums-misfit" => Definition::new("sums", |job| sums::<Signed>(job, "third")).version(3),
+        "sums-unnumbered" => Definition::new("sums", |job| sums::<Signed>(job, "third")),
+        "sums-broken" => Definition::new("sums", |job| sums::<Sum>(job, "")).version(4),
+        _ => panic!("there is no build {build}"),
+    }
+}
+
+trait Total: Default + tagline_stream::Data {
+    fn add_one(&mut self) -> u64;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Sum {
+    total: u64,
+}
+
+/// It would read a [`Sum`] without complaint, and as another number.
+#[derive(Default, Serialize, Deserialize)]
+struct Signed {
+    total: i64,
+}
+
+impl Total for Sum {
+    fn add_one(&mut self) -> u64 {
+        self.total += 1;
+        self.total
+    }
+}
+
+impl Total for Signed {
+    fn add_one(&mut self) -> u64 {
+        self.total += 1;
+        self.total.unsigned_abs()
+    }
+}
+
+/// For each key in `keys`, writes `[key, how many so far, label]` to `sums`.
+fn sums<T: Total>(job: &mut Job, label: &'static str) {
+    let count = move |total: &mut T, key: u32, out: &mut Out<'_, _>| {
+        assert!(!label.is_empty(), "this build is broken");
+        out.emit((key, total.add_one(), label));
+    };
+    job.read(Source::json("keys"))
+        .key_by(u32::clone)
+        .scan("totals", count)
+        .write(Sink::json("sums"));
+}
