@@ -106,10 +106,11 @@ fn a_rollout_halts_while_the_new_version_fails_and_can_be_rolled_back() {
 fn a_task_that_loses_its_worker_during_a_rollout_goes_only_to_the_new_version() {
     let mut world = World::with_job(2, 100, 1);
     add_workers(&mut world, 1, 2);
-    upgrade(&mut world, release(2)).unwrap();
-    world.run(millis(25));
+    let lost = world.running(0);
     world.kill(0);
+    upgrade(&mut world, release(2)).unwrap();
     world.run(millis(150));
+    assert!(lost.iter().all(|task| world.running(2).contains(task)));
     assert!(world.loads()[1] <= 50 && world.loads()[2] >= 50);
 }
 
