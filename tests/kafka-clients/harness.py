@@ -69,6 +69,11 @@ class Tagline:
         command = [self.executable, "status", "--json", "--cluster", ",".join(self.addresses)]
         return [node["pid"] for node in json.loads(subprocess.check_output(command))["nodes"] if node["role"] == "log"]
 
+    def run(self, line):
+        """What one of its commands prints."""
+        command = [self.executable, *line.split(), "--cluster", ",".join(self.addresses)]
+        return subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=PATIENCE_S).stdout
+
     def stop(self):
         os.killpg(self.up.pid, signal.SIGKILL)
         self.up.wait()

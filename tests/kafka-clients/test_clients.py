@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import logging
 import os
 import signal
@@ -142,6 +143,30 @@ class Clients(unittest.TestCase):
 
     @only_on_tagline
     def test_idempotent_producers_lose_and_repeat_nothing_while_leaders_are_killed_and_paused(self):
+        def strike(_, wait_for_progress):
+            for shard, fault in zip([1, 2, 3, 1, 0, 3], itertools.cycle(["kill", "pause"])):
+                wait_for_progress()
+                leader = cluster.settled_leader(shard)
+                os.kill(leader, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+                time.sleep(3)
+                if fault == "pause":
+                    os.kill(leader, signal.SIGCONT)
+
+        self.assert_nothing_is_lost_or_repeated(strike)
+
+    @only_on_tagline
+    def test_nor_while_shards_are_added_and_partitions_are_moved_onto_them(self):
+        def grow(topic, wait_for_progress):
+            for _ in range(2):
+                wait_for_progress()
+                shard = json.loads(cluster.run("shard add --json"))[-1]["id"]
+                for partition in range(PARTITIONS):
+                    cluster.run(f"shard move --stream {topic} --partition {partition} --to {shard}")
+
+        self.assert_nothing_is_lost_or_repeated(grow)
+
+    def assert_nothing_is_lost_or_repeated(self, disturb):
+        """Every client produces idempotently, and consumes in a group, while `disturb` runs."""
         topic = new_topic()
         producers = [client.produce(bootstrap, topic, idempotent=True) for client in CLIENTS]
         trickles = [Trickle(it, client.name, 500) for it, client in zip(producers, CLIENTS)]
@@ -152,13 +177,7 @@ class Clients(unittest.TestCase):
             for client, consumer in zip(CLIENTS, consumers):
                 wait_until(f"{client.name} reads {marks}", lambda: set(marks) <= set(consumer.values()))
 
-        for shard, fault in zip([1, 2, 3, 1, 0, 3], itertools.cycle(["kill", "pause"])):
-            wait_for_progress()
-            leader = cluster.settled_leader(shard)
-            os.kill(leader, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-            time.sleep(3)
-            if fault == "pause":
-                os.kill(leader, signal.SIGCONT)
+        disturb(topic, wait_for_progress)
         wait_for_progress()
 
         acknowledged = [trickle.finish() for trickle in trickles]

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tagline_batch::{Batch, BatchError, Unpacker};
-use tagline_log::{Client, Cursor, Failure, Position, ReadSpec, Seek, Slice, Start, Tag};
+use tagline_log::{Client, Cursor, Failure, Position, ReadSpec, Seek, ShardId, Slice, Start, Tag};
 use tagline_stream::inspect::{self, Explanation};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -100,16 +100,18 @@ async fn patiently<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<
 
 async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Page, Problem> {
     let shard = tag.anchor();
-    let oldest = client.seek(shard, tag, Seek::Offset(0)).await?;
-    let info = client.describe(shard, vec![tag]).await?.pop().ok_or(Failure::Unknown)?;
-    let end = info.end_offset();
+    let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
+    let (oldest, end) = (client.first(&info).await?, info.end_offset());
     let mut page = Page { start: oldest.map_or(end, |it| it.offset), end, records: Vec::new() };
     let from = offset.unwrap_or(end.saturating_sub(PAGE_RECORDS)).max(page.start);
     let first = client.seek(shard, tag, Seek::Offset(from)).await?;
     let (Some(first), Some(last)) = (first, info.last) else { return Ok(page) };
 
     let mut reader = client.reader(ReadSpec {
-        from: Start::After(Cursor::after(Position { stamp: first.stamp.previous(), shard })),
+        from: Start::After(Cursor::after(Position {
+            stamp: first.stamp.previous(),
+            shard: ShardId::MAX,
+        })),
         through: Some(last.stamp),
         window_bytes: 64 << 10,
         ..ReadSpec::new([tag])

@@ -73,7 +73,7 @@ async fn count_records(client: &Client, catalog: &Catalog) -> BTreeMap<String, O
     let used = || catalog.streams.values().filter(|it| catalog.users(it).next().is_some());
     let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
     for tag in used().flat_map(|stream| stream.tags()) {
-        shards.entry(tag.anchor()).or_default().push(tag);
+        shards.entry(catalog.home(tag)).or_default().push(tag);
     }
     let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
     let infos = answers.await.into_iter().flatten().flatten();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId, Tag};
 
 use crate::{
-    Access, Catalog, Change, Job, JobId, MAX_PARTITIONS, NAMED_SPACE, Node, Plan, Release,
+    Access, Catalog, Change, Job, JobId, MAX_PARTITIONS, Movable, NAMED_SPACE, Node, Plan, Release,
     Retention, Settings, Stream, StreamUse, UserEdit, WorkerId,
 };
 
@@ -71,6 +71,10 @@ pub enum Edit {
     UpgradeJob(String, Release),
     /// Removes the node or worker with this id, which must hold nothing.
     Forget(u32),
+    /// Adds a data shard on some of these nodes. It starts only once all that it is on are up.
+    AddShard(Vec<NodeId>),
+    /// Has a partition or a task moved to a shard. [`Catalog::moves`] lists it until that is over.
+    Move(Movable, ShardId),
 }
 
 impl Edit {
@@ -88,7 +92,10 @@ impl Edit {
     pub(crate) fn adds(&self) -> bool {
         use Edit::{CreateStream, GrowStream, NameTags, StartJob};
         matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
-            || matches!(self, Self::RecastStream(..) | Self::User(_, UserEdit::Add(..)))
+            || matches!(
+                self,
+                Self::RecastStream(..) | Self::User(_, UserEdit::Add(..)) | Self::Move(..)
+            )
     }
 }
 
@@ -130,6 +137,9 @@ pub enum Rejection {
     /// The node's id is taken, unknown or out of range, or the cluster cannot do without it.
     #[error("{0}")]
     InvalidNode(String),
+    /// What is to be moved does not exist, or cannot go there, or there can be no more shards.
+    #[error("{0}")]
+    InvalidMove(String),
     /// The edit itself is over the size limit.
     #[error("the request is too large; ask for fewer partitions, tasks or tags at once")]
     TooLarge,
@@ -175,6 +185,8 @@ impl Catalog {
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
             Edit::UpgradeJob(name, release) => self.upgrade_job(name, release)?.into(),
             Edit::Forget(id) => self.forget(*id)?,
+            Edit::AddShard(nodes) => self.add_shard(nodes)?,
+            Edit::Move(what, to) => self.start_move(what, *to)?,
         };
         Ok(vec![change])
     }
@@ -273,6 +285,8 @@ impl Catalog {
         check_partitions(homes.len() as u32)?;
         if let Some((job, _)) = self.users(&stream).next() {
             Err(Rejection::StreamInUse { stream: name.into(), job: job.plan.name.clone() })
+        } else if self.has_moved(&stream) {
+            Err(Rejection::InvalidMove(format!("stream {name} has been moved, and stays as it is")))
         } else if let Some(shard) = homes.iter().find(|&it| !self.shards.contains_key(it)) {
             Err(Rejection::InvalidPartitions(format!("there is no shard {shard}")))
         } else {
@@ -316,6 +330,9 @@ impl Catalog {
             next_space = next_space.max(stream.space + 1);
             stream_spaces.push(stream.space);
             changes.push(stream.into());
+        }
+        if earlier.is_none() {
+            self.check_homes(plan)?;
         }
         let first_space = earlier.map_or(next_space, |job| job.first_space);
         if first_space > Tag::MAX_SPACE - plan.spaces {

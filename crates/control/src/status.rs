@@ -325,7 +325,7 @@ impl Survey {
             TaskStatus {
                 job: job.plan.name.clone(),
                 name: plan.name.clone(),
-                shard: plan.home,
+                shard: self.catalog.home(job.changelog(task.index)),
                 partitions: plan.partitions.clone(),
                 worker,
                 report: worker.and_then(|it| self.report(it, task)).cloned().unwrap_or(waiting),
@@ -359,6 +359,14 @@ impl Survey {
                     .into(),
                 id => format!("shard {id} has no leader, and takes no appends"),
             });
+        }
+        for (_, what) in self.catalog.moves() {
+            let (from, to, tasks) = (what.from, what.to, what.writers.len());
+            let partitions = what.tags.len() - tasks;
+            warnings.push(format!(
+                "{partitions} partitions and {tasks} tasks are moving from shard {from} to shard \
+                 {to}. If this lasts, they may be waiting for one of those, or for shard 0"
+            ));
         }
         for (id, node) in &self.nodes {
             let returning = node.replicas.iter().filter(|it| it.leader.is_none());

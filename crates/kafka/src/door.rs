@@ -114,6 +114,11 @@ impl Door {
         tokio::time::timeout(PATIENCE, reached).await.unwrap_or(false)
     }
 
+    /// The shard that a partition is on, as far as this node knows.
+    pub(crate) fn home(&self, tag: Tag) -> ShardId {
+        self.host.catalog.borrow().home(tag)
+    }
+
     pub(crate) fn leads(&self, shard: ShardId) -> bool {
         self.host.leading.borrow().contains_key(&shard)
     }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, NodeId, Position, Seek, ShardId, Slice, Stamp, Tag};
+use crate::{Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Stamp, Tag};
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,6 +57,39 @@ pub enum Command<B = Bytes> {
     Trim(Vec<(Tag, Stamp)>),
     /// Raises the frontier to this stamp on every replica. Gives [`Answer::Done`].
     Advance(Stamp),
+    /// The first step of a [`Move`], on the new home. Gives [`Answer::Done`].
+    Expect(Move),
+    /// The second, on the old home. Gives [`Answer::Sealed`].
+    Seal(Move),
+    /// The third, on the new home. Gives [`Answer::Done`].
+    Adopt(Box<Handover>),
+}
+
+/// Writers and local tags that are to change their home shard together, under their old names.
+///
+/// Instances, numbers, offsets, holds and serials carry on. What was stored stays where it is, and
+/// writers and readers find the new home by asking the old. Nothing can go where it has been before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// Where they are.
+    pub from: ShardId,
+    /// Where they go.
+    pub to: ShardId,
+    /// Every writer that writes any of the tags.
+    pub writers: Vec<WriterId>,
+    /// Every local tag that any of the writers writes.
+    pub tags: Vec<Tag>,
+}
+
+/// The end of a local tag's stay on a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    /// The tag.
+    pub tag: Tag,
+    /// Its next home.
+    pub to: ShardId,
+    /// Its slices on the shard that it left are below this, and all later ones above.
+    pub stamp: Stamp,
 }
 
 /// How many runs a writer may have unanswered, and so how many a shard remembers for it.
@@ -115,7 +148,7 @@ pub enum Query {
     Describe(Vec<Tag>),
     /// Gives [`Answer::Tags`] for every tag of which this shard has slices that are not trimmed.
     List,
-    /// Gives [`Answer::Found`].
+    /// Gives [`Answer::Found`]. A session goes on with the search wherever the tag has moved.
     Seek(Tag, Seek),
     /// Gives [`Answer::Last`].
     Last(Tag),
@@ -165,6 +198,8 @@ pub enum Answer {
     Last(Option<Slice>),
     /// The shard's wall clock, as in [`Mark::logged_ms`]. No one replica's bad clock can move it.
     Time(u64),
+    /// What the new home must adopt.
+    Sealed(Box<Handover>),
 }
 
 /// The start of a writer's instance.
@@ -196,12 +231,16 @@ pub struct TagInfo {
     pub last: Option<Mark>,
     /// The sum of the lengths of all its slices, trimmed ones too.
     pub total_bytes: u64,
-    /// Slices at or below this stamp are gone.
+    /// Slices at or below this stamp are gone. So are, for readers, those on a tag's earlier homes.
     pub trimmed: Stamp,
     /// Who keeps slices above which stamp from being trimmed.
     pub holds: Vec<(HolderId, Stamp)>,
     /// On the anchor: the other shards that may write the tag.
     pub guests: Vec<ShardId>,
+    /// The offset at which the tag came to this shard. Zero unless it was moved here.
+    pub arrival_offset: u64,
+    /// Where it has gone from here.
+    pub moved_to: Option<ShardId>,
 }
 
 impl TagInfo {
@@ -217,7 +256,7 @@ pub enum Refusal {
     /// The node does not lead the shard. It may know who does.
     #[error("the node does not lead the shard")]
     NotLeader(Option<NodeId>),
-    /// The leader has too much waiting to be replicated.
+    /// The leader has too much waiting to be replicated, or a [`Move`] has yet to arrive.
     #[error("the shard is overloaded; try again")]
     Busy,
     /// The leader's disk has too little room.
@@ -238,6 +277,12 @@ pub enum Refusal {
     /// The client is a visitor, and its pass does not allow this.
     #[error("this login has no right to that")]
     Forbidden,
+    /// The writer or the tag has another home now.
+    #[error("it has moved to shard {0}")]
+    Moved(ShardId),
+    /// Some of a [`Move`] is not on the shard that it is to leave, or has been where it is to go.
+    #[error("it is not where the move starts, or has been where the move ends")]
+    Unmovable,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -29,6 +29,7 @@ pub use node::{
 };
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
+pub use shard::Handover;
 pub use slice::*;
 pub use status::*;
 pub use tag::*;

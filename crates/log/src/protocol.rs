@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Failure, NodeId, NodeStatus, Operation, ShardId, Slice, Stamp, Tag, Topology};
+use crate::{
+    Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Slice, Stamp, Tag, Topology,
+};
 
 /// The most that a subscription may have on its way or unread, in [`Slice::weight`].
 pub const MAX_WINDOW_BYTES: usize = 8 << 20;
@@ -75,6 +77,11 @@ pub struct Delivery {
     pub guests: Vec<ShardId>,
     /// Where the tags that asked for their oldest retained slice start after. Told once.
     pub starts: Vec<(Tag, Stamp)>,
+    /// Local tags that have left this shard. Told as early as guests are.
+    pub moves: Vec<Moved>,
+    /// When the shard last adopted writers or tags, whose earlier records are on other shards.
+    /// Even a read that runs ahead must keep position order up to here.
+    pub barrier: Stamp,
 }
 
 /// Why a node dropped a subscription.

@@ -9,7 +9,8 @@ use crate::ShardId;
 /// The name of one sequence of slices.
 ///
 /// A tag names its *anchor*, the shard where a reader starts looking. A *local* tag is written
-/// only there, so reading it waits for no other shard. A *shared* tag may be written from any
+/// only there, or wherever it was [moved](crate::Move), so reading it waits for no other shard.
+/// A *shared* tag may be written from any
 /// shard that its anchor has admitted, so the anchor always knows the full list.
 ///
 /// `space` and `index` mean nothing to the log. The catalog gives each stream a space, and uses

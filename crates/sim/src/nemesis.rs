@@ -53,7 +53,7 @@ enum Relief {
 }
 
 pub(crate) struct Nemesis {
-    operator: Operator,
+    pub operator: Operator,
     /// The one node whose clock may be far off, or none if all may be.
     pub bad_clock: Option<NodeId>,
     faults: Vec<(Fault, u32)>,

@@ -23,6 +23,8 @@ pub enum Subject {
     Log,
     /// A stream job on the log.
     Job,
+    /// The same, while shards are added and its tasks and partitions are moved.
+    Growth,
 }
 
 /// A run that has yet to be made.
@@ -60,13 +62,16 @@ impl Trial {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
+        // Only a cluster with a data shard of its own can grow.
+        let shards = shards + u16::from(self.subject == Subject::Growth);
         let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
         world.narrate(self.verbosity);
 
         let history = SharedHistory::default();
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
             Subject::Log => play(&mut world, &history).map(|()| Vec::new()),
-            Subject::Job => tasks::play(&mut world),
+            Subject::Job => tasks::play(&mut world, false),
+            Subject::Growth => tasks::play(&mut world, true),
         }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

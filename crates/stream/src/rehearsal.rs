@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, BatchBuilder, Unpacker};
 use tagline_control::{Catalog, Change, Edit, Settings};
-use tagline_log::{Mark, NodeId, Placement, ShardId, Slice, Stamp, Tag, Topology};
+use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
 
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
@@ -180,7 +180,8 @@ impl Rehearsal {
             let task = &mut reader.task;
             task.turn(self.now, &mut self.unpacker).unwrap_or_else(|fault| panic!("{fault}"));
             if let Some(marker) = task.poll_marker(self.now) {
-                task.saved(self.append(marker));
+                let shard = task.changelog().anchor();
+                task.saved(Position { stamp: self.append(marker), shard });
             }
             // Only changelogs are trimmed, so that a crash replays no more than on a cluster.
             let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);

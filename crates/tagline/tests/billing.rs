@@ -1,10 +1,10 @@
 //! Billing from end to end on real processes, with every output judged by the oracle.
 
 use std::process::{Command, Stdio};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Layout, LocalCluster, Role};
+use tagline_testbed::cluster::{Layout, LocalCluster, Role, Status};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
@@ -99,4 +99,26 @@ fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
     });
     assert!(success, "{:#}", report["violations"]);
     assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
+}
+
+#[test]
+fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
+    let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
+    let cluster = with_job(job);
+    let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
+
+    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 8 --audit");
+    let (report, success) = std::thread::scope(|scope| {
+        let run = scope.spawn(|| report(cluster.cli().command().args(words(&load))));
+        let has_load = |it: &Status| it.tasks.iter().any(|task| task.markers > 20);
+        cluster.cli().wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
+        json("shard add 3 --json").unwrap();
+        json("shard rebalance --json").unwrap();
+        run.join().unwrap()
+    });
+    assert!(success, "{:#}", report["violations"]);
+    let shards = json("shard list --json").unwrap();
+    let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
+    assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
+    assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
 }

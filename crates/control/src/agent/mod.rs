@@ -5,6 +5,7 @@
 //! node leads the control shard. With that shard down, it goes on with the catalog that it has.
 
 mod desk;
+mod mover;
 mod office;
 mod retention;
 

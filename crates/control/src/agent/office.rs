@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use futures::future::OptionFuture;
 use tagline_log::{
     Appended, Client, Command, Failure, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
     WriterSpec,
@@ -12,6 +13,7 @@ use tagline_log::{
 use tokio::time::{Instant, sleep};
 
 use super::RETRY_PAUSE;
+use super::mover::Mover;
 use crate::controller::Controller;
 use crate::protocol::decode;
 use crate::{CATALOG_TAG, Catalog, Entry, Settings};
@@ -26,6 +28,8 @@ pub(super) struct Office {
     /// Each unsaved draft's fate, and whether it is a snapshot.
     unsaved: VecDeque<(Appended, bool)>,
     last_snapshot: Stamp,
+    mover: Mover,
+    epoch: Instant,
 }
 
 impl Office {
@@ -45,14 +49,17 @@ impl Office {
                     writer,
                     unsaved: VecDeque::new(),
                     last_snapshot,
+                    mover: Mover::default(),
+                    epoch,
                 };
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// Appends all that the controller has drafted.
+    /// Appends all that the controller has drafted, and begins the moves that it has saved.
     pub async fn flush(&mut self) {
+        self.mover.follow(&self.client, self.controller.catalog());
         while let Some(draft) = self.controller.poll_draft() {
             let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
             let appended = appended.expect("the controller keeps its catalog within a record");
@@ -60,20 +67,23 @@ impl Office {
         }
     }
 
-    /// Waits until the next draft is saved, and tells the controller. After a failure the office
-    /// is over. Cancel-safe.
+    /// Waits until the next draft is saved or a move has ended, and tells the controller. After a
+    /// failure the office is over. Cancel-safe.
     pub async fn save(&mut self) -> Result<(), Failure> {
-        let Some((appended, is_snapshot)) = self.unsaved.front_mut() else {
-            return std::future::pending().await;
+        let oldest = OptionFuture::from(self.unsaved.front_mut().map(|(appended, _)| appended));
+        let stamp = tokio::select! {
+            Some(saved) = oldest => saved?.stamp,
+            (number, is_made) = self.mover.next() => {
+                self.controller.handle_moved(self.epoch.elapsed(), number, is_made);
+                return Ok(());
+            }
         };
-        let stamp = appended.await?.stamp;
-        if *is_snapshot {
+        if self.unsaved.pop_front().is_some_and(|(_, is_snapshot)| is_snapshot) {
             // One more snapshot's worth is kept, so that a node a little behind can read on.
             let kept = std::mem::replace(&mut self.last_snapshot, stamp);
             let trim = Command::Trim(vec![(CATALOG_TAG, kept.previous())]);
             tokio::spawn(self.client.call(ShardId::CONTROL, trim));
         }
-        self.unsaved.pop_front();
         self.controller.handle_saved();
         Ok(())
     }

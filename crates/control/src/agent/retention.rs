@@ -4,6 +4,8 @@
 //! trim to the tag's holds, and an input that its job has not yet held is left alone. What belonged
 //! to a deleted stream or a removed job is dropped whole. A catalog that is out of date misses
 //! deletions, and never invents one.
+//!
+//! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -74,6 +76,7 @@ impl Round<'_> {
         self.client.release(self.shard, &releases).await?;
         let dead = tags.iter().filter(|info| self.catalog.is_dead_space(info.tag.space()));
         let mut trims: Vec<_> = dead.filter_map(|it| Some((it.tag, it.last?.stamp))).collect();
+        trims.extend(self.remnants(tags).await);
 
         let mut partitions = Vec::new();
         for some in tags.chunks(SEEKS_AT_ONCE) {
@@ -93,6 +96,16 @@ impl Round<'_> {
         *floors =
             partitions.iter().map(|it| (it.info.tag, (it.stream.retention, it.floor))).collect();
         self.client.trim_on(self.shard, &trims).await
+    }
+
+    /// The trims for tags that have left, and have been trimmed since on their later homes.
+    async fn remnants(&self, tags: &[TagInfo]) -> Vec<(Tag, Stamp)> {
+        let left = Vec::from_iter(tags.iter().filter(|it| it.moved_to.is_some()).map(|it| it.tag));
+        // Another shard's trouble must not keep this one from trimming the rest.
+        let wholes = self.client.with_patience(ROUND).survey(&left).await.unwrap_or_default();
+        let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
+        let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
+        overtaken.map(|it| (it.tag, it.trimmed)).collect()
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
@@ -121,13 +134,19 @@ impl Round<'_> {
 
     /// The most that any of these partitions, all of one stream, may keep.
     fn size_cap(&self, partitions: &[Partition]) -> u64 {
-        let Stream { retention, homes, .. } = partitions[0].stream;
+        let stream @ Stream { retention, homes, .. } = partitions[0].stream;
         let share = retention.stream_bytes.map(|bytes| {
-            let here = homes.iter().filter(|&&home| home == self.shard).count();
-            let sizes = partitions.iter().map(|it| it.info.total_bytes - it.floor.bytes_before);
+            let here = stream.tags().filter(|&tag| self.catalog.home(tag) == self.shard).count();
+            let residents = partitions.iter().filter(|it| self.is_resident(it.info));
+            let sizes = residents.map(|it| it.info.total_bytes - it.floor.bytes_before);
             level(sizes.collect(), (bytes / homes.len() as u64).saturating_mul(here as u64))
         });
         share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    /// Whether the shard and the catalog agree that a partition lives here.
+    fn is_resident(&self, info: &TagInfo) -> bool {
+        info.moved_to.is_none() && self.catalog.home(info.tag) == self.shard
     }
 
     /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
@@ -139,6 +158,7 @@ impl Round<'_> {
             *floor = *last;
             return Ok(last.stamp);
         }
+        let cap = if self.is_resident(info) { cap } else { u64::MAX };
         let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
         for limit in [Seek::LoggedMs(oldest_ms), Seek::BytesBefore(surplus)] {
             if !limit.is_met_by(floor)
@@ -148,7 +168,8 @@ impl Round<'_> {
                 *floor = if found.stamp < last.stamp { found } else { *last };
             }
         }
-        Ok(if floor.offset == 0 { Stamp::ZERO } else { floor.stamp.previous() })
+        // A trim to just before the first slice here would end what earlier homes have.
+        Ok(if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() })
     }
 
     /// The trim to ask for, if it would change anything.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, Placement, ShardId, Tag};
+use tagline_log::{Move, NodeId, Placement, ShardId, Tag};
 
 use super::FIRST_SPACE;
 use crate::{
@@ -51,6 +51,12 @@ pub enum Change {
     Draining(u32, bool),
     /// Forgets a log node that has no replicas.
     NodeGone(NodeId),
+    /// Adds a data shard.
+    NewShard(ShardId, Placement),
+    /// Lists a move. Its number is the version that this change makes.
+    MoveBegun(Arc<Move>),
+    /// Ends the move with this number, which was made or else given up.
+    MoveEnded(u64, bool),
 }
 
 impl Catalog {
@@ -74,6 +80,13 @@ impl Catalog {
                 self.shards.insert(id, placement);
                 self.topology_version += 1;
             }
+            Change::NewShard(id, placement) => {
+                self.note_added(id);
+                self.shards.insert(id, placement);
+                self.topology_version += 1;
+            }
+            Change::MoveBegun(what) => self.begin_move(what),
+            Change::MoveEnded(number, is_made) => self.end_move(number, is_made),
             Change::Worker(id, worker) => {
                 self.workers_used = self.workers_used.max(id.0 + 1 - WorkerId::FIRST.0);
                 self.workers.insert(id, worker);
@@ -92,6 +105,7 @@ impl Catalog {
             Change::StreamGone(name) => {
                 if let Some(stream) = self.streams.remove(&name) {
                     self.stream_spaces.remove(&stream.space);
+                    self.forget_dead_trails();
                 }
             }
             Change::Tag(name, tag) => {
@@ -108,6 +122,7 @@ impl Catalog {
             Change::JobGone(id) => {
                 if let Some(job) = self.jobs.remove(&id) {
                     self.unassign(&job);
+                    self.forget_dead_trails();
                 }
             }
             Change::Assign(task, worker, standbys) => {

@@ -59,6 +59,24 @@ pub struct Plan {
     pub layout: Vec<u8>,
 }
 
+impl Plan {
+    /// The partitions that a task reads, or those that it writes, each after its stream's name.
+    pub fn partitions<'a>(
+        &'a self,
+        task: &'a TaskPlan,
+        access: Access,
+    ) -> impl Iterator<Item = (&'a str, u32)> {
+        let used = task.streams.iter().filter_map(|&at| self.streams.get(at as usize));
+        used.filter(move |it| it.access == access).flat_map(move |used| {
+            // An output that is narrower than the task's stage is shared. An input is not.
+            let width = used.homes.len() as u32;
+            let own =
+                task.partitions.iter().filter(move |&&it| access == Access::Write || it < width);
+            own.map(move |partition| (used.name.as_str(), partition % width))
+        })
+    }
+}
+
 /// A stream in a [`Plan`]. It is created if it does not exist, and must look like this if it does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamUse {
@@ -66,7 +84,7 @@ pub struct StreamUse {
     pub name: String,
     /// What the job does with it.
     pub access: Access,
-    /// Each partition's shard: see [`Catalog::spread`](crate::Catalog::spread).
+    /// Each partition's first shard: see [`Catalog::spread`](crate::Catalog::spread).
     pub homes: Vec<ShardId>,
 }
 
@@ -84,12 +102,14 @@ pub enum Access {
 pub struct TaskPlan {
     /// Unique in its job.
     pub name: String,
-    /// The shard that it writes to.
+    /// The shard that it writes to at first. It is wherever [its changelog](Job::changelog) is.
     pub home: ShardId,
     /// Its expected load, beside other tasks'. At least one.
     pub weight: u32,
     /// The partitions that it has, of the streams that its stage reads or writes.
     pub partitions: Vec<u32>,
+    /// Those streams, by their places in [`Plan::streams`].
+    pub streams: Vec<u32>,
 }
 
 /// An accepted [`Plan`].
@@ -122,6 +142,18 @@ impl Job {
         let at = self.plan.streams.iter().position(|it| it.name == stream)?;
         let home = *self.plan.streams[at].homes.get(partition as usize)?;
         Some(Tag::local(home, self.stream_spaces[at], partition))
+    }
+
+    /// The tag in which the task with this index commits. It is the only local tag that a task has
+    /// of its own.
+    pub fn changelog(&self, index: u32) -> Tag {
+        Tag::local(self.plan.tasks[index as usize].home, self.first_space, index)
+    }
+
+    /// The partitions that one of its tasks reads, or those that it writes.
+    pub fn partitions(&self, task: TaskId, access: Access) -> impl Iterator<Item = Tag> {
+        let used = self.plan.partitions(&self.plan.tasks[task.index as usize], access);
+        used.filter_map(|(stream, partition)| self.tag(stream, partition))
     }
 
     /// Its tasks, in order.

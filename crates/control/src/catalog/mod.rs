@@ -5,6 +5,7 @@
 
 mod account;
 mod change;
+mod homes;
 mod job;
 mod member;
 mod release;
@@ -80,6 +81,7 @@ pub struct Catalog {
     stream_spaces: OrdMap<u32, String>,
     /// The version at which each worker's present incarnation was first listed.
     arrivals: OrdMap<WorkerId, u64>,
+    growth: homes::Growth,
     topology_version: u64,
     spaces_used: u32,
     jobs_used: u32,

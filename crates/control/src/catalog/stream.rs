@@ -15,7 +15,7 @@ pub struct Stream {
     pub name: String,
     /// Never used again, so it also tells a stream from an earlier one of the same name.
     pub space: u32,
-    /// Each partition's shard.
+    /// Each partition's first shard. [`Catalog::home`](crate::Catalog::home) says where it is now.
     pub homes: Vec<ShardId>,
     /// How much of it is kept.
     pub retention: Retention,

@@ -176,6 +176,12 @@ impl Controller {
         self.replies.push_back((asker, Reply::Noted));
     }
 
+    /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
+    pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
+        self.scribe.stage([Change::MoveEnded(number, is_made)]);
+        self.stir(now);
+    }
+
     /// Notes that the connection on which a request came has closed.
     pub fn handle_hangup(&mut self, now: Duration, asker: Asker) {
         if let Some(id) = self.askers.remove(&asker) {

@@ -156,7 +156,7 @@ impl Scene<'_> {
             let standbys = now.iter().flat_map(|it| &it.standbys).copied();
             Seat {
                 task,
-                home: plan.home,
+                home: self.catalog.home(job.changelog(task.index)),
                 weight: plan.weight.max(1).into(),
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,

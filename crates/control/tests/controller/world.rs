@@ -51,6 +51,7 @@ pub fn plan(tasks: u32, standbys: u32) -> Plan {
     let task = |index| TaskPlan {
         name: format!("task-{index}"),
         home: ShardId(1),
+        streams: Vec::new(),
         weight: 1,
         partitions: vec![],
     };

@@ -14,7 +14,7 @@ use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tagline_log::{Client, Tag, TagInfo};
 
 use super::{Call, code_of};
-use crate::door::tag_of;
+use crate::door::{Door, tag_of};
 use crate::partitions::{by_shard, first_at_or_after, first_offset};
 
 const LATEST: i64 = -1;
@@ -33,7 +33,8 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
             questions.push((tag, partition.timestamp));
         }
     }
-    let infos = describe(client, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+    let infos =
+        describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     let mut searches = Vec::new();
     for (tag, timestamp) in questions {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
@@ -57,9 +58,9 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 }
 
 /// The state of those tags whose shards answer.
-async fn describe(client: &Client, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
-    let lots = by_shard(tags.into_iter(), |&tag| tag);
-    let answers = join_all(lots.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
+async fn describe(door: &Door, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
+    let lots = by_shard(tags.into_iter(), |&tag| door.home(tag));
+    let answers = join_all(lots.iter().map(|(_, tags)| door.host.client.survey(tags)));
     answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()
 }
 

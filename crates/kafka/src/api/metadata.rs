@@ -45,11 +45,12 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         may_create &= !matches!(streams.last(), Some(Err(LeaderNotAvailable)));
     }
 
-    let mut shards: BTreeSet<_> = streams.iter().flatten().flat_map(|it| &it.homes).collect();
-    shards.extend(streams.iter().any(Result::is_err).then_some(&ShardId::CONTROL));
-    let shards: Vec<_> = shards.into_iter().copied().collect();
-
     let catalog = door.catalog();
+    let tags = streams.iter().flatten().flat_map(|stream| stream.tags());
+    let mut shards: BTreeSet<_> = tags.map(|tag| catalog.home(tag)).collect();
+    shards.extend(streams.iter().any(Result::is_err).then_some(ShardId::CONTROL));
+    let shards = Vec::from_iter(shards);
+
     let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
     let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
     let leaders = door.scout.leaders(&shards).await;
@@ -72,9 +73,9 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         // Out of touch with the control shard, this node cannot know that there is no such topic.
         let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
         let stream = stream.map_err(|error| if is_in_touch { error } else { LeaderNotAvailable });
-        let partitions = stream.iter().flat_map(|stream| &stream.homes).zip(0..);
-        let partitions =
-            partitions.map(|(it, index)| homes[it].clone().with_partition_index(index));
+        let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
+        let partitions = partitions
+            .map(|(tag, index)| homes[&catalog.home(tag)].clone().with_partition_index(index));
         MetadataResponseTopic::default()
             .with_name(Some(name))
             .with_error_code(code_of(&stream))

@@ -64,7 +64,7 @@ pub async fn start(
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let wants_answer = request.acks != 0;
-    let leading = door.host.leading.clone();
+    let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 
@@ -83,7 +83,7 @@ pub async fn start(
             Some(from_last) => from_last.await.unwrap_or_default(),
             None => Setbacks::default(),
         };
-        setbacks.amend(&mut response, &leading.borrow());
+        setbacks.amend(&mut response, &leading.borrow(), moves);
         _ = to_next.send(setbacks);
         if wants_answer {
             return Ok(Some(response));
@@ -112,11 +112,14 @@ async fn pack(
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            let item = destination(caller.door, request, &stream, partition.index)
-                .and_then(|tag| item(tag, partition.records.clone(), max_bytes, &mut work_bytes));
+            let item = destination(caller.door, request, &stream, partition.index).and_then(
+                |(tag, shard)| {
+                    Ok((item(tag, partition.records.clone(), max_bytes, &mut work_bytes)?, shard))
+                },
+            );
             match item {
-                Ok(item) => {
-                    let (shard, bytes) = (item.tag.anchor(), item.data.len() + ITEM_OVERHEAD_BYTES);
+                Ok((item, shard)) => {
+                    let bytes = item.data.len() + ITEM_OVERHEAD_BYTES;
                     let parcel = open.entry(shard).or_default();
                     // A record has at most one slice for each tag.
                     if !seen.insert(item.tag) || parcel.bytes + bytes > MAX_RECORD_BYTES / 4 * 3 {
@@ -146,18 +149,19 @@ fn destination(
     request: &ProduceRequest,
     stream: &Found,
     partition: i32,
-) -> Result<Tag, Complaint> {
+) -> Result<(Tag, ShardId), Complaint> {
     let tag = tag_of(stream, partition)?;
+    let home = door.home(tag);
     if !(-1..=1).contains(&request.acks) {
         Err(InvalidRequiredAcks.into())
     } else if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
         Err(invalid(BatchError::Transactional))
     } else if stream.as_ref().is_ok_and(|stream| stream.owner.is_some()) {
         Err(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
-    } else if !door.leads(tag.anchor()) {
+    } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        Ok(tag)
+        Ok((tag, home))
     }
 }
 
@@ -204,12 +208,16 @@ fn explain(failure: Failure) -> Complaint {
     let code = match failure {
         // The one retriable error that no client takes as proof that nothing was stored.
         Failure::Unknown => RequestTimedOut,
-        Failure::Refused(Refusal::NotLeader(_) | Refusal::ForeignTag(_)) => NotLeaderOrFollower,
+        Failure::Refused(Refusal::NotLeader(_) | Refusal::ForeignTag(_) | Refusal::Moved(_)) => {
+            NotLeaderOrFollower
+        }
         Failure::Refused(Refusal::Busy) => NotEnoughReplicas,
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
         Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
-        Failure::Refused(Refusal::TooManyTags | Refusal::Forbidden) => PolicyViolation,
+        Failure::Refused(Refusal::TooManyTags | Refusal::Forbidden | Refusal::Unmovable) => {
+            PolicyViolation
+        }
     };
     Complaint::new(code, failure)
 }

@@ -23,6 +23,8 @@ const MAX_PARTITIONS: usize = 20_000;
 pub struct Setbacks {
     /// The term of each shard that this node leads.
     leading: BTreeMap<ShardId, u64>,
+    /// How many moves the cluster has made. One gives its partitions another leader too.
+    moves: u64,
     /// How many more of a partition's batches may be out of order, by a hash of topic and index.
     /// One that has had no answer since `leading` changed may have failed at a former leader.
     excuses: FxHashMap<u64, u8>,
@@ -30,11 +32,17 @@ pub struct Setbacks {
 
 impl Setbacks {
     /// Must see each of the connection's responses, in order.
-    pub fn amend(&mut self, response: &mut ProduceResponse, leading: &BTreeMap<ShardId, u64>) {
-        if self.leading != *leading {
-            *self = Self { leading: leading.clone(), ..Self::default() };
+    pub fn amend(
+        &mut self,
+        response: &mut ProduceResponse,
+        leading: &BTreeMap<ShardId, u64>,
+        moves: u64,
+    ) {
+        if self.leading != *leading || self.moves != moves {
+            *self = Self { leading: leading.clone(), moves, ..Self::default() };
         }
-        let at_first = if leading.values().any(|&term| term > 1) { IN_FLIGHT } else { 0 };
+        let has_changed = moves > 0 || leading.values().any(|&term| term > 1);
+        let at_first = if has_changed { IN_FLIGHT } else { 0 };
         for topic in &mut response.responses {
             for answer in &mut topic.partition_responses {
                 let key = FxBuildHasher.hash_one((&topic.name, answer.index));
@@ -69,7 +77,7 @@ mod tests {
         let answer = PartitionProduceResponse::default().with_error_code(code);
         let topic = TopicProduceResponse::default().with_partition_responses(vec![answer]);
         let mut response = ProduceResponse::default().with_responses(vec![topic]);
-        setbacks.amend(&mut response, &BTreeMap::from([(ShardId::CONTROL, term)]));
+        setbacks.amend(&mut response, &BTreeMap::from([(ShardId::CONTROL, term)]), 0);
         response.responses[0].partition_responses[0].error_code
     }
 

@@ -21,8 +21,8 @@ pub use seat::{Seat, Seats};
 use tagline_control::Catalog;
 use tagline_log::ShardId;
 
-/// The shard that keeps a group. It never changes, as a cluster's shards are fixed at its birth.
+/// The shard that keeps a group. It never changes, however many shards are added.
 pub fn shard_of(catalog: &Catalog, group: &str) -> ShardId {
-    let shards = catalog.data_shards();
+    let shards = catalog.first_shards();
     shards[crc_fast::crc32_iscsi(group.as_bytes()) as usize % shards.len()]
 }

@@ -5,8 +5,8 @@ use std::ops::{ControlFlow, Range};
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_batch::{Batch, Unpacker, set_base_offset};
 use tagline_log::{
-    Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Seek, Slice, Stamp, Start, Tag,
-    TagInfo,
+    Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Seek, ShardId, Slice, Stamp, Start,
+    Tag, TagInfo,
 };
 
 use crate::door::PATIENCE;
@@ -44,7 +44,7 @@ pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, Respon
     if info.trimmed == Stamp::ZERO {
         return Ok(0);
     }
-    let first = seek(client, info.tag, Seek::Offset(0)).await?;
+    let first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
     Ok(first.map_or(info.end_offset(), |mark| mark.offset))
 }
 
@@ -57,7 +57,11 @@ pub async fn first_at_or_after(
     info: &TagInfo,
     time_ms: i64,
 ) -> Result<Option<(u64, i64)>, ResponseError> {
-    let first = seek(client, info.tag, Seek::PeakMs(time_ms as u64)).await?;
+    let mut first = seek(client, info.tag, Seek::PeakMs(time_ms as u64)).await?;
+    // An earlier home may still have what a later one has trimmed.
+    if first.is_some_and(|mark| mark.stamp <= info.trimmed) {
+        first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
+    }
     let Some(first) = first else { return Ok(None) };
     let through = first.stamp.max(info.last.unwrap_or_default().stamp);
     let mut unpacker = Unpacker::new();
@@ -86,7 +90,7 @@ async fn scan<T>(
     through: Option<Stamp>,
     mut visit: impl FnMut(&Slice) -> ControlFlow<T>,
 ) -> Result<Option<T>, ResponseError> {
-    let before = Position { stamp: first.stamp.previous(), shard: tag.anchor() };
+    let before = Position { stamp: first.stamp.previous(), shard: ShardId::MAX };
     let (from, order) = (Start::After(Cursor::after(before)), Order::Ahead);
     let mut reader = client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) });
     let reading = async {

@@ -7,7 +7,7 @@ mod tails;
 use std::collections::BTreeMap;
 
 pub use history::{first_at_or_after, first_offset, read_from};
-use tagline_log::{ShardId, Tag};
+use tagline_log::ShardId;
 pub use tails::{Standing, Tails};
 
 /// Far fewer than the log takes in one question.
@@ -16,11 +16,11 @@ const TAGS_PER_QUESTION: usize = 10_000;
 /// Sorts items into lots whose tags one question to one shard can cover.
 pub fn by_shard<T>(
     items: impl Iterator<Item = T>,
-    tag: impl Fn(&T) -> Tag,
+    home: impl Fn(&T) -> ShardId,
 ) -> Vec<(ShardId, Vec<T>)> {
     let (mut full, mut open) = (Vec::new(), BTreeMap::<ShardId, Vec<T>>::new());
     for item in items {
-        let shard = tag(&item).anchor();
+        let shard = home(&item);
         let lot = open.entry(shard).or_default();
         if lot.len() == TAGS_PER_QUESTION {
             full.push((shard, std::mem::take(lot)));

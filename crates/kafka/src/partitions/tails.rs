@@ -110,14 +110,18 @@ impl Tails {
     }
 
     /// Learns from the leader of `shard` where these tags end, and starts the tails that are
-    /// missing. Gives the ends, in order.
-    pub async fn confirm(&self, shard: ShardId, tags: Vec<Tag>) -> Result<Vec<u64>, Failure> {
+    /// missing. Gives the ends, in order, and none for a tag that has moved away.
+    pub async fn confirm(
+        &self,
+        shard: ShardId,
+        tags: Vec<Tag>,
+    ) -> Result<Vec<Option<u64>>, Failure> {
         let described = self.client.describe(shard, tags).await?;
         // The answer is of one moment, so none of the tags has a slice between its own last one
         // and the highest of all their stamps.
         let (mut new_tags, mut stamp) = (Vec::new(), Stamp::ZERO);
         let tails = &mut self.state.lock().tails;
-        for info in &described {
+        for info in described.iter().filter(|info| info.moved_to.is_none()) {
             let end = info.end_offset();
             let tail = tails.entry(info.tag).or_insert_with(|| {
                 new_tags.push(info.tag);
@@ -127,11 +131,11 @@ impl Tails {
             tail.confirmed_end = tail.confirmed_end.max(end);
         }
         if !new_tags.is_empty() {
-            let from = Start::After(Cursor::after(Position { stamp, shard }));
+            let from = Start::After(Cursor::after(Position { stamp, shard: ShardId::MAX }));
             let spec = ReadSpec { from, order: Order::Ahead, ..ReadSpec::new(new_tags.clone()) };
             tokio::spawn(self.clone().feed(self.client.reader(spec), new_tags));
         }
-        Ok(described.iter().map(|info| info.end_offset()).collect())
+        Ok(described.iter().map(|it| it.moved_to.is_none().then(|| it.end_offset())).collect())
     }
 
     async fn feed(self, mut reader: Reader, tags: Vec<Tag>) {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::session::Work;
 use super::{CallId, Event, Session, WriterKey};
 use crate::protocol::{Inquiry, Request};
-use crate::{Answer, Command, Failure, NodeId, Operation, Refusal, ShardId, Tag};
+use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
 
 pub(super) struct Call {
     shard: ShardId,
@@ -23,13 +23,21 @@ pub(super) enum Purpose {
     Admit { guest: ShardId, tags: Vec<Tag> },
     Join { tags: Vec<Tag> },
     Nudge,
+    Move,
 }
 
 impl Session {
     /// Has `shard`'s leader carry out `operation`, however long it takes to find one.
-    /// Ends with [`Event::Answered`]. Calls may take effect in any order.
+    /// Ends with [`Event::Answered`]. Calls may take effect in any order. A publish follows its tags
+    /// if they have all moved to one shard.
     pub fn call(&mut self, shard: ShardId, operation: impl Into<Operation>) -> CallId {
         self.start_call(shard, operation.into(), Purpose::User)
+    }
+
+    /// Takes a move through its three steps, however far an earlier attempt came. Until one has
+    /// got to the end, its writers and producers may have to wait. Ends with [`Event::Answered`].
+    pub fn relocate(&mut self, what: Move) -> CallId {
+        self.start_call(what.to, Command::Expect(what).into(), Purpose::Move)
     }
 
     /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.
@@ -96,34 +104,62 @@ impl Session {
         result: Result<Answer, Failure>,
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
+        if let (Purpose::Move, Some(done), Ok(answer)) = (&call.purpose, &call.operation, &result)
+            && let Some((shard, next)) = next_step(done, answer)
+        {
+            (call.shard, call.operation) = (shard, Some(next.into()));
+            return self.retry(Work::Call(id), true);
+        }
         if let Some(operation) = &call.operation {
-            let retry_at_once = match result {
-                Err(Failure::Refused(Refusal::NotLeader(hint))) => {
-                    Some(self.router.redirect(call.shard, node, hint))
-                }
-                Err(Failure::Refused(Refusal::Busy)) => Some(false),
-                Err(Failure::Unknown) if is_safe_to_repeat(operation) => {
-                    call.doubtful = true;
-                    Some(false)
-                }
-                _ => None,
-            };
+            let retry_at_once =
+                match common_fate(&result).map_or(result.as_ref().map_err(|it| *it), Err) {
+                    Err(Failure::Refused(Refusal::NotLeader(hint))) => {
+                        Some(self.router.redirect(call.shard, node, hint))
+                    }
+                    Err(Failure::Refused(Refusal::Moved(to))) => {
+                        call.shard = to;
+                        Some(true)
+                    }
+                    Err(Failure::Refused(Refusal::Busy)) => Some(false),
+                    Err(Failure::Unknown) if is_safe_to_repeat(operation) => {
+                        call.doubtful = true;
+                        Some(false)
+                    }
+                    _ => None,
+                };
             if let Some(at_once) = retry_at_once {
                 return self.retry(Work::Call(id), at_once);
             }
         }
         let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
         match purpose {
-            Purpose::User => {
+            Purpose::User | Purpose::Move => {
                 let result = result.map_err(|it| if doubtful { Failure::Unknown } else { it });
                 self.events.push_back(Event::Answered { call: id, result });
             }
-            Purpose::Fence(writer) => self.handle_fence_result(writer, result),
+            Purpose::Fence(writer) => self.handle_fence_result(writer, shard, result),
             Purpose::Admit { guest, tags } => self.handle_admission(guest, tags, result),
             Purpose::Join { tags } => self.handle_joined(shard, tags),
             Purpose::Nudge => {}
         }
     }
+}
+
+fn next_step(done: &Operation, answer: &Answer) -> Option<(ShardId, Command)> {
+    match (done, answer) {
+        (Operation::Command(Command::Expect(it)), _) => Some((it.from, Command::Seal(it.clone()))),
+        (Operation::Command(Command::Seal(it)), Answer::Sealed(handover)) => {
+            Some((it.to, Command::Adopt(handover.clone())))
+        }
+        _ => None,
+    }
+}
+
+/// The refusal that every item of a publish met, if they all met the same.
+fn common_fate(result: &Result<Answer, Failure>) -> Option<Failure> {
+    let Ok(Answer::Published(fates)) = result else { return None };
+    let first = fates.first()?.err()?;
+    fates.iter().all(|&fate| fate == Err(first)).then_some(first.into())
 }
 
 fn is_safe_to_repeat(operation: &Operation) -> bool {

@@ -129,15 +129,11 @@ impl Client {
 
     /// The shards that may have slices of `tag`, its anchor first.
     pub async fn shards_of(&self, tag: Tag) -> Result<Vec<ShardId>, Failure> {
-        let mut shards = vec![tag.anchor()];
-        if tag.is_shared() {
-            let described = self.describe(tag.anchor(), vec![tag]).await?;
-            shards.extend(described.into_iter().flat_map(|info| info.guests));
-        }
-        Ok(shards)
+        let homes = self.trace(&[tag]).await?.into_iter().flatten();
+        Ok(homes.flat_map(|(shard, info)| [shard].into_iter().chain(info.guests)).collect())
     }
 
-    /// The first retained slice of `tag` on `shard` that meets a condition.
+    /// The first retained slice of `tag` that meets a condition, on `shard` or where it went next.
     pub async fn seek(
         &self,
         shard: ShardId,
@@ -262,7 +258,10 @@ impl Client {
         drop(self.errands.send(Box::new(errand)));
     }
 
-    fn request<T, F>(&self, errand: F) -> impl Future<Output = Result<T, Failure>> + use<T, F>
+    pub(super) fn request<T, F>(
+        &self,
+        errand: F,
+    ) -> impl Future<Output = Result<T, Failure>> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce(&mut Task, oneshot::Sender<T>) + Send + 'static,

@@ -1,10 +1,12 @@
 //! One read: a subscription on each shard that writes its tags, merged for the reader.
 //!
 //! The read starts at its tags' anchors, which name the other shards. Every shard is asked for all
-//! of the read's shared tags, joined or not, so that one stamp per shard is a complete cursor.
+//! of the read's tags, whether or not it has joined them or they have moved there, so that one stamp
+//! per shard is a complete cursor.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::trails::Trails;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
 use crate::{Cursor, NodeId, ShardId, Slice, Stamp, Tag};
 
@@ -44,7 +46,8 @@ impl ReadSpec {
 pub enum Order {
     /// In position order, which means waiting for the slowest shard that writes the tags.
     Ordered,
-    /// As they come, so a sick shard delays only its own writers.
+    /// As they come, so a sick shard delays only its own writers. The order of each writer and of
+    /// each local tag is kept across a [move](crate::Move), by waiting once for every shard.
     Ahead,
 }
 
@@ -94,6 +97,11 @@ pub(super) struct Merge {
     pub failure: Option<ReadError>,
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
+    trails: Trails,
+    /// The highest [`Delivery::barrier`], or seal of one of the tags.
+    barrier: Stamp,
+    /// The frontier of the last batch.
+    given: Stamp,
 }
 
 /// What has come from one shard.
@@ -118,7 +126,15 @@ impl Merge {
         spec.through = spec.through.filter(|&stamp| stamp < Stamp::MAX);
         spec.window_bytes = spec.window_bytes.clamp(1, MAX_WINDOW_BYTES);
         let anchors: Vec<_> = spec.tags.iter().map(|tag| tag.anchor()).collect();
-        let mut merge = Self { spec, inlets: BTreeMap::new(), failure: None, announced: false };
+        let mut merge = Self {
+            trails: Trails::new(&spec),
+            spec,
+            inlets: BTreeMap::new(),
+            failure: None,
+            announced: false,
+            barrier: Stamp::ZERO,
+            given: Stamp::ZERO,
+        };
         anchors.into_iter().for_each(|shard| merge.add_inlet(shard));
         merge
     }
@@ -130,9 +146,8 @@ impl Merge {
                 Start::Earliest => None,
                 Start::After(cursor) => Some(cursor.on(shard)),
             };
-            let tags = spec.tags.iter().filter(|tag| tag.is_shared() || tag.anchor() == shard);
             Inlet {
-                tags: tags.map(|&tag| (tag, after)).collect(),
+                tags: spec.tags.iter().map(|&tag| (tag, after)).collect(),
                 queue: VecDeque::new(),
                 // Not `after`: an anchor's frontier counts only once it has named its guests.
                 frontier: Stamp::ZERO,
@@ -168,6 +183,21 @@ impl Merge {
 
     /// Takes in a delivery, and returns the shards that were not known before.
     pub fn accept(&mut self, shard: ShardId, mut delivery: Delivery) -> Vec<ShardId> {
+        for &(tag, start) in &delivery.starts {
+            if !self.trails.start(tag, shard, start) {
+                self.failure = Some(ReadError::Trimmed(tag));
+            }
+        }
+        // What follows a gap is never handed on, and the frontier stays before it.
+        if self.failure.is_some() {
+            return Vec::new();
+        }
+        self.barrier = self.barrier.max(delivery.barrier);
+        for moved in delivery.moves {
+            self.trails.follow(shard, moved);
+            self.barrier = self.barrier.max(moved.stamp);
+            delivery.guests.push(moved.to);
+        }
         let inlet = self.inlets.get_mut(&shard).expect("deliveries come to inlets");
         for (tag, start) in delivery.starts {
             if let Ok(at) = inlet.tags.binary_search_by_key(&tag, |&(tag, _)| tag) {
@@ -186,15 +216,19 @@ impl Merge {
     }
 
     fn frontier(&self) -> Stamp {
-        self.inlets.values().map(|inlet| inlet.frontier).min().unwrap_or(Stamp::MAX)
+        let frontiers = self.inlets.iter().map(|(&shard, inlet)| (shard, inlet.frontier));
+        let live = frontiers.filter(|&(shard, frontier)| !self.trails.is_spent(shard, frontier));
+        live.map(|(_, frontier)| frontier).min().unwrap_or(Stamp::MAX).max(self.given)
     }
 
     /// The highest stamp that may be handed to the reader.
     fn limit(&self) -> Stamp {
-        match self.spec.order {
-            Order::Ordered => self.frontier(),
-            Order::Ahead => Stamp::MAX,
-        }
+        if self.is_ordered() { self.frontier() } else { Stamp::MAX }
+    }
+
+    fn is_ordered(&self) -> bool {
+        self.spec.order == Order::Ordered
+            || self.given < self.barrier && self.frontier() < self.barrier
     }
 
     fn has_ended(&self) -> bool {
@@ -219,14 +253,17 @@ impl Merge {
                 slices.extend(inlet.queue.drain(..ready));
             }
         }
-        if self.spec.order == Order::Ordered && self.inlets.len() > 1 {
+        let is_in_order = self.spec.order == Order::Ordered || self.given < self.barrier;
+        if is_in_order && self.inlets.len() > 1 {
             slices.sort_by_key(Slice::position);
         }
+        self.trails.pass(&mut slices);
         let ended = self.has_ended();
         if slices.is_empty() && !ended {
             return self.failure.map_or(Ok(None), Err);
         }
-        Ok(Some(Batch { slices, frontier: self.frontier(), ended }))
+        self.given = self.frontier();
+        Ok(Some(Batch { slices, frontier: self.given, ended }))
     }
 
     /// Credit to give back, once there is enough to be worth a message.
@@ -245,13 +282,15 @@ impl Merge {
         let wanted = match (self.spec.through, self.spec.order) {
             (Some(through), _) => through,
             (None, Order::Ordered) => tails.map(|tail| tail.mark.stamp).max().unwrap_or_default(),
+            (None, Order::Ahead) if self.given < self.barrier => self.barrier,
             (None, Order::Ahead) => Stamp::ZERO,
         };
+        let trails = &self.trails;
         let inlets = self.inlets.iter_mut().take_while(move |_| wanted > Stamp::ZERO);
         inlets.filter_map(move |(&shard, inlet)| {
             let (node, id) = inlet.subscription?;
             let is_due = inlet.nudged <= inlet.frontier && inlet.frontier < wanted;
-            is_due.then(|| {
+            (is_due && !trails.is_spent(shard, inlet.frontier)).then(|| {
                 inlet.nudged = wanted;
                 (shard, node, id, wanted)
             })

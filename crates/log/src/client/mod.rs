@@ -6,11 +6,13 @@
 mod calls;
 mod handle;
 mod merge;
+mod moves;
 mod pipeline;
 mod reads;
 mod router;
 mod session;
 mod task;
+mod trails;
 mod writes;
 
 use std::ops::Range;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::command::RUNS_IN_FLIGHT;
 use crate::protocol::RequestId;
+use crate::record::PackedRun;
 use crate::{Append, Failure, Record, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A run takes no more records once it is this large.
@@ -21,7 +22,7 @@ const RUN_BYTES: usize = 512 << 10;
 pub struct WriterSpec {
     /// The writer's lasting name.
     pub id: WriterId,
-    /// The shard that stores its records.
+    /// The shard that stores its records, or one that it was [moved](crate::Move) from.
     pub home: ShardId,
     /// Its right to the name: it replaces instances with this claim or a lower one.
     pub claim: u64,
@@ -130,6 +131,17 @@ impl Pipeline {
         }
     }
 
+    /// Changes the home, and returns the shared tags that the new one must join.
+    pub fn move_to(&mut self, home: ShardId) -> Vec<Tag> {
+        self.spec.home = home;
+        self.seal();
+        for run in &mut self.runs {
+            let tags = PackedRun(&run.packed).flatten().map(|slice| slice.tag);
+            run.unjoined = tags.filter(|tag| tag.is_shared()).collect();
+        }
+        self.runs.iter().flat_map(|run| &run.unjoined).copied().collect()
+    }
+
     pub fn attempts(&self) -> impl Iterator<Item = RequestId> {
         self.runs.iter().map_while(|run| run.attempt)
     }
@@ -162,12 +174,15 @@ impl Pipeline {
 
     fn is_final(&self, refusal: Refusal) -> bool {
         match refusal {
-            Refusal::NotLeader(_) | Refusal::Busy | Refusal::OutOfOrder => false,
+            Refusal::NotLeader(_) | Refusal::Busy | Refusal::OutOfOrder | Refusal::Moved(_) => {
+                false
+            }
             // Only the shard's state can say what became of a doubtful run, so wait for room.
             Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,
             Refusal::Replaced
             | Refusal::ForeignTag(_)
             | Refusal::TooManyTags
+            | Refusal::Unmovable
             | Refusal::Forbidden => true,
         }
     }

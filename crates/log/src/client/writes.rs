@@ -56,8 +56,15 @@ impl Session {
         }
     }
 
-    /// Prepares shard `home` for writing shared tags. An append does this by itself, but then
-    /// waits for two commits more.
+    /// Prepares an open writer's home for writing shared tags. An append does this by itself, but
+    /// then waits for two commits more.
+    pub fn prepare(&mut self, writer: WriterKey, tags: impl IntoIterator<Item = Tag>) {
+        if let Some(home) = self.writers.get(&writer).map(|it| it.spec.home) {
+            self.join(home, tags);
+        }
+    }
+
+    /// The same for any writer at home on `home`.
     pub fn join(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) {
         let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
         for tag in tags.into_iter().filter(|&tag| needs_join(home, tag)) {
@@ -96,11 +103,15 @@ impl Session {
     pub(super) fn handle_fence_result(
         &mut self,
         writer: WriterKey,
+        home: ShardId,
         result: Result<Answer, Failure>,
     ) {
         let Some(pipeline) = self.writers.get_mut(&writer) else { return };
         if let Ok(Answer::Fenced(fence)) = result {
             pipeline.instance = Some(fence.instance);
+            if home != pipeline.spec.home {
+                self.follow_writer(writer, home);
+            }
             self.observe(fence.position);
             self.ready.push(Work::Writer(writer));
             self.events.push_back(Event::Opened { writer, fence });
@@ -113,6 +124,12 @@ impl Session {
                 unknown: 1..1,
             });
         }
+    }
+
+    /// Sends all that a writer has unsaved, and all that it appends later, to its new home.
+    fn follow_writer(&mut self, writer: WriterKey, home: ShardId) {
+        let shared = self.writers.get_mut(&writer).expect("the writer is open").move_to(home);
+        self.join(home, shared);
     }
 
     pub(super) fn send_runs(&mut self, writer: WriterKey) {
@@ -157,6 +174,7 @@ impl Session {
             return self.retry(Work::Writer(writer), true);
         }
         let failure = result.err().unwrap_or(Failure::Unknown);
+        let is_oldest = pipeline.attempts().next() == Some(attempt);
         let Setback { void, end } = pipeline.failed(attempt, failure);
         for attempt in void {
             self.finish(attempt);
@@ -167,6 +185,11 @@ impl Session {
         }
         let at_once = match failure {
             Failure::Refused(Refusal::NotLeader(hint)) => self.router.redirect(home, node, hint),
+            // Only the old home can say what became of the runs before it.
+            Failure::Refused(Refusal::Moved(to)) if is_oldest => {
+                self.follow_writer(writer, to);
+                true
+            }
             _ => false,
         };
         self.retry(Work::Writer(writer), at_once);

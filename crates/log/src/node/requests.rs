@@ -168,6 +168,16 @@ impl Node {
             Operation::Command(Command::Release(holds)) => holds.len(),
             Operation::Command(Command::Trim(trims)) => trims.len(),
             Operation::Command(Command::Advance(stamp)) => return self.check_stamp(*stamp),
+            Operation::Command(Command::Expect(it) | Command::Seal(it)) => {
+                let shard = it.from.max(it.to);
+                require(shard <= ShardId::MAX, Violation::NoSuchShard(shard))?;
+                it.writers.len() + it.tags.len()
+            }
+            Operation::Command(Command::Adopt(handover)) => {
+                require(handover.is_sound(), Violation::Malformed)?;
+                self.check_stamp(Stamp(handover.logged_ms.saturating_mul(1_000_000)))?;
+                return self.check_stamp(handover.stamp);
+            }
         };
         require(tags <= MAX_OPERATION_TAGS, Violation::TooManyTags)
     }

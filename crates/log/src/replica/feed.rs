@@ -14,7 +14,7 @@ use crate::node::{Asker, Context};
 use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, Response, Subscription};
 use crate::shard::ShardState;
 use crate::store::{Page, ReadFailure, Ticket};
-use crate::{Mark, NodeId, ShardId, Slice, Stamp, Tag};
+use crate::{Mark, Moved, NodeId, ShardId, Slice, Stamp, Tag};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;
@@ -78,6 +78,7 @@ impl Feed {
                 state.tags.trimmed(tag)
             });
             news.guests.extend(state.tags.guests(tag));
+            news.moves.extend(state.tags.moved(tag));
             self.listeners.entry(tag).or_default().insert(asker, after);
             tags.push((tag, after));
         }
@@ -168,12 +169,22 @@ impl Feed {
 
     /// Tells a tag's subscribers of a new guest, however far behind they are.
     pub fn introduce(&mut self, tag: Tag, guest: ShardId) {
+        self.tell(tag, |news| {
+            if !news.guests.contains(&guest) {
+                news.guests.push(guest);
+            }
+        });
+    }
+
+    /// Tells a tag's subscribers where it has gone, however far behind they are.
+    pub fn forward(&mut self, moved: Moved) {
+        self.tell(moved.tag, |news| news.moves.push(moved));
+    }
+
+    fn tell(&mut self, tag: Tag, add: impl Fn(&mut Delivery)) {
         for &asker in self.listeners.get(&tag).into_iter().flat_map(BTreeMap::keys) {
             let subscriber = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
-            let guests = &mut subscriber.news.get_or_insert_default().guests;
-            if !guests.contains(&guest) {
-                guests.push(guest);
-            }
+            add(subscriber.news.get_or_insert_default());
             subscriber.fall_due(asker, &mut self.due);
         }
     }
@@ -293,7 +304,7 @@ impl Subscriber {
             }
         }
         let frontier = self.cursor.min(frontier).min(self.through);
-        self.news.take().map(|news| Delivery { frontier, ..news })
+        self.news.take().map(|news| Delivery { frontier, barrier: state.barrier, ..news })
     }
 }
 

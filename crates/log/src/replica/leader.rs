@@ -199,6 +199,8 @@ fn weight(operation: &Operation, tuning: &Tuning) -> usize {
             Command::Hold(holds) => 30 * holds.len(),
             Command::Release(holds) => 20 * holds.len(),
             Command::Trim(trims) => 20 * trims.len(),
+            Command::Expect(it) | Command::Seal(it) => 10 * (it.writers.len() + it.tags.len()),
+            Command::Adopt(handover) => 200 * handover.len(),
             Command::Fence { .. } | Command::Advance(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),

@@ -56,6 +56,12 @@ impl Replica {
 
     pub(super) fn answer_query(&mut self, asker: Asker, query: Query, cx: &mut Context) {
         let tags = &self.state.tags;
+        if let Query::Seek(tag, seek) = query
+            && let Some(moved) = tags.moved(tag)
+            && !tags.could_meet(tag, seek)
+        {
+            return cx.answer(asker, Err(Refusal::Moved(moved.to).into()));
+        }
         let answer = match query {
             Query::Describe(wanted) => {
                 Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect())

@@ -105,6 +105,7 @@ impl Replica {
             }
             Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
             Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
+            Effect::Moved(moved) => feed.forward(moved),
         });
         self.answer(outcomes, cx);
     }

@@ -4,6 +4,7 @@
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
 mod members;
+mod moves;
 mod serials;
 mod tags;
 mod writers;
@@ -14,14 +15,15 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use members::{Change, Members};
+pub use moves::Handover;
 use serials::{Serials, Verdict};
 pub(crate) use tags::Tags;
 use writers::Writers;
 
 use crate::record::PackedRun;
 use crate::{
-    Answer, Append, Command, Counters, Item, Mark, NodeId, Position, Published, Refusal, ShardId,
-    Stamp, Tag,
+    Answer, Append, Command, Counters, Item, Mark, Moved, NodeId, Position, Published, Refusal,
+    ShardId, Stamp, Tag,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -40,6 +42,7 @@ pub(crate) enum Effect<'a> {
     Stored(Tag, Mark, &'a [u8]),
     Trimmed(Tag, Stamp),
     Admitted(Tag, ShardId),
+    Moved(Moved),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub(crate) struct ShardState {
     /// Every later record is stamped above this, so it is a frontier that any replica can give.
     pub last_stamp: Stamp,
     pub ceiling: Stamp,
+    /// See [`Delivery::barrier`](crate::protocol::Delivery::barrier).
+    pub barrier: Stamp,
     /// Never goes back, whatever the clocks do.
     pub logged_ms: u64,
     pub members: Members,
@@ -63,6 +68,7 @@ impl ShardState {
             shard,
             last_stamp: Stamp::ZERO,
             ceiling: Stamp::ZERO,
+            barrier: Stamp::ZERO,
             logged_ms: 0,
             members: Members::new(founders),
             tags: Tags::default(),
@@ -129,6 +135,9 @@ impl ShardState {
                 }
             }
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
+            Command::Expect(what) => self.expect(what)?,
+            Command::Seal(what) => return Ok(Answer::Sealed(self.seal(what, effects)?.into())),
+            Command::Adopt(handover) => self.adopt(*handover),
         }
         Ok(Answer::Done)
     }
@@ -141,9 +150,13 @@ impl ShardState {
         if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
             return Ok(stamp);
         }
-        PackedRun(append.run)
-            .flatten()
-            .try_for_each(|it| self.tags.check_write(it.tag, self.shard))?;
+        for slice in PackedRun(append.run).flatten() {
+            // The writer is here, so it must not be sent after a tag that left without it.
+            self.tags.check_write(slice.tag, self.shard).map_err(|refusal| match refusal {
+                Refusal::Moved(_) => Refusal::ForeignTag(slice.tag),
+                other => other,
+            })?;
+        }
 
         self.last_stamp = self.last_stamp.max(append.after);
         let first = self.last_stamp.plus(1);
@@ -154,7 +167,8 @@ impl ShardState {
                 self.store(slice.tag, slice.count, self.logged_ms, slice.data, effects);
             }
         }
-        self.writers.record(append.writer, first, self.last_stamp);
+        let last = Position { stamp: self.last_stamp, shard: self.shard };
+        self.writers.record(append.writer, first, last);
         Ok(first)
     }
 
@@ -169,13 +183,13 @@ impl ShardState {
             if Tag::is_shared(tag) {
                 return Err(Refusal::ForeignTag(tag));
             }
-            self.tags.check_write(tag, self.shard)?;
-            if let Some(serial) = serial
-                && let Verdict::Repeat(first) = self.serials.check(tag, serial, count)?
-            {
+            // A repeat is not refused, even if the tag has moved since.
+            let verdict = serial.map(|it| self.serials.check(tag, it, count)).transpose();
+            if let Ok(Some(Verdict::Repeat(first))) = verdict {
                 self.counters.repeats += 1;
                 return Ok(first);
             }
+            self.tags.check_write(tag, self.shard).and(verdict)?;
             if self.tags.last_stamp(tag) == stamp {
                 return Err(Refusal::OutOfOrder);
             }

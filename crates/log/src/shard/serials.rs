@@ -11,6 +11,8 @@ use crate::{Mark, Published, Refusal, Serial, Stamp, Tag};
 const REMEMBERED: usize = 5;
 /// At this many pairs of tag and source, the idler half is forgotten.
 const MAX_SOURCES: usize = 200_000;
+/// A move takes along this many, so that it fits in a message. The idlest are forgotten.
+const MAX_MOVED_SOURCES: usize = 20_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Serials {
@@ -19,7 +21,20 @@ pub(super) struct Serials {
     highest_forgotten: Option<u64>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+/// The sources of the tags in a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MovedSerials {
+    sources: Vec<((Tag, u64), Source)>,
+    highest_forgotten: Option<u64>,
+}
+
+impl MovedSerials {
+    pub fn len(&self) -> usize {
+        self.sources.len()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Source {
     epoch: u16,
     last_stamp: Stamp,
@@ -27,7 +42,7 @@ struct Source {
     recent: VecDeque<Remembered>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Remembered {
     first: u32,
     count: u32,
@@ -73,6 +88,21 @@ impl Serials {
         (source.epoch, source.last_stamp) = (serial.epoch, mark.stamp);
         let at = Published { offset: mark.offset, logged_ms: mark.logged_ms };
         source.recent.push_back(Remembered { first: serial.first, count: mark.count, at });
+    }
+
+    /// `tags` is in order.
+    pub fn pack(&self, tags: &[Tag]) -> MovedSerials {
+        let moving = self.sources.iter().filter(|(key, _)| tags.binary_search(&key.0).is_ok());
+        let mut sources: Vec<_> = moving.map(|(&key, source)| (key, source.clone())).collect();
+        sources.sort_unstable_by_key(|(key, source)| (source.last_stamp, *key));
+        let idle = sources.drain(..sources.len().saturating_sub(MAX_MOVED_SOURCES));
+        let highest_forgotten = idle.map(|(key, _)| key.1).max().max(self.highest_forgotten);
+        MovedSerials { sources, highest_forgotten }
+    }
+
+    pub fn unpack(&mut self, moved: MovedSerials, has_arrived: impl Fn(Tag) -> bool) {
+        self.sources.extend(moved.sources.into_iter().filter(|(key, _)| has_arrived(key.0)));
+        self.highest_forgotten = self.highest_forgotten.max(moved.highest_forgotten);
     }
 
     fn forget_idle(&mut self) {

@@ -3,13 +3,17 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{HolderId, Mark, Refusal, ShardId, Stamp, Tag, TagInfo};
+use super::moves::{MAX_COUNT, Register};
+use crate::{HolderId, Mark, Moved, Refusal, Seek, ShardId, Stamp, Tag, TagInfo};
 
 /// Keeps a shard's state small enough to be sent in one message.
 const MAX_TAGS: usize = 250_000;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Tags(FxHashMap<Tag, TagState>);
+pub(crate) struct Tags {
+    states: FxHashMap<Tag, TagState>,
+    pub(super) stays: Register<Tag>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct TagState {
@@ -23,30 +27,56 @@ struct TagState {
     guests: Vec<ShardId>,
     /// On a guest: it was admitted, and stamps above that admission.
     joined: bool,
+    /// If it was moved here: the stamp and the offset at which. Earlier slices are elsewhere.
+    arrival: (Stamp, u64),
+}
+
+/// What a tag takes along to its next home.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MovedTag {
+    last: Mark,
+    total_bytes: u64,
+    pub holds: Vec<(HolderId, Stamp)>,
+}
+
+impl MovedTag {
+    pub fn is_sound(&self, sealed: Stamp) -> bool {
+        self.last.stamp < sealed && self.last.offset.max(self.total_bytes) < MAX_COUNT
+    }
 }
 
 impl Tags {
     pub fn last_stamp(&self, tag: Tag) -> Stamp {
-        self.0.get(&tag).map_or(Stamp::ZERO, |state| state.last.stamp)
+        self.states.get(&tag).map_or(Stamp::ZERO, |state| state.last.stamp)
     }
 
     pub fn trimmed(&self, tag: Tag) -> Stamp {
-        self.0.get(&tag).map_or(Stamp::ZERO, |state| state.trimmed)
+        self.states.get(&tag).map_or(Stamp::ZERO, |state| state.trimmed)
     }
 
     pub fn guests(&self, tag: Tag) -> &[ShardId] {
-        self.0.get(&tag).map_or(&[], |state| &state.guests)
+        self.states.get(&tag).map_or(&[], |state| &state.guests)
     }
 
-    /// Every tag that has had a slice, with its trim point and its last stamp.
+    pub fn moved(&self, tag: Tag) -> Option<Moved> {
+        self.stays.get(tag)?.left.map(|(to, stamp)| Moved { tag, to, stamp })
+    }
+
+    /// Whether a slice that is retained here meets the condition.
+    pub fn could_meet(&self, tag: Tag, seek: Seek) -> bool {
+        let is_retained = |it: &&TagState| it.last.stamp > it.trimmed.max(it.arrival.0);
+        self.states.get(&tag).filter(is_retained).is_some_and(|it| seek.is_met_by(&it.last))
+    }
+
+    /// Every tag that has had a slice here, with its trim point and its last stamp.
     pub fn extents(&self) -> impl Iterator<Item = (Tag, Stamp, Stamp)> {
-        let written = self.0.iter().filter(|(_, state)| state.last.count > 0);
+        let written = self.states.iter().filter(|(_, state)| state.last.stamp > state.arrival.0);
         written.map(|(&tag, state)| (tag, state.trimmed, state.last.stamp))
     }
 
     pub fn describe(&self, tag: Tag) -> TagInfo {
         let unwritten = TagState::default();
-        let state = self.0.get(&tag).unwrap_or(&unwritten);
+        let state = self.states.get(&tag).unwrap_or(&unwritten);
         TagInfo {
             tag,
             last: (state.last.count > 0).then_some(state.last),
@@ -54,6 +84,8 @@ impl Tags {
             trimmed: state.trimmed,
             holds: state.holds.clone(),
             guests: state.guests.clone(),
+            arrival_offset: state.arrival.1,
+            moved_to: self.moved(tag).map(|it| it.to),
         }
     }
 
@@ -65,23 +97,25 @@ impl Tags {
     }
 
     pub(super) fn check_room(&self, tag: Tag) -> Result<(), Refusal> {
-        let has_room = self.0.len() < MAX_TAGS || self.0.contains_key(&tag);
+        let has_room = self.states.len() < MAX_TAGS || self.states.contains_key(&tag);
         has_room.then_some(()).ok_or(Refusal::TooManyTags)
     }
 
     #[inline]
     pub(super) fn check_write(&self, tag: Tag, shard: ShardId) -> Result<(), Refusal> {
-        if tag.anchor() == shard {
+        if let Some(stay) = self.stays.get(tag) {
+            return stay.check();
+        } else if tag.anchor() == shard {
             return self.check_room(tag);
         }
-        let joined = self.0.get(&tag).is_some_and(|state| state.joined);
+        let joined = self.states.get(&tag).is_some_and(|state| state.joined);
         joined.then_some(()).ok_or(Refusal::ForeignTag(tag))
     }
 
     /// Adds a slice of `len` bytes, and fills in the running figures of its mark.
     #[inline(always)]
     pub(super) fn extend(&mut self, tag: Tag, mark: Mark, len: usize) -> Mark {
-        let state = self.0.entry(tag).or_default();
+        let state = self.states.entry(tag).or_default();
         let mark = Mark {
             offset: state.last.end_offset(),
             peak_ms: state.last.peak_ms.max(mark.peak_ms),
@@ -95,18 +129,18 @@ impl Tags {
 
     /// True if `guest` is new to the tag.
     pub(super) fn admit(&mut self, tag: Tag, guest: ShardId) -> bool {
-        let guests = &mut self.0.entry(tag).or_default().guests;
+        let guests = &mut self.states.entry(tag).or_default().guests;
         let is_new = guest != tag.anchor() && !guests.contains(&guest);
         guests.extend(is_new.then_some(guest));
         is_new
     }
 
     pub(super) fn join(&mut self, tag: Tag) {
-        self.0.entry(tag).or_default().joined = true;
+        self.states.entry(tag).or_default().joined = true;
     }
 
     pub(super) fn hold(&mut self, tag: Tag, holder: HolderId, stamp: Stamp) {
-        let holds = &mut self.0.entry(tag).or_default().holds;
+        let holds = &mut self.states.entry(tag).or_default().holds;
         match holds.binary_search_by_key(&holder, |&(holder, _)| holder) {
             Ok(at) => holds[at].1 = holds[at].1.max(stamp),
             Err(at) => holds.insert(at, (holder, stamp)),
@@ -114,17 +148,29 @@ impl Tags {
     }
 
     pub(super) fn release(&mut self, tag: Tag, holder: HolderId) {
-        if let Some(state) = self.0.get_mut(&tag) {
+        if let Some(state) = self.states.get_mut(&tag) {
             state.holds.retain(|&(other, _)| other != holder);
         }
     }
 
+    pub(super) fn pack(&self, tag: Tag) -> MovedTag {
+        let TagInfo { last, total_bytes, holds, .. } = self.describe(tag);
+        MovedTag { last: last.unwrap_or_default(), total_bytes, holds }
+    }
+
+    pub(super) fn unpack(&mut self, tag: Tag, moved: MovedTag, stamp: Stamp) {
+        let state = self.states.entry(tag).or_default();
+        (state.last, state.total_bytes) = (moved.last, moved.total_bytes);
+        state.arrival = (stamp, moved.last.end_offset());
+        moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
+    }
+
     /// The new trim point, if it has risen.
     pub(super) fn trim(&mut self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
-        let state = self.0.get_mut(&tag)?;
+        let state = self.states.get_mut(&tag)?;
         let holds = state.holds.iter().map(|&(_, stamp)| stamp);
         let through = holds.fold(wanted.min(state.last.stamp), Stamp::min);
-        (through > state.trimmed).then(|| {
+        (through > state.trimmed.max(state.arrival.0)).then(|| {
             state.trimmed = through;
             through
         })

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::moves::{MAX_COUNT, Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
 use crate::{Append, Counters, Fence, Position, Refusal, Stamp, WriterId};
 
@@ -18,21 +19,32 @@ pub(super) struct Writers {
     /// The highest instance of any forgotten writer. Unknown writers count on from here, so that
     /// a forgotten one's zombie cannot pass for its successor.
     forgotten_instance: u64,
+    pub stays: Register<WriterId>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Writer {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Writer {
     claim: u64,
     token: u64,
     fence: Fence,
     next_number: u64,
     /// The last record of this or any earlier instance.
-    last: Option<Stamp>,
+    last: Option<Position>,
     /// The first number and first stamp of each of the latest runs, to answer their retries.
     recent: VecDeque<(u64, Stamp)>,
 }
 
+impl Writer {
+    pub fn is_sound(&self) -> bool {
+        self.fence.instance.max(self.next_number) < MAX_COUNT && self.recent.is_empty()
+    }
+}
+
 impl Writers {
+    pub fn has(&self, id: WriterId) -> bool {
+        self.writers.contains_key(&id)
+    }
+
     pub fn fence(
         &mut self,
         id: WriterId,
@@ -41,6 +53,7 @@ impl Writers {
         position: Position,
         counters: &mut Counters,
     ) -> Result<Fence, Refusal> {
+        self.stays.get(id).map_or(Ok(()), Stay::check)?;
         if self.writers.len() >= MAX_WRITERS {
             self.forget_idle();
         }
@@ -54,8 +67,7 @@ impl Writers {
             None => (self.forgotten_instance + 1, None),
         };
         counters.fences += 1;
-        let fence =
-            Fence { instance, position, last: last.map(|stamp| Position { stamp, ..position }) };
+        let fence = Fence { instance, position, last };
         let recent = VecDeque::new();
         self.writers.insert(id, Writer { claim, token, fence, next_number: 1, last, recent });
         Ok(fence)
@@ -67,15 +79,18 @@ impl Writers {
         run: &Append<B>,
         counters: &mut Counters,
     ) -> Result<Option<Stamp>, Refusal> {
+        let is_here = self.stays.get(run.writer).map_or(Ok(()), Stay::check);
         let Some(writer) =
             self.writers.get(&run.writer).filter(|it| it.fence.instance == run.instance)
         else {
+            is_here?;
             counters.zombies_refused += 1;
             return Err(Refusal::Replaced);
         };
         if run.first == writer.next_number {
-            return Ok(None);
+            return is_here.map(|()| None);
         }
+        // A run that was saved before a move is answered here, so the next home never sees it.
         let repeated = writer.recent.iter().find(|&&(first, _)| first == run.first);
         let &(_, stamp) = repeated.ok_or(Refusal::OutOfOrder)?;
         counters.repeats += 1;
@@ -83,20 +98,41 @@ impl Writers {
     }
 
     /// Notes that a checked run was saved with these stamps.
-    pub fn record(&mut self, id: WriterId, first: Stamp, last: Stamp) {
+    pub fn record(&mut self, id: WriterId, first: Stamp, last: Position) {
         let writer = self.writers.get_mut(&id).expect("the run was checked");
         if writer.recent.len() == RUNS_IN_FLIGHT {
             writer.recent.pop_front();
         }
         writer.recent.push_back((writer.next_number, first));
-        writer.next_number += last.0 - first.0 + 1;
+        writer.next_number += last.stamp.0 - first.0 + 1;
         writer.last = Some(last);
+    }
+
+    /// A writer that was never fenced here goes as one whose next instance is above any forgotten.
+    pub fn pack(&self, id: WriterId, position: Position) -> Writer {
+        let recent = VecDeque::new();
+        let Some(writer) = self.writers.get(&id) else {
+            let fence = Fence { instance: self.forgotten_instance, position, last: None };
+            return Writer {
+                claim: 0,
+                token: position.stamp.0,
+                fence,
+                next_number: 0,
+                last: None,
+                recent,
+            };
+        };
+        Writer { recent, ..*writer }
+    }
+
+    pub fn unpack(&mut self, id: WriterId, writer: Writer) {
+        self.writers.insert(id, writer);
     }
 
     /// A writer with a claim is never forgotten: its successor relies on [`Fence::last`].
     fn forget_idle(&mut self) {
         let unclaimed = self.writers.iter().filter(|(_, writer)| writer.claim == 0);
-        let activity = |writer: &Writer| writer.last.max(Some(writer.fence.position.stamp));
+        let activity = |writer: &Writer| writer.last.max(Some(writer.fence.position));
         let mut idle: Vec<_> = unclaimed.map(|(&id, writer)| (activity(writer), id)).collect();
         idle.sort_unstable();
         for (_, id) in &idle[..idle.len().saturating_sub(MAX_WRITERS / 2)] {

@@ -5,6 +5,7 @@
 
 mod check;
 mod consumer;
+mod growth;
 mod job;
 mod producer;
 mod trial;
@@ -13,9 +14,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tagline_control::{
-    Catalog, Change, Duties, Duty, Edit, Job, Phase, Settings, TaskId, TaskReport,
-};
+use tagline_control::{Catalog, Duties, Duty, Edit, Job, Phase, Settings, TaskId, TaskReport};
 use tagline_log::{Source, Tag};
 use tagline_stream::JobSpec;
 
@@ -45,6 +44,7 @@ pub struct Setup {
 
 /// The job, its producer and consumer, and who should be running its tasks.
 pub struct Deployment {
+    catalog: Catalog,
     job: Arc<Job>,
     producer: ClientId<Producer>,
     consumer: ClientId<Consumer>,
@@ -56,7 +56,7 @@ pub struct Deployment {
 impl Deployment {
     /// Plans the job. It has no workers yet.
     pub fn new(world: &mut World, setup: Setup) -> Self {
-        let catalog = Catalog::founded("simulated", world.topology(), Settings::default());
+        let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
             ("ballast".into(), setup.ballast_bytes.to_string()),
@@ -65,12 +65,11 @@ impl Deployment {
         let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
         let plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
         let changes = catalog.judge(&Edit::StartJob { plan, input_retention: None });
-        let Some(Change::Job(job)) = changes.expect("the job is new").pop() else {
-            unreachable!("the job comes last");
-        };
+        changes.expect("the job is new").iter().for_each(|change| catalog.apply(change));
+        let job = catalog.jobs.values().next().expect("it was just started").clone();
         let producer = world.launch(|it, seed| Producer::new(it, seed, tags(&job, job::PAYMENTS)));
         let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
-        Self { job, producer, consumer, duties: BTreeMap::new(), last_claim: 0 }
+        Self { catalog, job, producer, consumer, duties: BTreeMap::new(), last_claim: 0 }
     }
 
     /// The job's tasks: first those that read payments, then those that keep accounts.

@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_control::Duty;
 use tagline_log::{Answer, Query, ShardId, Stamp};
 
+use super::growth::Grower;
 use super::{Deployment, Setup, WorkerId};
 use crate::audit::expect;
 use crate::nemesis::Nemesis;
@@ -16,7 +17,7 @@ use crate::{Breach, SharedHistory, User, World, ms};
 
 const WORKERS: usize = 3;
 
-pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+pub(crate) fn play(world: &mut World, is_growing: bool) -> Result<Vec<Breach>, Breach> {
     let mut nemesis = Nemesis::new(world);
     if world.rng.random() {
         nemesis.go_easy(world);
@@ -24,11 +25,16 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let setup = draw_setup(world);
     let mut manager = Manager::new(world, setup);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
+    let mut grower = Grower::default();
 
     let end = ms(world.rng.random_range(3000..7000));
     while world.now() < end {
         nemesis.torment(world);
         manager.meddle(world);
+        if is_growing {
+            let nodes = nemesis.operator.survivors(world).collect();
+            grower.meddle(world, &mut manager.deployment, nodes);
+        }
         // A burst takes a task several turns, so commits fall in the middle of slices.
         let most = if world.rng.random_bool(0.002) { 1200 } else { 4 };
         let partition = world.rng.random_range(0..setup.partitions);
@@ -37,9 +43,10 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
             manager.deployment.pay(world, partition, account);
         }
     }
-    let Manager { deployment, frozen, .. } = manager;
+    let Manager { mut deployment, frozen, .. } = manager;
     frozen.into_keys().for_each(|worker| world.resume(worker));
     nemesis.calm_down(world)?;
+    grower.finish(world, &mut deployment)?;
     count_trims(world, &deployment)?;
     Ok(deployment.finish(world))
 }

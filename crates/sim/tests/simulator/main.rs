@@ -1,6 +1,7 @@
 //! The simulator's tests: a fixed sample of seeds, the planted bugs, and the scripted scenarios.
 
 mod holes;
+mod moves;
 mod planted;
 mod returning;
 mod ruined;

@@ -53,6 +53,12 @@ fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_while_it_is_moved_to_new_shards() {
+    let branches = ["shard added", "move interrupted", "move made", "inputs trimmed"];
+    passes_and_reaches(Subject::Growth, 20, &branches);
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();

@@ -295,3 +295,49 @@ fn a_watermark_does_not_overtake_the_counts_that_it_covers() {
         scene.finish();
     }
 }
+
+#[test]
+fn a_task_may_be_moved_by_a_controller_that_freezes_at_every_step_while_its_worker_dies() {
+    for (steps, task) in (0..).flat_map(|steps| [(steps, 0), (steps, 2)]) {
+        let mut scene = Scene::new(SETUP);
+        let what = scene.job.movables().swap_remove(task);
+        let number = scene.job.decide_move(what, ShardId(2)).expect("the task is on shard 1");
+        let sleeper = scene.job.dispatch(&mut scene.world, number);
+        scene.pay(2);
+        (0..3 * steps).for_each(|_| scene.world.step());
+        if scene.world.client(sleeper).outcome.is_some() {
+            return assert!(steps > 20, "there were only {steps} steps");
+        }
+        scene.world.pause(sleeper);
+        scene.job.kill(&mut scene.world, scene.first);
+        scene.replace();
+        scene.world.run_for(ms(50));
+        let porter = scene.job.dispatch(&mut scene.world, number);
+        scene.wait_until(|it| it.world.client(porter).outcome.is_some());
+        scene.pay_and_wait(2);
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_task_that_is_moved_goes_on_as_the_same_instance_and_so_does_its_standby() {
+    let mut scene = Scene::new(SETUP);
+    let standby = scene.standby();
+    let shard = scene.job.add_shard(&mut scene.world, (1..=3).map(NodeId).collect());
+    (1..=3).for_each(|node| scene.world.offer_topology(NodeId(node)));
+    for what in scene.job.movables().drain(..4) {
+        let number = scene.job.decide_move(what, shard).unwrap();
+        let porter = scene.job.dispatch(&mut scene.world, number);
+        scene.pay_and_wait(4);
+        scene.wait_until(|it| it.world.client(porter).outcome.is_some());
+        scene.job.end_move(number);
+    }
+    scene.pay_and_wait(4);
+    for task in scene.job.tasks() {
+        assert_eq!(scene.job.report(&mut scene.world, scene.first, task).unwrap().instance, 1);
+    }
+    scene.hand_all_to(standby);
+    scene.pay_and_wait(4);
+    assert_eq!(scene.world.coverage().count("trimmed past"), 0);
+    scene.finish();
+}

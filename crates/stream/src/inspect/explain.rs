@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use tagline_control::{Catalog, Job};
-use tagline_log::{Client, Mark, Position, Seek, ShardId, Tag};
+use tagline_log::{Client, Failure, Mark, Position, Seek, ShardId, Tag};
 
 use super::{InspectError, as_text, replay};
 use crate::plan::Wiring;
@@ -65,7 +65,9 @@ pub async fn explain(
         "{stream} partition {partition} has no offset {offset}; \
          `tagline stream describe {stream}` shows what is kept"
     )))?;
-    let position = Position { stamp: mark.stamp, shard: tag.anchor() };
+    let mut homes = client.trace(&[tag]).await?.into_iter().flatten();
+    let home = homes.find(|(_, info)| info.end_offset() > offset);
+    let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
 
     let wiring = Wiring::new(job.clone())?;
     let writers = writers(&wiring, stream, partition);
@@ -74,7 +76,7 @@ pub async fn explain(
         let changelog = wiring.changelog(index);
         let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
         if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
-            let explanation = retrace(client, &wiring, index, mark).await;
+            let explanation = retrace(client, &wiring, index, mark, position).await;
             return explanation.ok_or(InspectError::NotRetained { position, task: name(index) });
         }
     }
@@ -94,7 +96,13 @@ fn writers(wiring: &Wiring, stream: &str, partition: u32) -> Vec<u32> {
 }
 
 /// Gives nothing if the marker's commit is not retained, or not all of it.
-async fn retrace(client: &Client, wiring: &Wiring, index: u32, mark: Mark) -> Option<Explanation> {
+async fn retrace(
+    client: &Client,
+    wiring: &Wiring,
+    index: u32,
+    mark: Mark,
+    position: Position,
+) -> Option<Explanation> {
     let changelog = wiring.changelog(index);
     let (mut trail, mut marker) = (Trail::new(changelog), None);
     let follow = replay(client, changelog, mark.stamp, |slice| {
@@ -111,7 +119,7 @@ async fn retrace(client: &Client, wiring: &Wiring, index: u32, mark: Mark) -> Op
         InputRange { input, partition, shard, from, to }
     };
     Some(Explanation {
-        position: Position { stamp: mark.stamp, shard: changelog.anchor() },
+        position,
         logged_ms: mark.logged_ms,
         job: wiring.job.plan.name.clone(),
         task: wiring.job.plan.tasks[index as usize].name.clone(),

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use tagline_control::Job;
-use tagline_log::{Client, Cursor, Failure, Position, Seek, TagInfo};
+use tagline_log::{Client, Failure, Position, ShardId, Tag, TagInfo};
 
 use super::{InspectError, as_text, replay};
 use crate::plan::Wiring;
@@ -71,8 +71,8 @@ pub async fn state(
     let mut attempts = 1..ATTEMPTS;
     loop {
         let changelogs =
-            try_join_all(tasks.clone().map(|it| describe(client, &wiring, it))).await?;
-        let position = choose_position(&changelogs, query.at)?;
+            client.trace(&Vec::from_iter(tasks.clone().map(|it| wiring.changelog(it)))).await?;
+        let position = choose_position(&changelogs.concat(), query.at)?;
         let read = |index| read_task(client, definition, &wiring, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
             Ok(entries) => {
@@ -104,13 +104,11 @@ fn choose_stage(wiring: &Wiring, name: Option<&str>) -> Result<usize, InspectErr
     })
 }
 
-async fn describe(client: &Client, wiring: &Wiring, index: u32) -> Result<TagInfo, Failure> {
-    let tag = wiring.changelog(index);
-    client.describe(tag.anchor(), vec![tag]).await?.pop().ok_or(Failure::Unknown)
-}
-
-fn choose_position(changelogs: &[TagInfo], at: Option<Position>) -> Result<Position, InspectError> {
-    let last = |it: &TagInfo| Some(Position { stamp: it.last?.stamp, shard: it.tag.anchor() });
+fn choose_position(
+    changelogs: &[(ShardId, TagInfo)],
+    at: Option<Position>,
+) -> Result<Position, InspectError> {
+    let last = |(shard, it): &(_, TagInfo)| Some(Position { stamp: it.last?.stamp, shard: *shard });
     let last = changelogs.iter().filter_map(last).max().unwrap_or_default();
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     match at {
@@ -133,15 +131,16 @@ async fn read_task(
     let name = &wiring.job.plan.tasks[index as usize].name;
     let mut task = Task::new(definition, wiring.clone(), index)?;
     let (changelog, mut markers) = (task.changelog(), 0);
-    let through = Cursor::after(position).on(changelog.anchor());
-    let replayed = replay(client, changelog, through, |slice| {
+    let replayed = replay(client, changelog, position.stamp, |slice| {
+        if slice.position() > position {
+            return Ok(());
+        }
         markers += 1;
         task.replay(slice)
     });
     let restored = replayed.await.and_then(|()| task.resume(0, None));
     // With no marker to go by, the task either had made none yet, or has trimmed them all.
-    let is_gone =
-        markers == 0 && has_trimmed(client, &describe(client, wiring, index).await?).await?;
+    let is_gone = markers == 0 && has_trimmed(client, changelog).await?;
     if is_gone || matches!(restored, Err(Fault::Lost(_))) {
         return Err(InspectError::NotRetained { position, task: name.clone() });
     }
@@ -156,8 +155,7 @@ async fn read_task(
     Ok(task.view(stage, query.key.as_deref()).into_iter().map(entry).collect())
 }
 
-async fn has_trimmed(client: &Client, changelog: &TagInfo) -> Result<bool, Failure> {
-    let tag = changelog.tag;
-    let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
-    Ok(first.map_or(changelog.end_offset(), |mark| mark.offset) > 0)
+async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {
+    let info = client.survey(&[changelog]).await?.pop().ok_or(Failure::Unknown)?;
+    Ok(client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > 0)
 }

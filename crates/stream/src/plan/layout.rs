@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tagline_control::Job;
-use tagline_log::{ShardId, Tag};
+use tagline_log::Tag;
 
 use crate::Definition;
 use crate::encoding::{Misfit, take};
@@ -92,17 +92,13 @@ impl Wiring {
         (start..end, index - stages[start].first_task)
     }
 
-    pub fn home(&self, index: u32) -> ShardId {
-        self.job.plan.tasks[index as usize].home
-    }
-
     pub fn changelog(&self, index: u32) -> Tag {
-        Tag::local(self.home(index), self.job.first_space, index)
+        self.job.changelog(index)
     }
 
     /// Where `task` of stage `to` gets the events of a shuffle.
     pub fn events(&self, shuffle: usize, to: usize, task: u32) -> Tag {
-        let anchor = self.home(self.layout.stages[to].first_task + task);
+        let anchor = self.changelog(self.layout.stages[to].first_task + task).anchor();
         Tag::shared(anchor, self.job.first_space + 1 + 2 * shuffle as u32, task)
     }
 

@@ -89,7 +89,7 @@ impl Definition {
     pub fn plan(&self, spec: &JobSpec, catalog: &Catalog) -> Result<Plan, PlanError> {
         let graph = self.build(&spec.params)?;
         let name = spec.name.as_deref().unwrap_or(self.kind());
-        let mut planner = Planner::new(&graph, catalog)?;
+        let mut planner = Planner::new(&graph, catalog, name)?;
         let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
         let partitions = spec.partitions.or(planner.free_outputs(&spec.empty_outputs));
         let (partitions, counts) = planner.size(partitions, tasks)?;
@@ -118,10 +118,17 @@ impl Definition {
             let first_task = if is_lone { 0 } else { tasks.len() as u32 };
             let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
             let name = &outline.stages[number].name;
+            let streams = planner.streams_of(|stage| is_lone || stage == number);
             tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
                 let partitions = stage.partitions_of(task);
                 let home = homes[partitions[0] as usize];
-                TaskPlan { name: format!("{name}-{task}"), home, weight: 1, partitions }
+                TaskPlan {
+                    name: format!("{name}-{task}"),
+                    home,
+                    weight: 1,
+                    partitions,
+                    streams: streams.clone(),
+                }
             }));
             stages.push(stage);
         }
@@ -129,7 +136,10 @@ impl Definition {
         put(&mut layout, &Layout { stages, outline });
         let stream = |(&name, (access, known)): (&&str, &(Access, Option<Vec<ShardId>>))| {
             let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
-            let homes = known.clone().unwrap_or_else(beside_tasks);
+            // A plan names partitions by their first homes.
+            let moved = catalog.stream(name).filter(|it| catalog.has_moved(it));
+            let homes =
+                moved.map(|it| &it.homes).or(known.as_ref()).cloned().unwrap_or_else(beside_tasks);
             StreamUse { name: name.into(), access: *access, homes }
         };
         Ok(Plan {
@@ -152,19 +162,20 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(graph: &'a Graph, catalog: &Catalog) -> Result<Self, PlanError> {
+    /// A job that exists is planned for the cluster as it found it, and so comes out the same.
+    fn new(graph: &'a Graph, catalog: &Catalog, job: &str) -> Result<Self, PlanError> {
         let reads = graph.inlets.iter().map(|inlet| (&inlet.stream, Access::Read));
         let writes = graph.sinks.iter().map(|(_, stream)| (stream, Access::Write));
         let mut streams = BTreeMap::new();
         for (name, access) in reads.chain(writes) {
-            let homes = catalog.stream(name).map(|stream| stream.homes.clone());
+            let homes = catalog.stream(name).map(|stream| catalog.homes_as_planned(job, stream));
             if let Some((Access::Read, _)) = streams.insert(name.as_str(), (access, homes)) {
                 return unfit(format!(
                     "the job may read stream {name} once, and not also write it"
                 ));
             }
         }
-        match (graph.inlets.is_empty(), catalog.data_shards()) {
+        match (graph.inlets.is_empty(), catalog.shards_as_planned(job)) {
             (true, _) => unfit("the job reads no stream".into()),
             (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
             (_, shards) => Ok(Self { graph, shards, streams }),
@@ -196,6 +207,15 @@ impl<'a> Planner<'a> {
             output.1 = None;
         }
         self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
+    }
+
+    /// The places in the plan of the streams that some stages read or write.
+    fn streams_of(&self, is_chosen: impl Fn(usize) -> bool) -> Vec<u32> {
+        let is_used = |name: &str, access| match access {
+            Access::Read => is_chosen(0),
+            Access::Write => self.graph.sinks.iter().any(|it| is_chosen(it.0) && it.1 == name),
+        };
+        (0..).zip(&self.streams).filter(|(_, it)| is_used(it.0, it.1.0)).map(|it| it.0).collect()
     }
 
     /// The number of partitions, and of each stage's tasks.

@@ -79,7 +79,7 @@ impl StartArgs {
     }
 }
 
-/// Those of `streams` that exist, have never had a record, and are not used by any job.
+/// Those of `streams` that exist, have never had a record or been moved, and are not used by any job.
 async fn empty(
     admin: &Admin,
     catalog: &Catalog,
@@ -87,7 +87,8 @@ async fn empty(
 ) -> anyhow::Result<BTreeSet<String>> {
     let mut empty = BTreeSet::new();
     let existing = streams.iter().filter_map(|name| catalog.stream(name));
-    for stream in existing.filter(|it| catalog.users(it).next().is_none()) {
+    for stream in existing.filter(|it| catalog.users(it).next().is_none() && !catalog.has_moved(it))
+    {
         let mut records = 0;
         for &shard in BTreeSet::from_iter(&stream.homes) {
             let tags = stream.tags().filter(|tag| tag.anchor() == shard).collect();

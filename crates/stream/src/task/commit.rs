@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tagline_log::Stamp;
+use tagline_log::Position;
 
 use super::Task;
 use super::marker::Marker;
@@ -46,10 +46,10 @@ impl Task {
         self.markers.poll()
     }
 
-    /// Notes that the oldest marker in flight was saved with this stamp.
-    pub fn saved(&mut self, stamp: Stamp) {
-        self.markers.saved(stamp);
-        self.meter.note_saved(stamp, |place| self.markers.is_saved_to(place));
+    /// Notes that the oldest marker in flight was saved at this position.
+    pub fn saved(&mut self, position: Position) {
+        self.markers.saved(position);
+        self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
     }
 
     /// When it next needs a turn or has a marker, unless slices come or a marker is saved first.

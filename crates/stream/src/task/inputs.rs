@@ -70,7 +70,8 @@ impl Inputs {
 
     /// Gives a partition that has been read from a feed of its own.
     pub fn set_apart(&mut self, tag: Tag) {
-        self.reached.get_mut(&(tag, tag.anchor())).expect("it has a watermark").is_apart = true;
+        let (_, home) = self.furthest(tag).expect("it has a watermark");
+        self.reached.get_mut(&(tag, home)).expect("just found").is_apart = true;
         self.regroup();
         self.is_regrouped = true;
     }
@@ -108,6 +109,16 @@ impl Inputs {
             }
         });
         cursor
+    }
+
+    /// The first offset of a partition that has not been processed on any of its homes, and the
+    /// last of them on which it was read, if it has been.
+    pub fn furthest(&self, partition: Tag) -> Option<(u64, ShardId)> {
+        let mut furthest = None;
+        self.reached.for_each(|(tag, shard), reached| {
+            furthest = furthest.max((tag == partition).then_some((reached.offset, shard)));
+        });
+        furthest
     }
 
     pub fn offer(&mut self, feed: Feed, mut slices: Vec<Slice>) {

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tagline_log::{Slice, Stamp, Tag};
+use tagline_log::{Position, Slice, Tag};
 
 use super::Fault;
 use crate::encoding::{Misfit, put, recall, take};
@@ -89,8 +89,8 @@ pub(super) struct Markers {
     queued: VecDeque<Marker>,
     /// The place after all of those.
     end: u64,
-    /// The place and stamp of some saved markers at which a replay can start.
-    checkpoints: VecDeque<(u64, Stamp)>,
+    /// The place and position of some saved markers at which a replay can start.
+    checkpoints: VecDeque<(u64, Position)>,
 }
 
 impl Markers {
@@ -136,7 +136,7 @@ impl Markers {
         let kind = take::<Header>(&mut body)?.kind();
         self.replayed_from.get_or_insert(place);
         self.saved_to = place;
-        self.note_saved(kind, slice.data.len() as u64, slice.mark.stamp);
+        self.note_saved(kind, slice.data.len() as u64, slice.position());
         self.end = self.saved_to;
         // Pieces that anything else follows are from an instance that ended before its last.
         match (kind, self.staged.take()) {
@@ -221,26 +221,29 @@ impl Markers {
         Some(marker)
     }
 
-    /// Notes that the oldest marker in flight was saved with this stamp.
-    pub fn saved(&mut self, stamp: Stamp) {
+    /// Notes that the oldest marker in flight was saved at this position.
+    pub fn saved(&mut self, position: Position) {
         let (kind, bytes) = self.in_flight.pop_front().expect("only appended markers are saved");
-        self.note_saved(kind, bytes, stamp);
+        self.note_saved(kind, bytes, position);
     }
 
-    fn note_saved(&mut self, kind: u8, bytes: u64, stamp: Stamp) {
+    fn note_saved(&mut self, kind: u8, bytes: u64, position: Position) {
         let last = self.checkpoints.back();
         let is_due = last.is_none_or(|&(place, _)| self.saved_to >= place + CHECKPOINT_BYTES);
         if is_due && matches!(kind, WHOLE | FIRST) {
-            self.checkpoints.push_back((self.saved_to, stamp));
+            self.checkpoints.push_back((self.saved_to, position));
         }
         self.saved_to += bytes;
     }
 
-    /// The highest stamp that can be trimmed without losing anything from `place` on.
-    pub fn trim_point(&mut self, place: u64) -> Option<Stamp> {
+    /// How far the tag can be trimmed, and on which home, without losing anything from `place` on.
+    pub fn trim_point(&mut self, place: u64) -> Option<Position> {
         while self.checkpoints.get(1).is_some_and(|next| next.0 <= place) {
             self.checkpoints.pop_front();
         }
-        self.checkpoints.front().filter(|it| it.0 <= place).map(|it| it.1.previous())
+        self.checkpoints
+            .front()
+            .filter(|it| it.0 <= place)
+            .map(|it| Position { stamp: it.1.stamp.previous(), ..it.1 })
     }
 }

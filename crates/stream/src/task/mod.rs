@@ -155,8 +155,9 @@ impl Task {
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|store| store.2.clone());
         let changelog = Changelog::new(own.chain(jobs).collect());
-        let at_home = |tag: Tag| Tag::local(wiring.home(index), tag.space(), 0);
-        let sink = |(_, it): &(_, String)| wiring.job.tag(it, 0).map(at_home).ok_or(Misfit);
+        let streams = &wiring.job.plan.streams;
+        let sink =
+            |sink: &(_, String)| streams.iter().position(|it| it.name == sink.1).ok_or(Misfit);
         let sinks = lanes[0].graph.sinks.iter().map(sink).collect::<Result<_, _>>()?;
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {
@@ -243,6 +244,12 @@ impl Task {
         let mut offsets: BTreeMap<_, _> =
             self.inputs.roles.keys().map(|&tag| ((tag, tag.anchor()), 0)).collect();
         self.inputs.reached.for_each(|input, reached| offsets.extend([(input, reached.offset)]));
+        // A partition that has moved is still one run of offsets, so only its last home counts.
+        let mut furthest = BTreeMap::new();
+        for (&(tag, _), &offset) in &offsets {
+            furthest.entry(tag).and_modify(|it| *it = offset.max(*it)).or_insert(offset);
+        }
+        offsets.retain(|(tag, _), offset| tag.is_shared() || furthest[tag] == *offset);
         offsets
     }
 

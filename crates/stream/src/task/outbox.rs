@@ -21,9 +21,9 @@ const MAX_ITEM_BYTES: usize = 4 << 20;
 
 pub(crate) struct Outbox {
     wiring: Rc<Wiring>,
-    /// A partition 0 tag for each sink, on the task's home shard.
-    sinks: Vec<Tag>,
-    /// How many each sink has.
+    /// Each sink's stream, by its place in the plan.
+    sinks: Vec<usize>,
+    /// How many partitions each has.
     partitions: u32,
     /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
     pub(super) writable: Rc<[u32]>,
@@ -37,7 +37,7 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(wiring: Rc<Wiring>, sinks: Vec<Tag>) -> Self {
+    pub(super) fn new(wiring: Rc<Wiring>, sinks: Vec<usize>) -> Self {
         let output = wiring.job.plan.streams.iter().find(|it| it.access == Access::Write);
         Self {
             partitions: output.map_or(1, |it| it.homes.len() as u32),
@@ -76,7 +76,9 @@ impl Outbox {
             }
             (writable, _) => writable[0],
         } % self.partitions;
-        let tag = Tag::local(self.sinks[sink].anchor(), self.sinks[sink].space(), partition);
+        let (job, stream) = (&self.wiring.job, self.sinks[sink]);
+        let anchor = job.plan.streams[stream].homes[partition as usize];
+        let tag = Tag::local(anchor, job.stream_spaces[stream], partition);
         let batch = self.batches.entry(tag).or_default();
         let before = batch.size();
         batch.push(time.max(0), key, Some(value));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tagline_control::TaskId;
-use tagline_log::{HolderId, ShardId, Stamp, Tag};
+use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 
 use super::Task;
 use super::inputs::Input;
@@ -30,15 +30,20 @@ pub(super) struct Pinning {
     /// The offset up to which each tag of watermarks has been pinned, on each shard.
     watermarks: BTreeMap<(Tag, ShardId), u64>,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
-    delayed: VecDeque<(Duration, Stamp)>,
+    delayed: VecDeque<(Duration, Position)>,
 }
 
 impl Pinning {
     /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
-    fn delay(&mut self, now: Duration, history: Duration, trim: Option<Stamp>) -> Option<Stamp> {
-        self.delayed.extend(trim.map(|stamp| (now.saturating_add(history), stamp)));
+    fn delay(
+        &mut self,
+        now: Duration,
+        history: Duration,
+        trim: Option<Position>,
+    ) -> Option<Position> {
+        self.delayed.extend(trim.map(|it| (now.saturating_add(history), it)));
         let due = self.delayed.partition_point(|&(at, _)| at <= now);
-        self.delayed.drain(..due).next_back().map(|(_, stamp)| stamp)
+        self.delayed.drain(..due).next_back().map(|(_, trim)| trim)
     }
 }
 
@@ -88,10 +93,10 @@ impl Task {
                 }
             }
         });
-        let (tag, stamp) =
+        let (tag, trim) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
-        let stamp = self.pinning.delay(self.step.now, self.lanes[0].graph.history, stamp);
-        pins.trims.extend(stamp.map(|stamp| (tag.anchor(), tag, stamp)));
+        let trim = self.pinning.delay(self.step.now, self.lanes[0].graph.history, trim);
+        pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
         pins
     }
 }

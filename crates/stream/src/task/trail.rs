@@ -56,8 +56,12 @@ impl Trail {
         self.markers.replay(slice, &mut self.changelog)?;
         // With all that the commit before needed, an input that is not known had not been read.
         let unread = self.markers.has_replayed(needed_from).then_some(0);
-        let moves = self.offsets().into_iter().filter_map(|(input, to)| {
-            let from = before.get(&input).copied().or(unread);
+        let after = self.offsets();
+        let moves = after.iter().filter_map(|(&input, &to)| {
+            // A partition goes on where it ended on the shard that it came from.
+            let homes = after.iter().filter(|((tag, _), _)| *tag == input.0 && !tag.is_shared());
+            let arrival = || homes.map(|(_, &end)| end).filter(|&end| end < to).max();
+            let from = before.get(&input).copied().or_else(arrival).or(unread);
             (from != Some(to)).then_some((input, from, to))
         });
         let moves: Vec<_> = moves.collect();

@@ -77,9 +77,12 @@ impl Task {
     fn consume(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
         let (feed, input) = self.inputs.roles[&tag];
+        let reached = self.inputs.reached.get(&(tag, shard)).map(|it| it.offset);
         // A stream may have been trimmed before the job started. Nothing else may have a gap.
-        let unread = if let Input::Source { .. } = input { mark.offset } else { 0 };
-        let start = self.inputs.reached.get(&(tag, shard)).map_or(unread, |it| it.offset);
+        let start = reached.unwrap_or_else(|| match input {
+            Input::Source { .. } => self.inputs.furthest(tag).map_or(mark.offset, |it| it.0),
+            _ => 0,
+        });
         if start >= mark.end_offset() {
             return Ok((0, true));
         } else if start < mark.offset {

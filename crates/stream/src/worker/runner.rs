@@ -19,8 +19,8 @@ use std::time::Duration;
 use tagline_batch::Unpacker;
 use tagline_control::{Duty, Job, Phase, TaskId, TaskReport};
 use tagline_log::{
-    Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, WriterKey,
-    WriterSpec,
+    Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, TagInfo,
+    WriterKey, WriterSpec,
 };
 
 use super::janitor::{End, Janitor};
@@ -163,7 +163,8 @@ impl Runner {
         match (event, &mut self.state) {
             (Event::Saved { numbers, first, .. }, State::Running(..)) => {
                 let task = self.task.as_mut().expect("a running task is in memory");
-                (0..numbers.end - numbers.start).for_each(|it| task.saved(first.stamp.plus(it)));
+                let stamps = (0..numbers.end - numbers.start).map(|it| first.stamp.plus(it));
+                stamps.for_each(|stamp| task.saved(Position { stamp, ..*first }));
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
                     task.count(now, &mut self.report);
@@ -187,11 +188,16 @@ impl Runner {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
             }
             (Event::Answered { result, .. }, State::Following(_, goal)) => {
-                let last = match result {
-                    Ok(Answer::Tags(infos)) => infos.first().and_then(|info| info.last),
+                let info = match result {
+                    Ok(Answer::Tags(infos)) => infos.first(),
                     _ => None,
                 };
-                *goal = Goal::Known(last.unwrap_or_default().stamp);
+                *goal = match info {
+                    Some(&TagInfo { tag, moved_to: Some(home), .. }) => {
+                        Goal::Asked(link.query(home, Query::Describe(vec![tag])))
+                    }
+                    _ => Goal::Known(info.and_then(|it| it.last).unwrap_or_default().stamp),
+                };
             }
             _ => {}
         }
@@ -259,7 +265,7 @@ impl Runner {
                 replay.close(link);
                 task.resume(self.report.instance, self.suspect)?;
                 task.count(now, &mut self.report);
-                link.session.join(task.changelog().anchor(), task.destinations());
+                link.session.prepare(self.writer.expect("it has fenced"), task.destinations());
                 self.state = State::Running(Live::open(link, task), now);
                 self.report.phase = Phase::Running;
             }

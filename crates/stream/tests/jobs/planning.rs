@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_control::{Access, Catalog, Edit, Retention, Settings};
+use tagline_control::{Access, Catalog, Change, Edit, Movable, Retention, Settings};
 use tagline_log::{NodeId, Placement, ShardId, Topology};
 use tagline_stream::{Data, Definition, Job, JobSpec, Sink, Source};
 
@@ -18,7 +18,7 @@ fn join(job: &mut Job) {
 
 fn cluster(shards: u16, streams: &[(&str, u32)]) -> Catalog {
     let shards = (0..=shards).map(|it| (ShardId(it), Placement::new(vec![NodeId(1)]))).collect();
-    let topology = Topology { shards, ..Topology::default() };
+    let topology = Topology { shards, nodes: [(NodeId(1), String::new())].into(), version: 1 };
     let mut catalog = Catalog::founded("test", &topology, Settings::default());
     for &(name, partitions) in streams {
         let (name, partitions) = (name.into(), Some(partitions));
@@ -169,4 +169,61 @@ fn a_release_fits_unless_what_is_stored_would_mean_something_else() {
     for (verdict, reason) in cases {
         assert!(verdict.as_ref().is_err_and(|it| it.contains(reason)), "{verdict:?}");
     }
+}
+
+fn relocate(catalog: &mut Catalog, what: Movable, to: ShardId) {
+    edit(catalog, Edit::Move(what, to));
+    catalog.apply(&Change::MoveEnded(catalog.version, true));
+}
+
+#[test]
+fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outputs_are() {
+    for (partitions, tasks) in [(8, 16), (24, 12), (4, 20), (6, 1)] {
+        let mut catalog = cluster(2, &[("idle", 10)]);
+        let plan = JOIN.plan(&spec(Some(partitions), Some(tasks)), &catalog).unwrap();
+        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        (0..2).for_each(|_| edit(&mut catalog, Edit::AddShard(vec![NodeId(1)])));
+        catalog.rebalancing().into_iter().for_each(|it| relocate(&mut catalog, it.0, it.2));
+        assert_eq!(catalog.rebalancing(), []);
+        assert_eq!(JOIN.plan(&spec(None, None), &catalog).as_ref(), Ok(&plan));
+        let idle = catalog.stream("idle").unwrap().tags().map(|tag| catalog.home(tag).0);
+        let shares = idle.fold([0; 5], |mut shares, shard| {
+            shares[usize::from(shard)] += 1;
+            shares
+        });
+        assert!(shares[1..].iter().all(|share| (2..=3).contains(share)), "{shares:?}");
+
+        edit(&mut catalog, Edit::RemoveJob(plan.name));
+        let plan = JOIN.plan(&spec(None, Some(tasks)), &catalog).unwrap();
+        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan));
+        let job = catalog.job("join").unwrap();
+        for (task, plan) in job.tasks() {
+            assert!(job.partitions(task, Access::Write).all(|it| catalog.home(it) == plan.home));
+        }
+    }
+}
+
+#[test]
+fn an_output_partition_takes_along_every_task_that_writes_it_and_no_other() {
+    let mut catalog = cluster(2, &[]);
+    let plan = JOIN.plan(&spec(Some(2), Some(8)), &catalog).unwrap();
+    edit(&mut catalog, Edit::StartJob { plan, input_retention: None });
+    relocate(&mut catalog, Movable::Partition { stream: "far".into(), partition: 0 }, ShardId(2));
+
+    let job = catalog.job("join").unwrap();
+    let moved = job.tasks().filter(|(it, plan)| catalog.home(job.changelog(it.index)) != plan.home);
+    let names = Vec::from_iter(moved.map(|(_, plan)| plan.name.as_str()));
+    assert_eq!(names, ["stage1-0", "stage1-2", "stage1-4"]);
+}
+
+#[test]
+fn a_plan_that_a_move_has_overtaken_is_refused() {
+    let mut catalog = cluster(3, &[("near", 2)]);
+    let plan = JOIN.plan(&spec(None, None), &catalog).unwrap();
+    let homes = &catalog.stream("near").unwrap().homes;
+    let spare = (1..=3).map(ShardId).find(|it| !homes.contains(it)).unwrap();
+    relocate(&mut catalog, Movable::Partition { stream: "near".into(), partition: 0 }, spare);
+    let verdict = catalog.judge(&Edit::StartJob { plan, input_retention: None });
+    assert!(verdict.unwrap_err().to_string().contains("has just been moved"));
 }

@@ -8,6 +8,7 @@ mod log;
 mod node;
 mod remove;
 mod settings;
+mod shard;
 mod status;
 mod stream;
 mod trial;
@@ -34,6 +35,8 @@ pub enum Command {
     Stream(stream::Args),
     /// Append to and read the raw tagged log
     Log(log::Args),
+    /// Add shards, and move partitions and tasks onto them
+    Shard(shard::Args),
     /// Move everything off a log node or a worker, so that it can be switched off
     Drain(drain::Args),
     /// Forget a log node or a worker that holds nothing and is switched off
@@ -68,6 +71,7 @@ impl Command {
             Self::Job(args) => job::run(args).await,
             Self::Stream(args) => stream::run(args).await,
             Self::Log(args) => log::run(args).await,
+            Self::Shard(args) => shard::run(args).await,
             Self::Drain(args) => drain::run(args).await,
             Self::Remove(args) => remove::run(args).await,
             Self::Wait(args) => wait::run(args).await,

@@ -169,3 +169,24 @@ async fn the_partition_that_keeps_a_window_open_is_named() {
     beat("clicks", 1, 900_000);
     is_named("held back by bids partition 1, at 1970-01-01T00:01:35.000Z").await;
 }
+
+#[tokio::test]
+async fn state_and_explanations_reach_across_a_move() {
+    let job = Job::start("billing --partitions 1 --tasks 2");
+    let before = job.charge("ada", 1).await;
+    for task in ["join-0", "ledger-0"] {
+        job.run(&format!("shard move --job billing --task {task} --to 2")).unwrap();
+    }
+    let after = job.charge("ada", 2).await;
+
+    assert!(position(&before).ends_with(".1") && position(&after).ends_with(".2"));
+    assert_eq!(job.json("log explain charges 0 0"), before);
+    assert_eq!(before["instance"], after["instance"]);
+    assert_eq!(job.totals(&format!(" --at {}", position(&before))), json!({"ada": 10}));
+    assert_eq!(job.totals(""), json!({"ada": 20}));
+
+    job.run("job stop billing").unwrap();
+    job.run("job start billing").unwrap();
+    job.charge("ada", 3).await;
+    assert_eq!(job.totals(""), json!({"ada": 30}));
+}

@@ -8,5 +8,6 @@ mod nodes;
 mod raw_log;
 mod retention;
 mod rig;
+mod shards;
 mod up;
 mod workers;

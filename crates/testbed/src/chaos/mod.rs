@@ -6,6 +6,7 @@
 mod caller;
 mod disk;
 mod faults;
+mod growth;
 mod network;
 mod planned;
 mod schedule;

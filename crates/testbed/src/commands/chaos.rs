@@ -44,6 +44,9 @@ pub struct Chaos {
     /// Restart and drain processes and upgrade the job, amid kills, pauses and partitions
     #[arg(long, conflicts_with = "zombies")]
     planned: bool,
+    /// Also add shards, and move partitions and tasks between shards, a few times a second
+    #[arg(long, conflicts_with = "zombies")]
+    grow: bool,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -104,7 +107,12 @@ impl Chaos {
         let plan = Plan { audits: true, output_retention, ..Plan::new(load) };
         let mut trial = Trial::start(stage.cli().address(), plan)?;
         let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
-        run.play(&schedule);
+        thread::scope(|scope| {
+            if self.grow {
+                scope.spawn(|| run.grow(seed));
+            }
+            run.play(&schedule);
+        });
         let faults = run.faults.into_inner();
         let report = trial.finish();
 
@@ -153,6 +161,11 @@ impl Run<'_> {
         });
         self.or_object(self.stage.wait_for_everything());
         self.or_object(self.tend());
+    }
+
+    fn grow(&self, seed: u64) {
+        let tell = |command: &str| println!("{:7.2} s  {command}", self.trial.now().as_secs_f64());
+        self.or_object(self.stage.grow(seed, || self.trial.is_sending(), tell));
     }
 
     fn follow(&self, track: &[Step]) -> Result<()> {

@@ -30,9 +30,10 @@ pub async fn until_ready(
     loop {
         {
             let (led, mut tails) = (leading.borrow_and_update(), door.tails.view());
+            let catalog = door.host.catalog.borrow();
             for want in wants.iter_mut() {
                 match want.tag {
-                    Ok(tag) if led.contains_key(&tag.anchor()) => {
+                    Ok(tag) if led.contains_key(&catalog.home(tag)) => {
                         want.standing = tails.watch(tag, want.offset, news);
                     }
                     Ok(_) => want.tag = Err(NotLeaderOrFollower),
@@ -68,7 +69,8 @@ pub async fn until_ready(
 /// Asks each shard's leader where the chosen partitions end.
 async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
     let chosen = wants.iter_mut().filter(|want| is_chosen(want));
-    let lots = by_shard(chosen.filter_map(|want| Some((want.tag.ok()?, want))), |(tag, _)| *tag);
+    let lots =
+        by_shard(chosen.filter_map(|want| Some((want.tag.ok()?, want))), |it| door.home(it.0));
     join_all(lots.into_iter().map(|(shard, wants)| confirm_on(door, shard, wants))).await;
 }
 
@@ -76,7 +78,7 @@ async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
     let ends = door.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
     let mut ends = ends.into_iter().flatten();
     for (_, want) in wants {
-        want.confirmed_end = ends.next();
+        want.confirmed_end = ends.next().flatten();
         match want.confirmed_end {
             None => want.tag = Err(NotLeaderOrFollower),
             Some(end) if want.offset > end => want.tag = Err(OffsetOutOfRange),

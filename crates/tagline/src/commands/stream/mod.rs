@@ -3,7 +3,6 @@
 mod read;
 mod write;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,7 +10,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use serde::Serialize;
 use tagline_control::{Admin, Catalog, Edit, Retention, Stream};
-use tagline_log::{Client, Seek, ShardId, Tag, TagInfo};
+use tagline_log::{Client, ShardId, Tag, TagInfo};
 
 use crate::ClusterArg;
 use crate::output::{self, line};
@@ -135,16 +134,6 @@ fn partition_tag(stream: &Stream, partition: u32) -> anyhow::Result<Tag> {
     stream.tag(partition).with_context(|| format!("{} has partitions 0 to {last}", stream.name))
 }
 
-/// The state of some of a stream's partitions, in order.
-async fn survey(client: &Client, tags: impl Iterator<Item = Tag>) -> anyhow::Result<Vec<TagInfo>> {
-    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
-    tags.for_each(|tag| shards.entry(tag.anchor()).or_default().push(tag));
-    let answers = shards.into_iter().map(|(shard, tags)| client.describe(shard, tags));
-    let mut infos = try_join_all(answers).await?.concat();
-    infos.sort_by_key(|info| info.tag.index());
-    Ok(infos)
-}
-
 #[derive(Serialize)]
 struct Summary<'a> {
     name: &'a str,
@@ -198,9 +187,9 @@ struct Extent {
     bytes: u64,
 }
 
-async fn extent(client: &Client, info: TagInfo) -> anyhow::Result<Extent> {
-    let (shard, end) = (info.tag.anchor(), info.end_offset());
-    let first = client.seek(shard, info.tag, Seek::Offset(0)).await?;
+async fn extent(client: &Client, catalog: &Catalog, info: &TagInfo) -> anyhow::Result<Extent> {
+    let (shard, end) = (catalog.home(info.tag), info.end_offset());
+    let first = client.first(info).await?;
     Ok(Extent {
         partition: info.tag.index(),
         shard,
@@ -217,10 +206,11 @@ async fn describe(
     json: bool,
 ) -> anyhow::Result<()> {
     let stream = known(catalog, name)?;
-    let (summary, infos) = (Summary::of(catalog, stream), survey(client, stream.tags()).await?);
+    let (summary, infos) =
+        (Summary::of(catalog, stream), client.survey(&Vec::from_iter(stream.tags())).await?);
     let mut extents = Vec::new();
     for some in infos.chunks(256) {
-        extents.extend(try_join_all(some.iter().map(|it| extent(client, it.clone()))).await?);
+        extents.extend(try_join_all(some.iter().map(|it| extent(client, catalog, it))).await?);
     }
     if json {
         let mut described = serde_json::to_value(summary)?;

@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 use anyhow::bail;
 use tagline_batch::{Batch, Record, Unpacker};
 use tagline_control::Stream;
-use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, Stamp, Start, TagInfo};
+use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, ShardId, Stamp, Start, Tag, TagInfo};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,10 +35,10 @@ pub async fn run(client: &Client, stream: &Stream, args: Args, json: bool) -> an
         Some(partition) => vec![super::partition_tag(stream, partition)?],
         None => stream.tags().collect(),
     };
-    let infos = super::survey(client, tags.iter().copied()).await?;
+    let infos = client.survey(&tags).await?;
     let mut spec = ReadSpec::new(tags);
     if args.new {
-        spec.from = Start::After(after_all(&infos));
+        spec.from = Start::After(after_all(client, &spec.tags).await?);
     } else if let Some(offset) = args.offset {
         spec.from = Start::After(before_offset(client, &infos[0], offset).await?);
     }
@@ -73,12 +73,12 @@ fn last_stamp(info: &TagInfo) -> Stamp {
     info.last.unwrap_or_default().stamp.max(info.trimmed)
 }
 
-fn after_all(infos: &[TagInfo]) -> Cursor {
+async fn after_all(client: &Client, tags: &[Tag]) -> anyhow::Result<Cursor> {
     let mut cursor = Cursor::default();
-    for info in infos {
-        cursor.advance(Position { stamp: last_stamp(info), shard: info.tag.anchor() });
+    for (shard, info) in client.trace(tags).await?.into_iter().flatten() {
+        cursor.advance(Position { stamp: last_stamp(&info), shard });
     }
-    cursor
+    Ok(cursor)
 }
 
 async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::Result<Cursor> {
@@ -88,7 +88,7 @@ async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::
         None if offset == end => last_stamp(info),
         _ => bail!("offset {offset} is out of range; `tagline stream describe` shows what is kept"),
     };
-    Ok(Cursor::after(Position { stamp, shard }))
+    Ok(Cursor::after(Position { stamp, shard: ShardId::MAX }))
 }
 
 fn print(out: &mut impl Write, record: &Record, separator: Option<char>) -> io::Result<()> {

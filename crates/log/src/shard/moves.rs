@@ -1,0 +1,172 @@
+//! Writers and local tags that change shards, keeping their names.
+//!
+//! A [`Move`] is three commands. The new home *expects* them, and from then on has their users
+//! wait. The old home *seals* them, and from then on says where they went. The new home *adopts*
+//! what the seal returned, and carries on above it. Each can be repeated at any later time without
+//! effect, so whoever finds a move unfinished simply starts it again.
+
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::serials::MovedSerials;
+use super::tags::MovedTag;
+use super::writers::Writer;
+use super::{Effect, ShardState};
+use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
+
+/// No honest count comes near this, and a dishonest one must not overflow.
+pub(super) const MAX_COUNT: u64 = 1 << 60;
+
+/// All that a shard knew of the writers and tags that it has sealed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    from: ShardId,
+    /// Above all that the writers saved and the tags got there.
+    pub(crate) stamp: Stamp,
+    pub(crate) logged_ms: u64,
+    writers: Vec<(WriterId, Writer)>,
+    tags: Vec<(Tag, MovedTag)>,
+    serials: MovedSerials,
+}
+
+impl Handover {
+    /// How many writers, tags, holds and sources it carries.
+    pub(crate) fn len(&self) -> usize {
+        let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
+        self.writers.len() + tags + self.serials.len()
+    }
+
+    /// Whether a shard could have made it.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.writers.iter().all(|(_, writer)| writer.is_sound())
+            && self.tags.iter().all(|(_, tag)| tag.is_sound(self.stamp))
+    }
+}
+
+/// The writers, or the tags, that have come to a shard or left it. None comes twice.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Register<K: Eq + Hash>(FxHashMap<K, Stay>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Stay {
+    pub from: Option<ShardId>,
+    is_awaited: bool,
+    /// Where it went, and the stamp of the seal.
+    pub left: Option<(ShardId, Stamp)>,
+}
+
+impl Stay {
+    /// Whether it is here now.
+    pub fn check(self) -> Result<(), Refusal> {
+        match self.left {
+            Some((to, _)) => Err(Refusal::Moved(to)),
+            None if self.is_awaited => Err(Refusal::Busy),
+            None => Ok(()),
+        }
+    }
+
+    fn may_leave_for(self, shard: ShardId) -> bool {
+        !self.is_awaited && self.left.is_none_or(|(to, _)| to == shard)
+    }
+}
+
+impl<K: Eq + Hash> Default for Register<K> {
+    fn default() -> Self {
+        Self(FxHashMap::default())
+    }
+}
+
+impl<K: Eq + Hash> Register<K> {
+    #[inline]
+    pub fn get(&self, key: K) -> Option<Stay> {
+        self.0.get(&key).copied()
+    }
+
+    fn expect(&mut self, key: K, from: ShardId) {
+        self.0.entry(key).or_insert(Stay { from: Some(from), is_awaited: true, left: None });
+    }
+
+    /// True the first time.
+    fn leave(&mut self, key: K, to: ShardId, stamp: Stamp) -> bool {
+        let left = &mut self.0.entry(key).or_default().left;
+        left.get_or_insert((to, stamp)).1 == stamp
+    }
+
+    /// True the first time.
+    fn arrive(&mut self, key: K, from: ShardId) -> bool {
+        let stay = self.0.get_mut(&key).filter(|stay| stay.from == Some(from));
+        stay.is_some_and(|stay| std::mem::take(&mut stay.is_awaited))
+    }
+}
+
+impl ShardState {
+    pub(super) fn expect(&mut self, Move { from, to, writers, tags }: Move) -> Result<(), Refusal> {
+        let is_welcome =
+            |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
+        let is_possible = to == self.shard
+            && from != to
+            && writers
+                .iter()
+                .all(|&it| is_welcome(self.writers.stays.get(it), !self.writers.has(it)))
+            && tags.iter().all(|&it| {
+                is_welcome(self.tags.stays.get(it), !it.is_shared() && it.anchor() != to)
+            });
+        is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
+        // A repeat may come after the seal, when it is too late to refuse.
+        let mut new = tags.iter().filter(|&&tag| self.tags.stays.get(tag).is_none());
+        new.try_for_each(|&tag| self.tags.check_room(tag))?;
+        writers.into_iter().for_each(|writer| self.writers.stays.expect(writer, from));
+        tags.into_iter().for_each(|tag| self.tags.stays.expect(tag, from));
+        Ok(())
+    }
+
+    pub(super) fn seal<'a>(
+        &mut self,
+        Move { from, to, writers, mut tags }: Move,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Result<Handover, Refusal> {
+        let may_leave =
+            |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
+        let is_possible = from == self.shard
+            && from != to
+            && writers.iter().all(|&it| may_leave(self.writers.stays.get(it), true))
+            && tags.iter().all(|&it| {
+                may_leave(self.tags.stays.get(it), !it.is_shared() && it.anchor() == from)
+            });
+        is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
+
+        let stamp = self.next_stamp();
+        tags.sort_unstable();
+        tags.dedup();
+        for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
+            effects(Effect::Moved(Moved { tag, to, stamp }));
+        }
+        writers.iter().for_each(|&writer| _ = self.writers.stays.leave(writer, to, stamp));
+        let position = Position { stamp, shard: from };
+        Ok(Handover {
+            from,
+            stamp,
+            logged_ms: self.logged_ms,
+            writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
+            serials: self.serials.pack(&tags),
+            tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
+        })
+    }
+
+    pub(super) fn adopt(&mut self, handover: Handover) {
+        let Handover { from, stamp, logged_ms, mut writers, mut tags, serials } = handover;
+        writers.retain(|&(writer, _)| self.writers.stays.arrive(writer, from));
+        tags.retain(|&(tag, _)| self.tags.stays.arrive(tag, from));
+        if writers.is_empty() && tags.is_empty() {
+            return;
+        }
+        self.last_stamp = self.last_stamp.max(stamp);
+        self.logged_ms = self.logged_ms.max(logged_ms);
+        self.barrier = self.next_stamp();
+        self.serials.unpack(serials, |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok());
+        writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
+        tags.into_iter().for_each(|(tag, moved)| self.tags.unpack(tag, moved, self.barrier));
+    }
+}

@@ -1,0 +1,213 @@
+//! The rules for moving a writer or a partition to another shard, each played out on the raw log.
+
+use tagline_log::{
+    Answer, Command, Failure, HolderId, Move, Order, Placement, Position, ReadError, ReadSpec,
+    Refusal, Serial, ShardId, Stamp, Tag, WriterId, WriterSpec,
+};
+use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+
+/// Nodes 2 and 3 lead these.
+const SECOND: ShardId = ShardId(1);
+const THIRD: ShardId = ShardId(2);
+const CLERK: WriterId = WriterId(7);
+const SHUFFLE: Tag = Tag::shared(THIRD, 101, 0);
+
+fn three_shards() -> Stage {
+    Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None)
+}
+
+impl Stage {
+    fn clerk(&mut self, claim: u64) -> Writer {
+        self.open(WriterSpec { id: CLERK, home: HOME, claim, reserved: false })
+    }
+
+    /// Moves the clerk and its orders.
+    fn try_move(&mut self, from: ShardId, to: ShardId) -> Result<Answer, Failure> {
+        let what = Move { from, to, writers: vec![CLERK], tags: vec![ORDERS] };
+        let porter = self.launch(|topology, seed| Porter::new(topology, seed, what));
+        self.wait_for("the move", |it| it.client(porter).outcome.is_some());
+        self.client(porter).outcome.take().unwrap()
+    }
+
+    fn relocate(&mut self, from: ShardId, to: ShardId) {
+        assert_eq!(self.try_move(from, to), Ok(Answer::Done));
+    }
+
+    fn command(&mut self, shard: ShardId, command: Command) {
+        let user = self.user();
+        self.client(user).call(shard, command);
+        self.wait_for("an answer", |it| it.client(user).is_settled());
+    }
+
+    #[track_caller]
+    fn expect_to_read(&mut self, read: ReadId, records: &[Position]) {
+        self.wait_for("the records", |it| it.seen(read).len() >= records.len());
+        self.run_for(ms(100));
+        assert_eq!(self.seen(read), records);
+    }
+}
+
+#[test]
+fn a_reader_that_runs_ahead_takes_nothing_from_a_new_home_before_it_has_drained_the_old() {
+    for tag in [SHUFFLE, ORDERS] {
+        let mut stage = three_shards();
+        let (clerk, reader) = (stage.clerk(1), stage.user());
+        let tags = [tag, Tag::local(SECOND, 102, 0)];
+        let read =
+            stage.client(reader).read(ReadSpec { order: Order::Ahead, ..ReadSpec::new(tags) });
+        let first = stage.save(clerk, tag);
+        stage.expect_to_read(read, &[first]);
+
+        stage.cut(NODES[0], reader);
+        let before = stage.save(clerk, tag);
+        stage.relocate(HOME, SECOND);
+        let after = stage.save(clerk, tag);
+        assert_eq!([before.shard, after.shard], [HOME, SECOND]);
+        stage.run_for(ms(1000));
+        assert_eq!(stage.seen(read), [first]);
+
+        stage.heal();
+        stage.expect_to_read(read, &[first, before, after]);
+
+        // From then on it runs ahead again.
+        stage.cut(NODES[0], reader);
+        let later = stage.save(clerk, tag);
+        stage.expect_to_read(read, &[first, before, after, later]);
+    }
+}
+
+#[test]
+fn a_shard_that_a_partition_has_left_no_longer_holds_its_ordered_readers_back() {
+    let mut stage = three_shards();
+    let (clerk, reader) = (stage.clerk(1), stage.user());
+    let read = stage.client(reader).read(ReadSpec::new([ORDERS]));
+    let mut records = vec![stage.save(clerk, ORDERS)];
+    for (from, to, old_leader) in [(HOME, SECOND, NODES[0]), (SECOND, THIRD, NODES[1])] {
+        stage.relocate(from, to);
+        records.push(stage.save(clerk, ORDERS));
+        stage.expect_to_read(read, &records);
+        stage.cut(old_leader, reader);
+        records.push(stage.save(clerk, ORDERS));
+        stage.expect_to_read(read, &records);
+    }
+    let offsets = Vec::from_iter(stage.history.borrow()[read].slices().map(|it| it.mark.offset));
+    assert_eq!(offsets, [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_new_shard_writes_above_every_frontier_that_readers_have_relied_on() {
+    let mut stage = three_shards();
+    let (clerk, read) = (stage.clerk(1), stage.read(ReadSpec::new([ORDERS])));
+    let far = stage.save(clerk, ORDERS).stamp.plus(3_600_000_000_000);
+    stage.command(HOME, Command::Advance(far));
+    stage.save(clerk, ORDERS);
+    stage.wait_for("the reader to pass the stamps", |it| it.frontier(read) > far);
+    let passed = stage.frontier(read);
+
+    let (mut topology, new) = (stage.topology().clone(), ShardId(3));
+    topology.shards.insert(new, Placement::new(NODES[..3].to_vec()));
+    stage.announce(topology);
+    stage.relocate(HOME, new);
+    // A producer, unlike the clerk, has seen no stamps.
+    let producer = stage.user();
+    stage.client(producer).publish(&[((ORDERS, 1, 20), None)]);
+    stage.wait_for("the reader to find the new shard", |it| it.seen(read).len() == 3);
+    let newest = stage.seen(read)[2];
+    assert!(newest.shard == new && newest.stamp > passed);
+}
+
+#[test]
+fn the_seal_carries_the_fence_so_zombies_and_old_claims_stay_refused() {
+    let mut stage = three_shards();
+    let (zombie, successor) = (stage.clerk(1), stage.clerk(3));
+    let last = stage.save(successor, ORDERS);
+    stage.relocate(HOME, SECOND);
+
+    let record = stage.append(zombie, ORDERS);
+    assert_eq!(stage.outcome(record), Fate::Refused);
+    let (latecomer, heir) = (stage.clerk(2), stage.clerk(4));
+    assert_eq!(stage.history.borrow()[latecomer.instance].ended, Some(Refusal::Replaced));
+    let fence = stage.history.borrow()[heir.instance].fence.unwrap();
+    assert_eq!((fence.instance, fence.last, fence.position.shard), (3, Some(last), SECOND));
+    let record = stage.append(successor, ORDERS);
+    assert_eq!(stage.outcome(record), Fate::Refused);
+}
+
+#[test]
+fn a_record_whose_answer_was_lost_before_a_move_is_not_stored_again_after_it() {
+    let mut stage = three_shards();
+    let (clerk, read) = (stage.clerk(1), stage.read(ReadSpec::new([ORDERS])));
+    stage.cut(NODES[0], clerk.user);
+    let record = stage.append(clerk, ORDERS);
+    stage.wait_for("the record to be stored", |it| it.seen(read).len() == 1);
+    stage.relocate(HOME, SECOND);
+    stage.run_for(ms(1000));
+
+    stage.heal();
+    let next = stage.save(clerk, ORDERS);
+    let Fate::Saved(first) = stage.fate(record) else { panic!("it was saved") };
+    stage.expect_to_read(read, &[first, next]);
+}
+
+#[test]
+fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
+    let mut stage = three_shards();
+    let producer = stage.user();
+    let offset_of = |stage: &mut Stage, first| {
+        let serial = Some(Serial { source: 1, epoch: 0, first });
+        let record = stage.client(producer).publish(&[((ORDERS, 10, 200), serial)])[0];
+        let Fate::Published(at) = stage.outcome(record) else { panic!("it was not stored") };
+        at.offset
+    };
+    assert_eq!([0, 10].map(|first| offset_of(&mut stage, first)), [0, 10]);
+    stage.relocate(HOME, SECOND);
+    assert_eq!([10, 20, 20].map(|first| offset_of(&mut stage, first)), [10, 20, 20]);
+    stage.relocate(SECOND, THIRD);
+    assert_eq!([0, 20, 30].map(|first| offset_of(&mut stage, first)), [0, 20, 30]);
+}
+
+#[test]
+fn an_old_move_that_is_repeated_changes_nothing_and_a_return_is_refused() {
+    let mut stage = three_shards();
+    let (clerk, read) = (stage.clerk(1), stage.read(ReadSpec::new([ORDERS])));
+    let mut records = vec![stage.save(clerk, ORDERS)];
+    for (from, to) in [(HOME, SECOND), (HOME, SECOND), (SECOND, THIRD), (HOME, SECOND)] {
+        stage.relocate(from, to);
+        records.push(stage.save(clerk, ORDERS));
+    }
+    for (from, to) in [(THIRD, HOME), (THIRD, SECOND), (HOME, THIRD)] {
+        assert_eq!(stage.try_move(from, to), Err(Refusal::Unmovable.into()));
+        records.push(stage.save(clerk, ORDERS));
+    }
+    assert_eq!(records.last().unwrap().shard, THIRD);
+    stage.expect_to_read(read, &records);
+}
+
+#[test]
+fn a_hold_goes_along_and_no_read_skips_the_gap_that_a_trim_of_the_new_home_leaves() {
+    let mut stage = three_shards();
+    let (clerk, slow) = (stage.clerk(1), stage.user());
+    let first = stage.save(clerk, ORDERS);
+    let overtaken = stage.client(slow).read(ReadSpec::new([ORDERS]));
+    stage.expect_to_read(overtaken, &[first]);
+    stage.cut(slow, NODES[1]);
+    stage.command(HOME, Command::Hold(vec![(HolderId(1), ORDERS, Stamp::ZERO)]));
+    stage.relocate(HOME, SECOND);
+    let [second, third] = [(); 2].map(|()| stage.save(clerk, ORDERS));
+
+    stage.command(SECOND, Command::Trim(vec![(ORDERS, second.stamp)]));
+    let held = stage.read(ReadSpec::new([ORDERS]));
+    stage.expect_to_read(held, &[first, second, third]);
+
+    // The old home still has the first record, and the second is gone.
+    stage.command(SECOND, Command::Release(vec![(HolderId(1), ORDERS)]));
+    stage.command(SECOND, Command::Trim(vec![(ORDERS, second.stamp)]));
+    let late = stage.read(ReadSpec::new([ORDERS]));
+    stage.expect_to_read(late, &[third]);
+    stage.heal();
+    stage.wait_for("the read to fail", |it| it.history.borrow()[overtaken].failure.is_some());
+    assert_eq!(stage.history.borrow()[overtaken].failure, Some(ReadError::Trimmed(ORDERS)));
+    assert_eq!(stage.seen(overtaken), [first]);
+}
