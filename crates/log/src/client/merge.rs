@@ -65,7 +65,8 @@ pub enum Start {
 pub enum Source {
     /// The first to know of a commit.
     Leader,
-    /// Some tens of milliseconds behind and rate-limited, but out of the leader's way.
+    /// Some tens of milliseconds behind and rate-limited, but out of the leader's way, and on a
+    /// connection apart from the session's other traffic.
     Follower,
 }
 

@@ -123,6 +123,11 @@ impl Session {
     /// Takes in a message from `node`.
     pub fn handle_response(&mut self, node: NodeId, response: Response) {
         self.router.heard(node, matches!(response, Response::Pong));
+        self.dispatch(node, response);
+    }
+
+    /// The same, without taking it for a sign of life.
+    pub(crate) fn dispatch(&mut self, node: NodeId, response: Response) {
         match response {
             Response::Pong => {}
             Response::Deliver(id, delivery) => {

@@ -13,9 +13,10 @@ use super::driver::Arrival;
 use super::frame::MAGIC;
 use super::guard::{ADMISSION_TIME, Guard};
 use super::link::{Greeting, Hello, Input, Stream};
+use super::socket::tune;
 use super::strangers::{Stranger, Strangers};
 use super::{Foreign, Pass, Screened, Socket};
-use crate::protocol::Request;
+use crate::protocol::{Request, Response};
 use crate::store::Identity;
 use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
 
@@ -71,7 +72,7 @@ impl Door {
         from: SocketAddr,
         stranger: Stranger,
     ) -> Result<(), WireError> {
-        socket.set_nodelay(true)?;
+        tune(&socket)?;
         let mut first = [0];
         let patience = if self.guard.is_some() { ADMISSION_TIME } else { SILENCE_TIME };
         let peeked = tokio::time::timeout(patience, socket.peek(&mut first)).await;
@@ -134,6 +135,10 @@ impl Door {
         mut input: Input,
         pass: Option<Pass>,
     ) -> WireError {
+        let arrivals = self.arrivals.clone();
+        input.on_progress(move || {
+            drop(arrivals.try_send(Arrival::OwnerResponse(connection, Response::Pong)));
+        });
         if let Some(Pass { screen, revoked }) = pass {
             return tokio::select! {
                 biased;

@@ -50,11 +50,13 @@ pub(super) enum Arrival {
     /// A greeted client, where it comes from, and its pass if it is a visitor.
     Client(Stream, String, Option<Pass>),
     Requests(ConnectionId, Vec<Request>),
-    /// What the node's owner says to a client.
+    /// What the door or the node's owner says to a client.
     OwnerResponse(ConnectionId, Response),
     Disconnected(ConnectionId),
     Peer(NodeId, Route, Stream),
     Envelopes(NodeId, Vec<Envelope>),
+    /// A peer's frame is slow to arrive, but is arriving.
+    Trickle(NodeId, Route),
     PeerLost(NodeId),
 }
 
@@ -181,6 +183,10 @@ impl Driver {
                 envelopes
                     .into_iter()
                     .for_each(|envelope| self.node.handle_envelope(peer, envelope));
+            }
+            Arrival::Trickle(peer, route) => {
+                self.peers.heard(peer);
+                self.node.handle_trickle(peer, route);
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
         }

@@ -9,7 +9,7 @@
 //! share, and treats anything unexpected as the end of the connection.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
@@ -29,8 +29,10 @@ const FULL_BYTES: usize = 128 << 10;
 const MAX_MESSAGES: usize = 4096;
 /// Frames up to this size need no share of the budget.
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
-/// How long a frame that holds a share of the budget may take to arrive.
+/// A frame that holds a share of the budget has this long for each [`SMALL_BYTES`] of it.
 const LARGE_FRAME_TIME: Duration = Duration::from_secs(30);
+/// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is longer.
+const PROGRESS_TIME: Duration = Duration::from_millis(50);
 
 /// Why a connection was closed.
 #[derive(Debug, thiserror::Error)]
@@ -145,19 +147,26 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 pub(super) struct Decoder<R> {
     stream: R,
     buffer: BytesMut,
+    on_progress: Box<dyn FnMut() + Send>,
 }
 
 impl<R: AsyncRead + Unpin> Decoder<R> {
     pub fn new(stream: R) -> Self {
-        Self { stream, buffer: BytesMut::new() }
+        Self { stream, buffer: BytesMut::new(), on_progress: Box::new(|| {}) }
+    }
+
+    /// Has `report` called now and then while a frame trickles in. Pings and heartbeats wait behind
+    /// that frame, so without this a slow link would be taken for a dead one, again and again.
+    pub fn on_progress(&mut self, report: impl FnMut() + Send + 'static) {
+        self.on_progress = Box::new(report);
     }
 
     pub async fn preamble(&mut self) -> Result<(), WireError> {
-        self.fill(MAGIC.len()).await?;
+        self.fill(MAGIC.len(), &mut None).await?;
         if self.buffer.split_to(MAGIC.len()) != MAGIC[..] {
             return Err(WireError::Magic);
         }
-        self.fill(4).await?;
+        self.fill(4, &mut None).await?;
         match self.buffer.get_u32_le() {
             VERSION => Ok(()),
             other => Err(WireError::Version(other)),
@@ -170,7 +179,8 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         max_bytes: usize,
         budget: Option<&Semaphore>,
     ) -> Result<Vec<M>, WireError> {
-        self.fill(HEADER_BYTES).await?;
+        self.fill(HEADER_BYTES, &mut None).await?;
+        let mut reported = None;
         let (len, crc) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
         if len > max_bytes {
             return Err(WireError::TooLarge(len));
@@ -178,10 +188,13 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         match budget.filter(|_| len > SMALL_BYTES) {
             Some(budget) => {
                 let _share = budget.acquire_many(len as u32).await.expect("never closed");
-                let filled = tokio::time::timeout(LARGE_FRAME_TIME, self.fill(len)).await;
-                filled.map_err(|_| WireError::Stalled)??;
+                while self.buffer.len() < len {
+                    let part = self.fill(len.min(self.buffer.len() + SMALL_BYTES), &mut reported);
+                    let filled = tokio::time::timeout(LARGE_FRAME_TIME, part).await;
+                    filled.map_err(|_| WireError::Stalled)??;
+                }
             }
-            None => self.fill(len).await?,
+            None => self.fill(len, &mut reported).await?,
         }
         let messages = decode(&self.buffer[..len], crc);
         self.buffer.advance(len);
@@ -191,8 +204,14 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         messages.inspect(|it| RECEIVED.count_frame(it.len(), HEADER_BYTES + len))
     }
 
-    async fn fill(&mut self, len: usize) -> io::Result<()> {
+    /// `reported` is when the wait for this frame began, or when word of it was last given.
+    async fn fill(&mut self, len: usize, reported: &mut Option<Instant>) -> io::Result<()> {
         while self.buffer.len() < len {
+            let now = Instant::now();
+            if now >= *reported.get_or_insert(now) + PROGRESS_TIME {
+                *reported = Some(now);
+                (self.on_progress)();
+            }
             let missing = len - self.buffer.len();
             self.buffer.reserve(missing.min(self.buffer.len().max(SMALL_BYTES)) + (16 << 10));
             if self.stream.read_buf(&mut self.buffer).await? == 0 {

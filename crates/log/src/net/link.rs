@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::frame::{Decoder, Encoder, WireError, preamble};
-use super::socket::{Layers, Socket};
+use super::socket::{Layers, Socket, tune};
 use super::traffic::CONNECTIONS;
 use crate::{Credentials, NodeId, Route, Topology};
 
@@ -99,7 +99,7 @@ impl Stream {
     ) -> Result<(Self, Greeting), ConnectError> {
         let dial = async {
             let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            tune(&socket)?;
             let mut stream = match credentials.secure(socket) {
                 Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
                 Err(socket) => Self::tcp(socket),

@@ -128,6 +128,8 @@ async fn converse(
         Route::Live => MAX_NODE_FRAME_BYTES,
         Route::Bulk => MAX_BULK_FRAME_BYTES,
     };
+    let reporter = arrivals.clone();
+    input.on_progress(move || drop(reporter.try_send(Arrival::Trickle(peer, route))));
     let listen = async {
         loop {
             match input.frame(max_bytes, None).await {

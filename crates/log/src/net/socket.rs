@@ -3,12 +3,28 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 
 use super::Membership;
+
+/// A connection is probed after this much silence, and then this often.
+const PROBE_TIME: Duration = Duration::from_secs(10);
+const PROBES: u32 = 3;
+
+/// Sends without delay, and notices a machine that has vanished. Otherwise a connection on which
+/// nothing is owed would be kept for ever, with its subscriptions and its seat.
+pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    sockopt::set_tcp_keepidle(socket, PROBE_TIME)?;
+    sockopt::set_tcp_keepintvl(socket, PROBE_TIME)?;
+    sockopt::set_tcp_keepcnt(socket, PROBES)?;
+    Ok(sockopt::set_socket_keepalive(socket, true)?)
+}
 
 /// A connection that reads and writes plain text, whatever is on the wire. Flush it after writing.
 pub struct Socket(pub(super) Layers);

@@ -1,24 +1,29 @@
 //! Sockets and a timer for a [`Session`].
+//!
+//! Reads from followers have a connection of their own to each node, so that a replay is never in
+//! front of an append's answer or a live slice. The session sees the two as one, and both end together.
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
 use super::link::{Backlog, ConnectError, Greeting, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use super::metronome::Metronome;
-use crate::protocol::{Request, Response};
-use crate::{Contact, Credentials, NodeId, Session, Topology, Transmit, WireError};
+use crate::protocol::{Request, RequestId, Response};
+use crate::{Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError};
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
 const INBOX_FRAMES: usize = 256;
+/// A connection for replays is closed when it has had none for so many ticks.
+const UNUSED_TICKS: u32 = 100;
 
-/// Carries one [`Session`]'s messages, over one connection to each node that it uses.
+/// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
     cluster: String,
     pub(super) credentials: Credentials,
     shortcut: Option<Shortcut>,
-    /// Each link with its serial number, which tells its news from that of an earlier link.
-    links: BTreeMap<NodeId, (u64, Link)>,
+    lines: BTreeMap<(NodeId, Route), Line>,
     last_serial: u64,
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
     metronome: Metronome,
@@ -31,9 +36,24 @@ pub(super) struct Shortcut {
     pub door: mpsc::UnboundedSender<Stream>,
 }
 
-struct News {
-    node: NodeId,
+struct Line {
+    link: Link,
+    /// Tells its news from that of an earlier line.
     serial: u64,
+    /// The subscriptions that it carries, if its route is [`Route::Bulk`].
+    replays: FxHashSet<RequestId>,
+    unused_ticks: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Origin {
+    node: NodeId,
+    route: Route,
+    serial: u64,
+}
+
+struct News {
+    origin: Origin,
     /// None when the connection has ended.
     responses: Option<Vec<Response>>,
 }
@@ -50,12 +70,12 @@ impl Transport {
 
     /// For an unsecured cluster whose name and shape are known already. Needs a tokio runtime.
     pub fn new(cluster: String, topology: Topology) -> (Self, Session) {
-        let (links, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
+        let (lines, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
         let transport = Self {
             cluster,
             credentials: Credentials::default(),
             shortcut: None,
-            links,
+            lines,
             last_serial: 0,
             inbox,
             metronome: Metronome::new(),
@@ -90,6 +110,7 @@ impl Transport {
             ticks = self.metronome.beat() => {
                 self.take_news(session);
                 (0..ticks).for_each(|_| session.handle_tick());
+                self.close_unused(ticks);
             }
             Some(news) = self.inbox.1.recv() => self.pass_on(news, session),
             () = tokio::task::yield_now(), if session.has_events() => {}
@@ -113,45 +134,85 @@ impl Transport {
         }
     }
 
-    fn pass_on(&mut self, News { node, serial, responses }: News, session: &mut Session) {
-        if self.links.get(&node).is_none_or(|(current, _)| *current != serial) {
+    fn pass_on(&mut self, News { origin, responses }: News, session: &mut Session) {
+        let Origin { node, route, serial } = origin;
+        let Some(line) = self.lines.get_mut(&(node, route)).filter(|it| it.serial == serial) else {
             return;
+        };
+        let Some(responses) = responses else {
+            self.hang_up(node);
+            return session.handle_disconnect(node);
+        };
+        if !matches!(responses[..], [Response::Pong]) {
+            self.metronome.note_traffic();
         }
-        match responses {
-            Some(all) => {
-                if !matches!(all[..], [Response::Pong]) {
-                    self.metronome.note_traffic();
-                }
-                all.into_iter().for_each(|response| session.handle_response(node, response));
+        for response in responses {
+            if route == Route::Live {
+                session.handle_response(node, response);
+                continue;
             }
-            None => {
-                self.links.remove(&node);
-                session.handle_disconnect(node);
+            if let Response::Ended(id, _) = &response {
+                line.replays.remove(id);
             }
+            // It says nothing of whether the live connection still works.
+            session.dispatch(node, response);
         }
+    }
+
+    fn hang_up(&mut self, node: NodeId) {
+        self.lines.retain(|&(to, _), _| to != node);
+    }
+
+    fn close_unused(&mut self, ticks: u32) {
+        self.lines.retain(|&(_, route), line| {
+            let is_unused = route == Route::Bulk && line.replays.is_empty();
+            line.unused_ticks = if is_unused { line.unused_ticks + ticks } else { 0 };
+            line.unused_ticks < UNUSED_TICKS
+        });
     }
 
     fn flush(&mut self, session: &mut Session) {
         while let Some(transmit) = session.poll_transmit() {
             match transmit {
-                Transmit::HangUp(node) => drop(self.links.remove(&node)),
-                Transmit::Send(node, request) => {
-                    if !matches!(request, Request::Ping) {
-                        self.metronome.note_traffic();
-                    }
-                    if !self.links.contains_key(&node) {
-                        self.open(node, session.topology().nodes.get(&node).cloned());
-                    }
-                    self.links.get_mut(&node).expect("just opened").1.push(&request);
-                }
+                Transmit::HangUp(node) => self.hang_up(node),
+                Transmit::Send(node, request) => self.send(node, &request, session.topology()),
             }
         }
-        self.links.values_mut().for_each(|(_, link)| link.flush());
+        self.lines.values_mut().for_each(|line| line.link.flush());
     }
 
-    fn open(&mut self, node: NodeId, address: Option<String>) {
+    fn send(&mut self, node: NodeId, request: &Request, topology: &Topology) {
+        if !matches!(request, Request::Ping) {
+            self.metronome.note_traffic();
+        }
+        let route = self.route_of(node, request);
+        if !self.lines.contains_key(&(node, route)) {
+            self.open(node, route, topology.nodes.get(&node).cloned());
+        }
+        let line = self.lines.get_mut(&(node, route)).expect("just opened");
+        line.link.push(request);
+        match (route, request) {
+            (Route::Bulk, Request::Subscribe(id, _)) => line.replays.insert(*id),
+            (Route::Bulk, Request::Unsubscribe(id)) => line.replays.remove(id),
+            _ => false,
+        };
+    }
+
+    fn route_of(&self, node: NodeId, request: &Request) -> Route {
+        let is_replay = match request {
+            Request::Subscribe(_, wish) => !wish.leader_only,
+            Request::Credit(id, _) | Request::Nudge(id, _) | Request::Unsubscribe(id) => {
+                self.lines.get(&(node, Route::Bulk)).is_some_and(|line| line.replays.contains(id))
+            }
+            _ => false,
+        };
+        if is_replay { Route::Bulk } else { Route::Live }
+    }
+
+    fn open(&mut self, node: NodeId, route: Route, address: Option<String>) {
         self.last_serial += 1;
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
+        let origin = Origin { node, route, serial };
         let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
         let credentials = self.credentials.clone();
         let shortcut = self.shortcut.clone().filter(|shortcut| shortcut.node == node);
@@ -171,26 +232,30 @@ impl Transport {
                 (None, None) => None,
             };
             if let Some(stream) = stream {
-                let error = carry(stream, backlog, node, serial, &inbox).await;
+                let error = carry(stream, backlog, origin, &inbox).await;
                 tracing::debug!(%node, %error, "connection lost");
             }
-            drop(inbox.send(News { node, serial, responses: None }).await);
+            drop(inbox.send(News { origin, responses: None }).await);
         });
-        self.links.insert(node, (serial, link));
+        let line = Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0 };
+        self.lines.insert((node, route), line);
     }
 }
 
 async fn carry(
     Stream { mut input, output }: Stream,
     backlog: Backlog,
-    node: NodeId,
-    serial: u64,
+    origin: Origin,
     inbox: &mpsc::Sender<News>,
 ) -> WireError {
+    let reporter = inbox.clone();
+    input.on_progress(move || {
+        drop(reporter.try_send(News { origin, responses: Some(vec![Response::Pong]) }));
+    });
     let receive = async {
         loop {
             match input.frame(MAX_NODE_FRAME_BYTES, None).await {
-                Ok(all) => drop(inbox.send(News { node, serial, responses: Some(all) }).await),
+                Ok(all) => drop(inbox.send(News { origin, responses: Some(all) }).await),
                 Err(error) => return error,
             }
         }

@@ -65,6 +65,17 @@ impl Node {
         }
     }
 
+    /// Notes that a long message from a peer is slowly arriving, with its others stuck behind it.
+    /// Only a hint, which puts off an election or a second request.
+    pub fn handle_trickle(&mut self, peer: NodeId, route: Route) {
+        for replica in self.replicas.values_mut() {
+            match route {
+                Route::Live => replica.handle_trickle(peer, &mut self.context),
+                Route::Bulk => replica.await_copy(),
+            }
+        }
+    }
+
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         for replica in self.replicas.values_mut() {

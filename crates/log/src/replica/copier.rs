@@ -99,6 +99,13 @@ impl Replica {
         self.copier.wants.push_back(want);
     }
 
+    /// Something long is arriving, which may be the page that was asked for.
+    pub fn await_copy(&mut self) {
+        if self.copier.request.is_some() {
+            self.copier.wait_ticks = self.copier.wait_ticks.max(PATIENCE_TICKS);
+        }
+    }
+
     pub(super) fn handle_snapshot(
         &mut self,
         leader: NodeId,

@@ -51,6 +51,10 @@ impl Replica {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
             // terms that a returning replica must sit out.
             self.rise_to(message.term - 1);
+            // A leader that stands for election has stepped down, whatever else still trickles in.
+            if message.from == self.raft.raft.leader_id && message.term > self.raft.raft.term {
+                self.raft.raft.leader_id = raft::INVALID_ID;
+            }
             if message.term <= self.standing.abstain_through && self.leader().is_none() {
                 return self.turn_away(&message);
             }
@@ -146,6 +150,22 @@ impl Replica {
             self.raft.raft.leader_id = raft::INVALID_ID;
             self.raft.raft.election_elapsed =
                 self.election_ticks.saturating_sub(1 + turn * TURN_TICKS);
+        }
+    }
+
+    /// Stands in for the heartbeats, or their answers, that wait behind a peer's long message.
+    pub fn handle_trickle(&mut self, peer: NodeId, cx: &mut Context) {
+        self.note_presence(peer);
+        if self.leader() == Some(peer) {
+            self.raft.raft.election_elapsed = 0;
+            self.send(peer, Message::Receiving, cx);
+        }
+    }
+
+    /// Counts a follower towards the majority without which a leader steps down.
+    pub(super) fn note_presence(&mut self, peer: NodeId) {
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(peer.0.into()) {
+            progress.recent_active = true;
         }
     }
 

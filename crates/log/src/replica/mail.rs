@@ -27,6 +27,7 @@ impl Replica {
             Message::WantTrims => self.serve_trims(from, cx),
             Message::Trims { applied, trims } => self.handle_trims(applied, trims, cx),
             _ if !self.standing.is_cleared() => {}
+            Message::Receiving => self.note_presence(from),
             Message::Snapshot { term, checkpoint } => {
                 self.handle_snapshot(from, term, checkpoint, cx)
             }

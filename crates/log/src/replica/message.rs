@@ -58,6 +58,8 @@ pub(crate) enum Message {
         applied: LogEnd,
         trims: Vec<(Tag, Stamp)>,
     },
+    /// From a follower that cannot answer heartbeats, because they are behind a long message.
+    Receiving,
 }
 
 /// A replica's answer to a poll.

@@ -18,6 +18,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start() -> Self {
+        Self::behind(|address| address).await
+    }
+
+    /// Everyone reaches a node at the address that `front` gives for the node's own.
+    pub async fn behind(front: impl Fn(String) -> String) -> Self {
         let ids = [1, 2, 3].map(NodeId);
         let listeners = ids.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
         let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
@@ -26,7 +31,7 @@ impl Cluster {
             replicas.rotate_left(usize::from(shard.0) - 1);
             (shard, Placement::new(replicas))
         };
-        let nodes = ids.into_iter().zip(addresses).collect();
+        let nodes = ids.into_iter().zip(addresses.map(front)).collect();
         let topology = Topology { version: 1, nodes, shards: SHARDS.map(placed).into() };
         let start = |(id, listener)| {
             let dir = TempDir::new().unwrap();

@@ -3,4 +3,5 @@
 mod failures;
 mod harness;
 mod hostile;
+mod links;
 mod reads_and_writes;

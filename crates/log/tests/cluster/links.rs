@@ -1,0 +1,89 @@
+//! Connections that are slow, crowded or idle.
+
+use std::time::Duration;
+
+use tagline_log::*;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::*;
+
+const TAG: Tag = Tag::local(SHARDS[0], 100, 0);
+const CHUNK_BYTES: usize = 4 << 10;
+const CHUNK_TIME: Duration = Duration::from_millis(10);
+
+/// The address of a proxy that passes a chunk at a time, on each connection and in each direction.
+fn throttled(address: String) -> String {
+    async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+        let mut chunk = [0; CHUNK_BYTES];
+        while let Ok(len @ 1..) = from.read(&mut chunk).await
+            && to.write_all(&chunk[..len]).await.is_ok()
+        {
+            tokio::time::sleep(CHUNK_TIME * len as u32 / CHUNK_BYTES as u32).await;
+        }
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let front = listener.local_addr().unwrap().to_string();
+    let listener = TcpListener::from_std(listener).unwrap();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await
+            && let Ok(far) = TcpStream::connect(&address).await
+        {
+            [&near, &far].into_iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+            let (near, far) = (near.into_split(), far.into_split());
+            tokio::spawn(async {
+                tokio::select!(() = pass(near.0, far.1) => {}, () = pass(far.0, near.1) => {});
+            });
+        }
+    });
+    front
+}
+
+#[tokio::test]
+async fn a_record_that_takes_longer_to_send_than_anyone_waits_for_a_sign_of_life_gets_through() {
+    let cluster = Cluster::behind(throttled).await;
+    let data = vec![7; 340 * CHUNK_BYTES];
+    let record = Record::new().with(TAG, data.clone());
+    let writer = cluster.writer(1, SHARDS[0]).await;
+    let saved = tokio::time::timeout(Duration::from_secs(120), save(&writer, record));
+    saved.await.expect("it never arrived").unwrap();
+    assert_eq!(read(&mut cluster.client.reader(ReadSpec::new([TAG])), 1).await[0].data, data);
+}
+
+#[tokio::test]
+async fn a_replay_is_not_in_front_of_the_answers_of_the_node_that_serves_it() {
+    let cluster = Cluster::behind(throttled).await;
+    let record = Record::new().with(TAG, vec![7; 200 * CHUNK_BYTES]);
+    save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
+    let spec = ReadSpec { source: Source::Follower, ..ReadSpec::new([TAG]) };
+    let mut reader = cluster.client.reader(spec);
+    let mut rounds = 0;
+    let ask = async {
+        loop {
+            for &node in cluster.topology.nodes.keys() {
+                drop(cluster.client.status(node).await);
+            }
+            rounds += 1;
+            tokio::time::sleep(20 * CHUNK_TIME).await;
+        }
+    };
+    tokio::select!(_ = read(&mut reader, 1) => {}, () = ask => {});
+    // On one connection, no round could end between the slice's first byte and its last.
+    assert!(rounds > 3, "only {rounds} rounds of questions were answered meanwhile");
+}
+
+#[tokio::test]
+async fn both_ends_of_a_connection_probe_it_when_it_is_idle() {
+    let cluster = Cluster::start().await;
+    cluster.await_role(NodeId(1), |role| role != Role::Returning).await;
+    let address: std::net::SocketAddr = cluster.topology.nodes[&NodeId(1)].parse().unwrap();
+    let port = format!(":{:04X}", address.port());
+    // The columns are the near end, the far end and the timer, in which 2 is the keepalive.
+    let is_probed = |end: usize| {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+        rows.any(|row| row[end].ends_with(&port) && row[5].starts_with("02"))
+    };
+    eventually(async || (is_probed(1) && is_probed(2)).then_some(())).await;
+}
