@@ -28,6 +28,8 @@ use crate::Definition;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 /// The turns between two looks at the network.
 const TURNS_PER_CALL: usize = 16;
+/// On a thread with no time to spare, a standby that is being built still gets a turn this often.
+const BUILDING_GAP: Duration = Duration::from_millis(5);
 
 /// Runs tasks over a [`Session`]. Equal calls give equal results.
 ///
@@ -41,6 +43,10 @@ pub struct Worker {
     owners: Owners,
     /// Tasks that have work, in the order of their turns.
     ready: VecDeque<TaskId>,
+    /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
+    /// at a time, when nothing else is ready.
+    building: VecDeque<TaskId>,
+    built_at: Duration,
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
     janitor: Janitor,
     next_sweep: Duration,
@@ -58,6 +64,8 @@ impl Worker {
             runners: BTreeMap::new(),
             owners: Owners::default(),
             ready: VecDeque::new(),
+            building: VecDeque::new(),
+            built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
             janitor: Janitor::default(),
             next_sweep: Duration::ZERO,
@@ -96,6 +104,8 @@ impl Worker {
             self.reports.remove(&task);
             self.wake(task);
         }
+        // One of them may have been told to take over.
+        self.ready.append(&mut self.building);
     }
 
     /// Takes an event of the session. It ignores those that are not its own.
@@ -128,22 +138,35 @@ impl Worker {
         if now >= self.next_sweep {
             self.sweep(now, session);
         }
+        if (self.ready.is_empty() || now >= self.built_at + BUILDING_GAP)
+            && let Some(task) = self.building.pop_front()
+        {
+            self.built_at = now;
+            self.turn(now, session, task);
+        }
         for _ in 0..TURNS_PER_CALL {
             let Some(task) = self.ready.pop_front() else { break };
-            let Some(runner) = self.runners.get_mut(&task) else { continue };
-            runner.is_queued = false;
-            let link = &mut Link { session, owners: &mut self.owners, task };
-            match runner.turn(now, link, &mut self.unpacker) {
-                Some(due) if due <= now => self.wake(task),
-                Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
-                    runner.alarm = Some(due);
-                    self.alarms.push(Reverse((due, task)));
-                }
-                _ => {}
+            match self.runners.get(&task).is_some_and(Runner::is_building) {
+                true => self.building.push_back(task),
+                false => self.turn(now, session, task),
             }
-            self.review(task);
         }
-        !self.ready.is_empty()
+        !(self.ready.is_empty() && self.building.is_empty())
+    }
+
+    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId) {
+        let Some(runner) = self.runners.get_mut(&task) else { return };
+        runner.is_queued = false;
+        let link = &mut Link { session, owners: &mut self.owners, task };
+        match runner.turn(now, link, &mut self.unpacker) {
+            Some(due) if due <= now => self.wake(task),
+            Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
+                runner.alarm = Some(due);
+                self.alarms.push(Reverse((due, task)));
+            }
+            _ => {}
+        }
+        self.review(task);
     }
 
     /// Whether [`Worker::poll_report`] has something.

@@ -9,8 +9,7 @@ use crate::task::{Fault, Task};
 
 /// How much of a changelog one turn applies.
 const TURN_BYTES: usize = 128 << 10;
-/// A replay shares its connection with running tasks, whose slices wait behind whatever it has on
-/// the way. A standby, for which nobody is waiting, keeps less than a takeover.
+/// What a replay may have on the way. A standby, for which nobody is waiting, keeps less.
 const TAKEOVER_WINDOW_BYTES: usize = 1 << 20;
 const STANDBY_WINDOW_BYTES: usize = 128 << 10;
 

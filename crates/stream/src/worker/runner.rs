@@ -107,6 +107,11 @@ impl Runner {
         self.duty
     }
 
+    /// Whether it is a standby that has not caught up yet.
+    pub fn is_building(&self) -> bool {
+        matches!(self.state, State::Following(..)) && self.report.phase != Phase::Following
+    }
+
     pub fn report(&self) -> &TaskReport {
         &self.report
     }

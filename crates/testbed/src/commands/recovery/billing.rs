@@ -53,6 +53,8 @@ struct Outcome {
     longest_wait_ms: f64,
     /// Charges that passed through no lost task or shard, in the seconds that recovery took.
     bystanders: Summary,
+    /// Their p99 in the worst second from then on. New standbys are built after the recovery.
+    bystanders_worst_second_ms: f64,
     #[serde(flatten)]
     report: Report,
 }
@@ -93,8 +95,17 @@ impl Options {
         }
         let last = (killed_at + Duration::from_secs_f64(recovery.recovery_ms / 1e3)).as_secs();
         let bystanders = timings.bystanders.summary(first..last + 1);
+        let p99_ms = |second| timings.bystanders.summary(second..second + 1).p99_ms;
+        let worst_ms = (first..load.duration.as_secs()).map(p99_ms).fold(0.0, f64::max);
         let killed_at_seconds = killed_at.as_secs_f64();
-        let outcome = Outcome { recovery, killed_at_seconds, longest_wait_ms, bystanders, report };
+        let outcome = Outcome {
+            recovery,
+            killed_at_seconds,
+            longest_wait_ms,
+            bystanders,
+            bystanders_worst_second_ms: worst_ms,
+            report,
+        };
         if json {
             println!("{}", serde_json::to_string(&outcome)?);
         } else {
@@ -104,6 +115,7 @@ impl Options {
                 "crash     at {killed_at_seconds:.2} s; a charge waited {longest_wait_ms:.0} ms"
             );
             println!("others    {count} charges meanwhile: p99 {p99_ms:.1} ms, max {max_ms:.1} ms");
+            println!("          p99 {worst_ms:.1} ms in their worst second until the end");
             outcome.recovery.print();
         }
         Ok(outcome.report.correct)
