@@ -53,6 +53,14 @@ fn a_crowd_loses_a_tenth_of_its_workers_and_every_kind_of_process_is_counted() {
 }
 
 #[test]
+fn every_answer_is_right_on_a_secured_cluster_too() {
+    let mut command = Command::new(TAGLINE);
+    command.env_remove("TAGLINE_CLUSTER").args(words(MESSY_LOAD));
+    let (report, success) = report(command.args(words("--workers 2 --tasks 6 --secure")));
+    assert!(success, "{:#}", report["violations"]);
+}
+
+#[test]
 fn the_benchmark_fails_a_job_that_keeps_other_rules() {
     let cluster = with_job("job start billing --param attribution=1m --param lateness=500ms");
     let (report, success) =
@@ -121,4 +129,59 @@ fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
     let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
     assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
     assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
+}
+
+#[test]
+fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
+    let layout = Layout { restart: false, ..Layout::default() };
+    let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let cli = cluster.cli().clone();
+    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    cli.run(&words(job)).unwrap();
+    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 15 --audit");
+    let mut command = cli.command();
+    let run = std::thread::spawn(move || report(command.args(words(&load))));
+    std::thread::sleep(Duration::from_secs(2));
+
+    for node in cli.status().unwrap().nodes {
+        let command_line = node.process().command_line().unwrap();
+        node.process().terminate().unwrap();
+        while !node.process().has_ended() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(cli.run(&words("wait --timeout 0s")).is_err(), "{} is missed", node.name());
+        cluster.spawn(&command_line).unwrap();
+        cli.run(&words("wait --timeout 1m")).unwrap();
+    }
+    let (report, success) = run.join().unwrap();
+    assert!(success, "{:#}", report["violations"]);
+}
+
+#[test]
+fn a_founder_that_was_removed_is_not_missed_when_another_loses_its_disk() {
+    let layout = Layout { log_nodes: 4, workers: 0, restart: false, ..Layout::default() };
+    let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let cli = cluster.cli().clone();
+    let run = |line: &str| cli.run(&words(line)).map_err(|error| error.to_string());
+    run("stream create kept --partitions 1").unwrap();
+    run("stream write kept before").unwrap();
+    let status = cli.status().unwrap();
+    let [leaving, wiped] = [2, 3].map(|id| status.node(Role::Log, id).unwrap());
+
+    assert!(run("remove 2").unwrap_err().contains("2 is running"));
+    run("drain 2").unwrap();
+    leaving.process().kill().unwrap();
+    run("remove 2").unwrap();
+    let command_line = wiped.process().command_line().unwrap();
+    wiped.process().kill().unwrap();
+    assert!(run("remove 3").unwrap_err().contains("still holds"));
+    while !wiped.process().has_ended() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    std::fs::remove_dir_all(&wiped.dir).unwrap();
+    cluster.spawn(&command_line).unwrap();
+
+    run("wait --timeout 1m").unwrap();
+    assert_eq!(cli.status().unwrap().nodes.len(), 3);
+    assert_eq!(run("stream read kept").unwrap(), "before\n");
 }

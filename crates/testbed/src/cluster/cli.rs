@@ -14,12 +14,18 @@ use super::Status;
 pub struct Cli {
     executable: PathBuf,
     address: String,
+    tls: Option<PathBuf>,
 }
 
 impl Cli {
     /// Uses the `tagline` binary at `executable` and the cluster at `address`.
     pub fn new(executable: impl Into<PathBuf>, address: impl Into<String>) -> Self {
-        Self { executable: executable.into(), address: address.into() }
+        Self { executable: executable.into(), address: address.into(), tls: None }
+    }
+
+    /// The same for a secured cluster, as the member whose certificates are in this folder.
+    pub fn as_member(&self, tls: &Path) -> Self {
+        Self { tls: Some(tls.into()), ..self.clone() }
     }
 
     /// The `tagline` binary.
@@ -36,6 +42,7 @@ impl Cli {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.executable);
         command.env("TAGLINE_CLUSTER", &self.address).stdin(Stdio::null());
+        command.envs(self.tls.iter().map(|dir| ("TAGLINE_TLS", dir)));
         command
     }
 

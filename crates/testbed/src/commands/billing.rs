@@ -25,6 +25,9 @@ pub struct BenchBilling {
     /// streams; on a Tagline cluster that has no such job, one is started
     #[arg(long, env = "TAGLINE_CLUSTER", value_name = "HOST:PORT")]
     cluster: Option<String>,
+    /// Secure the cluster that is started: TLS on every connection, and clients that log in
+    #[arg(long, conflicts_with = "cluster")]
+    secure: bool,
     /// Events a second
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(100..))]
     rate: u64,
@@ -70,10 +73,17 @@ pub struct BenchBilling {
 impl BenchBilling {
     /// Runs the benchmark and prints its report.
     pub fn run(self, tagline: &Path) -> Result<bool> {
-        let (cli, _own) = self.setup.cluster(tagline, self.cluster.as_deref())?;
+        let ((cli, _own), login) = if self.secure {
+            let (cli, own, login) = self.setup.secured(tagline)?;
+            ((cli, Some(own)), Some(login))
+        } else {
+            (self.setup.cluster(tagline, self.cluster.as_deref())?, None)
+        };
         let bids = Stream::Bids.name();
         let has_job = self.share.is_some()
-            || Directory::open(cli.address(), [bids].into_iter())?.partitions(bids).is_some();
+            || Directory::open_as(login.clone(), cli.address(), [bids].into_iter())?
+                .partitions(bids)
+                .is_some();
         let usual = if has_job { CONTRACT_ATTRIBUTION } else { EVERYDAY_ATTRIBUTION };
         let load = Load {
             rate: self.rate,
@@ -94,6 +104,7 @@ impl BenchBilling {
         let start = self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
         let plan = Plan {
             lingers: self.lingers,
+            login,
             warmup: Duration::from_secs(self.warmup),
             spread: self.share.zip(start),
             audits: self.audit,

@@ -3,11 +3,12 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::cluster::{Cli, Layout, LocalCluster, Role, Status};
+use crate::kafka::Login;
 use crate::load::Load;
 use crate::trial::{Trial, thousands};
 
@@ -57,6 +58,18 @@ impl Setup {
         // A process that dies in a benchmark should show, and not be replaced.
         let cluster = LocalCluster::start(tagline, &Layout { restart: false, ..self.layout() })?;
         Ok((cluster.cli().clone(), Some(cluster)))
+    }
+
+    /// A new cluster that is secured, with a user who may do anything.
+    pub fn secured(&self, tagline: &Path) -> Result<(Cli, LocalCluster, Login)> {
+        let layout = Layout { restart: false, arguments: vec!["--secure".into()], ..self.layout() };
+        let cluster = LocalCluster::start(tagline, &layout)?;
+        let tls = cluster.home().join("cluster/tls/localhost");
+        let (cli, password) = (cluster.cli().as_member(&tls), rand::random::<u128>().to_string());
+        let mut add = cli.command();
+        add.args(["user", "add", "bench", "--admin", "*"]).env("TAGLINE_NEW_PASSWORD", &password);
+        ensure!(add.output()?.status.success(), "`tagline user add` failed");
+        Ok((cli, cluster, Login::new(&tls.join("ca.pem"), "bench", &password)?))
     }
 
     /// One that two cores can carry.

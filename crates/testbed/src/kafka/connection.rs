@@ -8,9 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, BufMut, BytesMut};
 use kafka_protocol::messages::{
     FetchRequest, InitProducerIdRequest, ListOffsetsRequest, MetadataRequest, ProduceRequest,
-    RequestHeader, ResponseHeader,
+    RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+
+use super::{Login, check};
 
 /// A request, in a version that every broker since Kafka 2.7 takes.
 pub(super) trait Call: Request {
@@ -32,6 +34,16 @@ impl Call for MetadataRequest {
 impl Call for InitProducerIdRequest {
     const VERSION: i16 = 1;
 }
+impl Call for SaslHandshakeRequest {
+    const VERSION: i16 = 1;
+}
+impl Call for SaslAuthenticateRequest {
+    const VERSION: i16 = 1;
+}
+
+trait Channel: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Channel for T {}
 
 /// How long connecting, or a [`Connection::call`], may take.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -41,6 +53,8 @@ const MAX_RESPONSE_BYTES: usize = 256 << 20;
 
 pub(super) struct Connection {
     socket: TcpStream,
+    /// The same socket, or TLS over it.
+    channel: Box<dyn Channel>,
     unsent: BytesMut,
     received: BytesMut,
     scratch: Box<[u8]>,
@@ -49,7 +63,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn open(address: &str) -> Result<Self> {
+    pub fn open(address: &str, login: Option<&Login>) -> Result<Self> {
         let mut outcome = Err(io::Error::from(ErrorKind::AddrNotAvailable));
         for target in address.to_socket_addrs().with_context(|| format!("resolving {address}"))? {
             outcome = outcome.or_else(|_| TcpStream::connect_timeout(&target, PATIENCE));
@@ -58,14 +72,28 @@ impl Connection {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(POLL_WAIT))?;
         socket.set_write_timeout(Some(POLL_WAIT))?;
-        Ok(Self {
+        let channel: Box<dyn Channel> = match login {
+            Some(login) => Box::new(login.wrap(socket.try_clone()?)?),
+            None => Box::new(socket.try_clone()?),
+        };
+        let mut connection = Self {
             socket,
+            channel,
             unsent: BytesMut::new(),
             received: BytesMut::new(),
             scratch: vec![0; 64 << 10].into(),
             requests: 0,
             responses: 0,
-        })
+        };
+        login.into_iter().try_for_each(|login| connection.log_in(login))?;
+        Ok(connection)
+    }
+
+    fn log_in(&mut self, login: &Login) -> Result<()> {
+        let plain = SaslHandshakeRequest::default().with_mechanism("PLAIN".into());
+        check(self.call(&plain)?.error_code)?;
+        let password = SaslAuthenticateRequest::default().with_auth_bytes(login.token.clone());
+        Ok(check(self.call(&password)?.error_code)?)
     }
 
     /// Makes [`Self::poll`] return at once when it can do nothing.
@@ -115,7 +143,7 @@ impl Connection {
                     return self.decode::<C>(length).map(Some);
                 }
             }
-            match unless_blocked(self.socket.read(&mut self.scratch))? {
+            match unless_blocked(self.channel.read(&mut self.scratch))? {
                 None => return Ok(None),
                 Some(0) => bail!("the broker closed the connection"),
                 Some(count) => self.received.extend_from_slice(&self.scratch[..count]),
@@ -133,15 +161,16 @@ impl Connection {
 
     fn flush(&mut self) -> Result<()> {
         while !self.unsent.is_empty()
-            && let Some(count) = unless_blocked(self.socket.write(&self.unsent))?
+            && let Some(count) = unless_blocked(self.channel.write(&self.unsent))?
         {
             self.unsent.advance(count);
         }
+        unless_blocked(self.channel.flush())?;
         Ok(())
     }
 }
 
-fn unless_blocked(outcome: io::Result<usize>) -> io::Result<Option<usize>> {
+fn unless_blocked<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
             Ok(None)

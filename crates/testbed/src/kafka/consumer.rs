@@ -17,7 +17,6 @@ use kafka_protocol::messages::{BrokerId, FetchRequest, ListOffsetsRequest};
 use kafka_protocol::records::{Record, RecordBatchDecoder};
 use parking_lot::Mutex;
 
-use super::connection::Connection;
 use super::directory::Address;
 use super::{Directory, check, topic_name};
 
@@ -108,7 +107,7 @@ impl Consumer {
         if partitions.is_empty() {
             return Ok(());
         }
-        let mut connection = Connection::open(broker)?;
+        let mut connection = self.directory.connect(broker)?;
         let mut session = Session { id: 0, epoch: 0, told: vec![None; partitions.len()] };
         loop {
             connection.send(&self.request(&partitions, &mut session))?;
@@ -248,7 +247,7 @@ pub(crate) fn offsets(directory: &Directory, topic: &'static str, edge: Edge) ->
             .with_replica_id(BrokerId(-1))
             .with_isolation_level(READ_COMMITTED)
             .with_topics(vec![topic.with_partitions(wanted.collect())]);
-        Connection::open(broker)?.call(&request)
+        directory.connect(broker)?.call(&request)
     };
     let found = directory.insist(|| {
         let leaders = directory.leaders(topic);

@@ -15,7 +15,7 @@ use kafka_protocol::messages::{MetadataRequest, MetadataResponse};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
-use super::topic_name;
+use super::{Login, topic_name};
 
 const REFRESH_GAP: Duration = Duration::from_millis(20);
 /// How long a question that must be answered is retried.
@@ -29,6 +29,7 @@ pub(super) type Address = Arc<str>;
 pub(crate) struct Directory(Arc<Shared>);
 
 struct Shared {
+    login: Option<Login>,
     request: MetadataRequest,
     version: AtomicU64,
     known: Mutex<Known>,
@@ -50,9 +51,19 @@ struct Leader {
 impl Directory {
     /// Asks `bootstrap`, a list of addresses with commas, about `topics`. They need not exist.
     pub fn open(bootstrap: &str, topics: impl Iterator<Item = &'static str>) -> Result<Self> {
+        Self::open_as(None, bootstrap, topics)
+    }
+
+    /// The same for a cluster that may be secured.
+    pub fn open_as(
+        login: Option<Login>,
+        bootstrap: &str,
+        topics: impl Iterator<Item = &'static str>,
+    ) -> Result<Self> {
         let topics =
             topics.map(|it| MetadataRequestTopic::default().with_name(Some(topic_name(it))));
         let directory = Self(Arc::new(Shared {
+            login,
             request: MetadataRequest::default()
                 .with_topics(Some(topics.collect()))
                 .with_allow_auto_topic_creation(false),
@@ -85,6 +96,10 @@ impl Directory {
         leaders.map(|leader| Some(leader.as_ref()?.address.clone())).collect()
     }
 
+    pub(super) fn connect(&self, broker: &str) -> Result<Connection> {
+        Connection::open(broker, self.0.login.as_ref())
+    }
+
     /// Each broker in turn.
     pub(super) fn next_broker(&self) -> Address {
         let mut known = self.0.known.lock();
@@ -115,7 +130,7 @@ impl Directory {
     }
 
     fn ask(&self) -> Result<()> {
-        let response = Connection::open(&self.next_broker())?.call(&self.0.request)?;
+        let response = self.connect(&self.next_broker())?.call(&self.0.request)?;
         if self.0.known.lock().learn(&response) {
             self.0.version.fetch_add(1, Ordering::Release);
         }

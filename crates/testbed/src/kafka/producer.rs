@@ -96,7 +96,7 @@ impl Producer {
     pub fn open(directory: &Directory, topic: &'static str, linger: Duration) -> Result<Self> {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
         let identity = directory.insist(|| {
-            let response = Connection::open(&directory.next_broker())?.call(&request)?;
+            let response = directory.connect(&directory.next_broker())?.call(&request)?;
             check(response.error_code)?;
             let (id, epoch) = (response.producer_id.0, response.producer_epoch);
             Ok(tagline_batch::Producer { id, epoch, sequence: 0 })
@@ -156,7 +156,7 @@ impl Producer {
         let mut links = std::mem::take(&mut self.links);
         for link in &mut links {
             let mut answers = Vec::new();
-            let health = link.receive(now, &mut answers);
+            let health = link.receive(now, &self.directory, &mut answers);
             for (sent, response) in answers {
                 self.settle(now, &sent, &response)?;
             }
@@ -343,11 +343,16 @@ impl Link {
     }
 
     /// Keeps the connection up, and collects the answers that have come on it.
-    fn receive(&mut self, now: Instant, answers: &mut Vec<(Sent, ProduceResponse)>) -> Result<()> {
+    fn receive(
+        &mut self,
+        now: Instant,
+        directory: &Directory,
+        answers: &mut Vec<(Sent, ProduceResponse)>,
+    ) -> Result<()> {
         self.state = match std::mem::replace(&mut self.state, LinkState::Down { retry_at: now }) {
             LinkState::Down { retry_at } if retry_at <= now => {
-                let address = self.address.clone();
-                LinkState::Connecting(thread::spawn(move || Connection::open(&address)))
+                let (directory, address) = (directory.clone(), self.address.clone());
+                LinkState::Connecting(thread::spawn(move || directory.connect(&address)))
             }
             LinkState::Connecting(thread) if thread.is_finished() => {
                 LinkState::Up(thread.join().expect("connecting does not panic")?.nonblocking()?)

@@ -22,7 +22,7 @@ pub(crate) use self::report::{Report, thousands};
 use self::sender::Sender;
 pub(crate) use self::sender::{Lingers, Share};
 use crate::cluster::Process;
-use crate::kafka::{self, Consumer, Directory, Edge};
+use crate::kafka::{self, Consumer, Directory, Edge, Login};
 use crate::load::{Load, Script};
 use crate::oracle::{Oracle, Rule};
 use crate::stream::Stream;
@@ -39,6 +39,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct Plan {
     pub load: Load,
     pub lingers: Lingers,
+    /// How to get in, if the cluster is secured.
+    pub login: Option<Login>,
     /// Left out of the latency figures, though not out of the verdict.
     pub warmup: Duration,
     /// This process's part, and the start that all parts have agreed on, if there are several.
@@ -54,6 +56,7 @@ impl Plan {
         Self {
             load,
             lingers: Lingers::default(),
+            login: None,
             warmup: Duration::ZERO,
             spread: None,
             audits: false,
@@ -103,7 +106,8 @@ impl Shared {
 impl Trial {
     /// Starts sending to the brokers at `bootstrap`, where the job must be running on empty streams.
     pub fn start(bootstrap: &str, plan: Plan) -> Result<Self> {
-        let directory = Directory::open(bootstrap, Stream::all().map(Stream::name))?;
+        let directory =
+            Directory::open_as(plan.login.clone(), bootstrap, Stream::all().map(Stream::name))?;
         for stream in Stream::all() {
             let ends = kafka::offsets(&directory, stream.name(), Edge::Latest)?;
             ensure!(
