@@ -92,11 +92,18 @@ impl Admin {
     }
 
     /// Waits until every task of a job that has been started is processing input.
-    pub async fn await_job(&self, name: &str, patience: Duration) -> Result<(), NotRunning> {
+    /// `progress` is told how many are.
+    pub async fn await_job(
+        &self,
+        name: &str,
+        patience: Duration,
+        progress: impl Fn(usize),
+    ) -> Result<(), NotRunning> {
         let started = Instant::now();
         loop {
             let status = self.status().await;
             let job = status.jobs.iter().find(|job| job.name == name);
+            progress(job.map_or(0, |job| job.tasks_running));
             if job.is_some_and(|job| job.tasks_running == job.tasks) {
                 return Ok(());
             }

@@ -52,6 +52,8 @@ pub struct Worker {
     pub name: String,
     /// Drawn at random when the process starts.
     pub incarnation: u64,
+    /// Its machine's name, as in [`Node::host`].
+    pub host: String,
     /// Its host, or where it serves its metrics. No part of the cluster connects to a worker.
     pub address: String,
     /// Processes on one rack are expected to fail together.

@@ -64,7 +64,7 @@ impl Nearness {
         let mut hosts: BTreeMap<&str, Vec<WorkerId>> = BTreeMap::new();
         candidates
             .iter()
-            .for_each(|&id| hosts.entry(&catalog.workers[&id].address).or_default().push(id));
+            .for_each(|&id| hosts.entry(&catalog.workers[&id].host).or_default().push(id));
         let shards = catalog.shards.iter().filter(|_| catalog.settings.colocate && hosts.len() > 1);
         let workers = shards.filter_map(|(&shard, place)| {
             let leader = catalog.nodes.get(place.replicas.first()?)?;

@@ -215,7 +215,7 @@ fn on_machines(homes: &[u16], colocate: bool) -> World {
     let mut world = World::new(0);
     for at in 0..8 {
         world.add_worker();
-        world.workers[at].worker.address = format!("host-{}", at + 1);
+        world.workers[at].worker.host = format!("host-{}", at + 1);
     }
     world.edit(Edit::Configure(Settings { colocate, ..Settings::default() })).unwrap();
     let mut plan = plan(48, 1);
@@ -253,7 +253,7 @@ fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
     assert_eq!(count_at_home(&world), 48);
 
     world.restart(2);
-    world.workers[2].worker.address = "host-3".into();
+    world.workers[2].worker.host = "host-3".into();
     world.run(millis(10_000));
     assert_eq!(count_at_home(&world), 48);
 

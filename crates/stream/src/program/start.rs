@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Context;
+use indicatif::ProgressBar;
 use tagline_control::{Admin, Catalog, Edit, Retention};
 
 use crate::{Definition, JobSpec};
@@ -74,7 +75,9 @@ impl StartArgs {
             admin.edit(Edit::RecastStream(output.name.clone(), output.homes.clone())).await?;
         }
         admin.edit(Edit::StartJob { plan, input_retention }).await?;
-        admin.await_job(&name, *wait).await?;
+        let bar = ProgressBar::new(tasks as u64);
+        admin.await_job(&name, *wait, |running| bar.set_position(running as u64)).await?;
+        bar.finish_and_clear();
         Ok(format!("started {name}: {tasks} tasks are running, on {partitions} partitions"))
     }
 }
