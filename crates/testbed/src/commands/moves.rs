@@ -57,6 +57,8 @@ enum Change {
     AddLogNode,
     /// Drain a log node, stop it and remove it
     DrainLogNode,
+    /// Add a shard, and move a like share of the tasks and partitions onto it
+    AddShard,
 }
 
 /// What one change cost, from its start until the cluster was at rest again.
@@ -175,6 +177,10 @@ impl Operator {
             Change::DrainLogNode => self.retire(self.all(Role::Log)?.get(1).context("too few")?)?,
             Change::Upgrade => {
                 drop(self.cli.run(&["job", "upgrade", "billing", "--param", &history])?)
+            }
+            Change::AddShard => {
+                self.cli.run(&["shard", "add"])?;
+                self.cli.run(&["shard", "rebalance"])?;
             }
             Change::RestartWorkers => self.restart_in_turn(Role::Worker)?,
             Change::RestartLog => self.restart_in_turn(Role::Log)?,
