@@ -12,7 +12,7 @@ use crate::history::Audit;
 use crate::{Breach, ClientId, Promise, ReadId, SharedHistory, User, World, ms};
 
 /// How long anything may take once faults have stopped.
-const PATIENCE: Duration = ms(30_000);
+pub(crate) const PATIENCE: Duration = ms(30_000);
 const PROBE_SPACE: u32 = 99;
 
 /// Adds the log's last word to `history`. Fails if the log does not give it.

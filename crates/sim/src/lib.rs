@@ -4,7 +4,8 @@
 //! the real driver. [`User`]s write down all that they send and see in a [`History`], and one
 //! checker for each [`Promise`] judges it afterwards. A [`Trial`] adds a random workload and random
 //! faults; a scripted scenario moves the same pieces by hand. A [`Deployment`] runs a stream job
-//! on top, with the engine's real workers, and judges its output.
+//! on top, with the engine's real workers, and judges its output. A [`Crowd`] is a large one under
+//! the real controller, and counts every process's messages.
 //!
 //! ```
 //! let outcome = tagline_sim::Trial::new(7).run();
@@ -32,11 +33,11 @@ pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHis
 pub use operator::Operator;
 pub use porter::Porter;
 pub use sabotage::Bug;
-pub use tasks::{Deployment, Setup, WorkerId, WorkerProcess};
+pub use tasks::{Crowd, Deployment, Needs, Setup, WorkerId, WorkerProcess};
 pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Subject, Trial};
 pub use user::{Outline, User};
-pub use world::{ClientId, Party, Program, Shape, Stop, Weather, World};
+pub use world::{ClientId, Party, Program, Shape, Stop, Usage, Visit, Weather, World};
 
 /// So many milliseconds.
 pub const fn ms(milliseconds: u64) -> std::time::Duration {

@@ -16,6 +16,7 @@ use tracing::field::Field;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
 use crate::Party;
+use crate::world::Flows;
 
 /// How much of a run is printed. It does not change the run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -63,6 +64,7 @@ thread_local! {
 pub(crate) struct Trace {
     pub verbosity: Verbosity,
     pub coverage: Coverage,
+    pub flows: Flows,
     hasher: FxHasher,
     scratch: Vec<u8>,
     _listening: DefaultGuard,
@@ -75,6 +77,7 @@ impl Trace {
         Self {
             verbosity: Verbosity::Quiet,
             coverage: Coverage::default(),
+            flows: Flows::default(),
             hasher: FxHasher::default(),
             scratch: Vec::new(),
             _listening: dispatcher::set_default(&LISTENER),
@@ -89,6 +92,7 @@ impl Trace {
     pub fn message(&mut self, now: Duration, from: Party, to: Party, it: impl Serialize + Debug) {
         self.scratch.clear();
         postcard::to_io(&it, &mut self.scratch).expect("messages can be serialized");
+        self.flows.count(from, to, self.scratch.len());
         (now, from, to, &self.scratch).hash(&mut self.hasher);
         if self.verbosity >= Verbosity::Messages {
             println!("{:10.6} {from} -> {to} {it:?}", now.as_secs_f64());

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Instant;
 
 use clap::Parser;
-use tagline_sim::{Bug, Coverage, Subject, Trial, Verbosity};
+use tagline_sim::{Bug, Coverage, Crowd, Subject, Trial, Verbosity};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -31,11 +31,19 @@ struct Args {
     /// Plant a bug, to see it found.
     #[arg(long, value_enum)]
     bug: Option<Bug>,
+    /// Instead, run the job under the real controller on clusters with so many workers, and count
+    /// each process's messages.
+    #[arg(long, value_delimiter = ',', value_name = "N,..")]
+    #[arg(value_parser = clap::value_parser!(u32).range(10..=5000))]
+    crowd: Vec<u32>,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     let first = args.seed.unwrap_or_else(|| u64::from(rand::random::<u32>()) << 16);
+    if !args.crowd.is_empty() {
+        return count_crowds(&args.crowd, first);
+    }
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     println!("running {} seeds from {first}", args.count);
 
@@ -69,4 +77,17 @@ fn main() -> ExitCode {
     let subject = format!("{:?}", args.subject).to_lowercase();
     println!("replay: cargo run --release -p tagline-sim -- {subject} --seed {seed} --show story");
     ExitCode::FAILURE
+}
+
+fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
+    for &workers in sizes {
+        match (Crowd { workers, seed }).run() {
+            Ok(needs) => println!("{workers} workers, seed {seed}: {needs}"),
+            Err(breach) => {
+                println!("{workers} workers, seed {seed} FAILED {breach}");
+                return ExitCode::FAILURE;
+            }
+        }
+    }
+    ExitCode::SUCCESS
 }

@@ -82,9 +82,8 @@ fn only_the_latest_instance_writes(run: &Run) -> Verdict {
     Ok(())
 }
 
-/// The task that writes an output partition: the partition's own, or else its shard's only one.
+/// The task that writes an output partition.
 fn owner(job: &Job, tag: Tag) -> TaskId {
-    let later: Vec<_> = job.tasks().filter(|(_, task)| !task.name.starts_with("read")).collect();
-    let own = later.get(tag.index() as usize).into_iter();
-    own.chain(&later).find(|(_, task)| task.home == tag.anchor()).expect("a task writes it").0
+    let mut later = job.tasks().filter(|(_, task)| !task.name.starts_with("read"));
+    later.find(|(_, task)| task.partitions.contains(&tag.index())).expect("a task writes it").0
 }

@@ -3,8 +3,10 @@
 //! A [`Deployment`] stands in for the controller, and is as careless as a controller may be: it
 //! moves tasks at any moment, and tells the workers late or never.
 
+mod agent;
 mod check;
 mod consumer;
+mod crowd;
 mod growth;
 mod job;
 mod producer;
@@ -19,6 +21,7 @@ use tagline_log::{Source, Tag};
 use tagline_stream::JobSpec;
 
 use consumer::Consumer;
+pub use crowd::{Crowd, Needs};
 use producer::Producer;
 pub(crate) use trial::play;
 pub use worker::WorkerProcess;

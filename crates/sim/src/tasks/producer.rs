@@ -13,7 +13,6 @@ use super::job::{MEMORY_MS, Payment};
 use crate::{Program, ms};
 
 const BATCH_PAYMENTS: usize = 700;
-const RETENTION_PERIOD: Duration = ms(300);
 /// Later than any payment.
 const END_OF_TIME: Time = 1_000_000_000;
 
@@ -24,6 +23,7 @@ pub(super) struct Producer {
     partitions: Vec<Partition>,
     publishes: BTreeMap<CallId, usize>,
     is_closed: bool,
+    pub retention_period: Duration,
     next_retention: Duration,
 }
 
@@ -43,6 +43,7 @@ impl Producer {
             partitions: tags.iter().map(|&tag| Partition { tag, saved: 0, batch: None }).collect(),
             publishes: BTreeMap::new(),
             is_closed: false,
+            retention_period: ms(300),
             next_retention: Duration::ZERO,
         }
     }
@@ -127,7 +128,7 @@ impl Program for Producer {
             (0..self.partitions.len()).for_each(|partition| self.send(partition));
         }
         if now >= self.next_retention {
-            self.next_retention = now + RETENTION_PERIOD;
+            self.next_retention = now + self.retention_period;
             for &Partition { tag, .. } in &self.partitions {
                 self.session.call(tag.anchor(), Query::Describe(vec![tag]));
             }

@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_control::{Duties, TaskId, TaskReport};
+use tagline_control::{Attendant, Duties, TaskId, TaskReport};
 use tagline_log::{Session, Topology};
 use tagline_stream::Worker;
 
+use super::WorkerId;
 use super::job::{AUTHOR, TALLY};
-use crate::Program;
+use crate::{Program, World};
 
 /// Runs tasks of the simulated job.
 pub struct WorkerProcess {
     session: Session,
     worker: Worker,
+    /// Without one, its duties are put in `news` by hand.
+    attendant: Option<Attendant>,
     pub(super) name: usize,
     /// Duties that it has been sent and has not acted on.
     pub(super) news: Option<Duties>,
@@ -23,7 +26,21 @@ pub struct WorkerProcess {
 impl WorkerProcess {
     pub(super) fn new(topology: Topology, seed: u64) -> Self {
         let (session, worker) = (Session::new(topology, seed), Worker::new(&[TALLY]));
-        Self { session, worker, name: 0, news: None, reports: BTreeMap::new() }
+        Self { session, worker, attendant: None, name: 0, news: None, reports: BTreeMap::new() }
+    }
+
+    /// Starts a worker that gets its duties from the controller.
+    pub(super) fn attended(world: &mut World) -> WorkerId {
+        let (id, now) = (world.launch(Self::new), world.now());
+        let member = tagline_control::Worker {
+            name: format!("worker-{}", id.number()),
+            incarnation: id.number() as u64,
+            codes: vec![TALLY.code()],
+            ..Default::default()
+        };
+        let process = world.client(id);
+        (process.name, process.attendant) = (id.number(), Some(Attendant::new(now, member)));
+        id
     }
 }
 
@@ -39,15 +56,22 @@ impl Program for WorkerProcess {
             self.reports.retain(|task, _| duties.tasks.contains_key(task));
         }
         while let Some(event) = self.session.poll_event() {
-            self.worker.handle_event(now, &mut self.session, &event);
+            if !self.attendant.as_mut().is_some_and(|it| it.handle_event(now, &event)) {
+                self.worker.handle_event(now, &mut self.session, &event);
+            }
         }
         let is_busy = self.worker.work(now, &mut self.session);
         while let Some((task, report)) = self.worker.poll_report() {
             if let Some(error) = &report.error {
                 panic!("{task:?} failed, though its job cannot: {error}");
             }
+            self.attendant.iter_mut().for_each(|it| it.report(task, report.clone()));
             self.reports.insert(task, report);
         }
-        is_busy || self.session.has_events()
+        if let Some(attendant) = &mut self.attendant {
+            attendant.poll(now, &mut self.session);
+            self.news = attendant.take_duties();
+        }
+        is_busy || self.news.is_some() || self.session.has_events()
     }
 }

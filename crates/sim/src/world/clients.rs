@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::RngExt;
-use tagline_log::protocol::Response;
+use tagline_log::protocol::{RequestId, Response};
 use tagline_log::{ConnectionId, NodeId, Session, Topology, Transmit};
 
 use super::{Party, World};
@@ -20,6 +21,23 @@ pub trait Program: Any {
     /// Acts on the session's input, and says whether there is more to do at once. `is_tick` is
     /// true once every tick.
     fn advance(&mut self, now: Duration, is_tick: bool) -> bool;
+
+    /// Takes what a node passes on, if the program is [embedded](World::embed) in one.
+    fn receive(&mut self, _now: Duration, _: Visit) {}
+
+    /// Its next reply to a [`Visit::Question`].
+    fn poll_reply(&mut self) -> Option<(ConnectionId, Response)> {
+        None
+    }
+}
+
+/// What a node passes on to its owner.
+#[derive(Clone, Debug)]
+pub enum Visit {
+    /// A client's question.
+    Question(ConnectionId, RequestId, Bytes),
+    /// A client's connection has closed.
+    HangUp(ConnectionId),
 }
 
 /// Names a client that runs a `P`.
@@ -46,6 +64,24 @@ impl World {
         self.clients.push(Client { program: Some(program), links, inbox, is_tick: false });
         self.begin_ticking(Party::Client(id));
         ClientId(id, PhantomData)
+    }
+
+    /// Starts a client that is a node's owner, and so answers the questions that are put to it.
+    pub fn embed<P: Program>(
+        &mut self,
+        node: NodeId,
+        make: impl FnOnce(Topology, u64) -> P,
+    ) -> ClientId<P> {
+        let id = self.launch(make);
+        self.owners.insert(node, id.0);
+        id
+    }
+
+    /// False if the node has no living owner.
+    pub(super) fn tell_owner(&mut self, node: NodeId, visit: Visit) -> bool {
+        let Some(&id) = self.owners.get(&node) else { return false };
+        self.wake(Party::Client(id));
+        self.clients[id].program.as_mut().map(|it| it.receive(self.now, visit)).is_some()
     }
 
     /// A living client's program. What is done with it is sent in the client's next turn.
@@ -101,6 +137,9 @@ impl World {
         }
         if program.advance(self.now, is_tick) {
             self.wake(Party::Client(id));
+        }
+        while let Some((connection, response)) = program.poll_reply() {
+            self.send_response(connection, response);
         }
         while let Some(transmit) = program.session().poll_transmit() {
             match transmit {

@@ -12,7 +12,7 @@ use tagline_log::{
     StartError, Tuning,
 };
 
-use super::{EPOCH, Event, Party, World};
+use super::{EPOCH, Event, Party, Visit, World};
 
 /// An operator's connection, on which nobody waits for the reply.
 const CONSOLE: ConnectionId = ConnectionId(0);
@@ -72,8 +72,8 @@ impl World {
         let config = NodeConfig {
             identity: Identity { cluster: "simulated".into(), node: id },
             topology: self.topologies.choose(&mut self.rng).cloned(),
-            store: StoreConfig::tiny(),
-            tuning: Tuning::tiny(),
+            store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
+            tuning: if self.is_cramped { Tuning::tiny() } else { Tuning::default() },
         };
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
@@ -219,8 +219,13 @@ impl World {
                     self.saboteur.tamper_with_response(id, wall_ns, &mut response);
                     self.send_response(connection, response);
                 }
-                Output::Question(connection, request, _) => {
-                    self.send_response(connection, Response::Reply(request, Reply::Owner(None)));
+                Output::Question(connection, request, body) => {
+                    if !self.tell_owner(id, Visit::Question(connection, request, body)) {
+                        self.send_response(
+                            connection,
+                            Response::Reply(request, Reply::Owner(None)),
+                        );
+                    }
                 }
                 Output::Failed(why) => {
                     self.mark(Party::Node(id), "exited because its disk failed", why);

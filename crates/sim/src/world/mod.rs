@@ -3,6 +3,7 @@
 //! The world has no opinion on what should go wrong or when: it offers the faults as methods. All
 //! chance comes from its seed, so the same calls give the same run.
 
+mod census;
 mod clients;
 mod hosts;
 mod network;
@@ -16,8 +17,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
 
+pub(crate) use census::Flows;
+pub use census::Usage;
 use clients::Client;
-pub use clients::{ClientId, Program};
+pub use clients::{ClientId, Program, Visit};
 pub use hosts::Stop;
 use hosts::{Host, Input};
 use network::Network;
@@ -71,11 +74,15 @@ pub struct World {
     pub(crate) rng: StdRng,
     pub(crate) trace: Trace,
     shape: Shape,
+    /// Whether nodes have limits so small that a light load meets them all, or the real ones.
+    is_cramped: bool,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
     last_serial: u64,
     hosts: BTreeMap<NodeId, Host>,
     clients: Vec<Client>,
+    /// The client that is asked each node's questions, if it has one.
+    owners: BTreeMap<NodeId, usize>,
     network: Network,
     paused: BTreeSet<Party>,
     waking: BTreeSet<Party>,
@@ -93,16 +100,27 @@ impl World {
 
     /// The same, but its nodes behave as if they had `bug`.
     pub fn with_bug(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
+        Self::build(shape, seed, bug, true)
+    }
+
+    /// A new cluster whose nodes have the limits of real ones, for loads that would not fit otherwise.
+    pub fn full_size(shape: Shape, seed: u64) -> Self {
+        Self::build(shape, seed, None, false)
+    }
+
+    fn build(shape: Shape, seed: u64, bug: Option<Bug>, is_cramped: bool) -> Self {
         let mut world = Self {
             weather: Weather::FAIR,
             rng: StdRng::seed_from_u64(seed),
             trace: Trace::new(),
             shape,
+            is_cramped,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_serial: 0,
             hosts: BTreeMap::new(),
             clients: Vec::new(),
+            owners: BTreeMap::new(),
             network: Network::default(),
             paused: BTreeSet::new(),
             waking: BTreeSet::new(),

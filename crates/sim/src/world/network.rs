@@ -10,14 +10,14 @@ use rand::seq::IteratorRandom;
 use tagline_log::protocol::{Request, Response};
 use tagline_log::{ConnectionId, Envelope, NodeId};
 
-use super::{Event, Input, Party, World};
+use super::{Event, Input, Party, Visit, World};
 use crate::ms;
 
 /// How often a connection tries again to get across a cut.
 const RETRANSMIT_TIME: Duration = ms(20);
 /// The longest that a straggling message is held.
 const STRAGGLE_TIME: Duration = ms(1500);
-/// A client with this many responses on their way counts as not reading its socket.
+/// In a cramped world, a client with this many responses on their way counts as not reading its socket.
 const CONGESTED_FRAMES: usize = 12;
 
 /// How the network and the disks behave where no particular fault has struck.
@@ -54,6 +54,13 @@ pub(super) struct Network {
     /// Nothing gets from the first to the second.
     cuts: BTreeSet<(Party, Party)>,
     connections: BTreeMap<ConnectionId, Connection>,
+}
+
+impl Network {
+    /// The two ends of each client's connections.
+    pub fn ends(&self) -> impl Iterator<Item = [Party; 2]> {
+        self.connections.values().map(|it| [Party::Client(it.client), it.node.into()])
+    }
 }
 
 struct Connection {
@@ -244,6 +251,7 @@ impl World {
             _ => {
                 self.send_response(id, None);
                 self.tell_node(node, Input::Disconnect(id));
+                self.tell_owner(node, Visit::HangUp(id));
             }
         }
         self.move_on(id, next, Event::Requests(id));
@@ -278,7 +286,7 @@ impl World {
     /// Tells a node when a client falls behind with reading its socket, and when it has caught up.
     fn gauge(&mut self, id: ConnectionId) {
         let it = self.network.connections.get_mut(&id).expect("the caller found it");
-        let is_congested = it.responses.frames.len() > CONGESTED_FRAMES;
+        let is_congested = self.is_cramped && it.responses.frames.len() > CONGESTED_FRAMES;
         if std::mem::replace(&mut it.is_congested, is_congested) != is_congested {
             let node = it.node;
             self.tell_node(node, Input::Congestion(id, is_congested));

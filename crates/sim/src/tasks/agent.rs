@@ -1,0 +1,144 @@
+//! What runs beside a log node: it follows the catalog and beats, and on one node is the real
+//! [`Controller`]. That node stays the controller, and nobody applies retention.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tagline_control::controller::{self, Asker, Controller};
+use tagline_control::protocol::{NodeBeat, Reply, Request, decode, encode};
+use tagline_control::{CATALOG_TAG, Catalog, Edit, Node, Settings};
+use tagline_log::protocol::{self as log, RequestId, Response};
+use tagline_log::{
+    ConnectionId, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology, WriterId,
+    WriterKey, WriterSpec,
+};
+
+use crate::{Program, Visit, ms};
+
+const BEAT: Duration = ms(500);
+/// Stands for an operator, who waits for no reply.
+const OPERATOR: Asker = Asker(0);
+
+pub(super) struct Agent {
+    id: NodeId,
+    session: Session,
+    catalog: Catalog,
+    read: ReadKey,
+    controller_node: NodeId,
+    next_beat: Duration,
+    office: Option<Office>,
+    /// The questions that have no reply yet.
+    open: BTreeMap<Asker, (ConnectionId, RequestId)>,
+    last_asker: u64,
+    replies: VecDeque<(Asker, Reply)>,
+}
+
+struct Office {
+    controller: Controller,
+    writer: WriterKey,
+    next_tick: Duration,
+}
+
+impl Agent {
+    /// The agent of a node of a world that has just begun.
+    pub fn new(topology: Topology, seed: u64, id: NodeId) -> Self {
+        let controller_node = topology.shards[&ShardId::CONTROL].replicas[0];
+        let catalog = Catalog::founded("simulated", &topology, Settings::default());
+        let (mut session, now) = (Session::new(topology, seed), Duration::ZERO);
+        let office = (id == controller_node).then(|| {
+            let spec =
+                WriterSpec { id: WriterId(0), home: ShardId::CONTROL, claim: 1, reserved: true };
+            let writer = session.open_writer(spec);
+            Office { controller: Controller::new(now, catalog.clone()), writer, next_tick: now }
+        });
+        Self {
+            id,
+            read: session.read(ReadSpec::new([CATALOG_TAG])),
+            session,
+            catalog,
+            controller_node,
+            next_beat: now,
+            office,
+            open: BTreeMap::new(),
+            last_asker: OPERATOR.0,
+            replies: VecDeque::new(),
+        }
+    }
+
+    /// The newest catalog that has reached this node through the log.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn edit(&mut self, now: Duration, edit: &Edit) {
+        let office = self.office.as_mut().expect("edits are put to the controller");
+        office.controller.handle_edit(now, OPERATOR, self.catalog.version, edit);
+    }
+
+    fn beat(&mut self) {
+        let (id, topology_version) = (self.id, self.session.topology().version);
+        let beat = NodeBeat { id, node: Node::at(""), topology_version, voters: Vec::new() };
+        self.session.ask(self.controller_node, encode(&Request::Node(beat)));
+    }
+}
+
+impl Program for Agent {
+    fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    fn advance(&mut self, now: Duration, _: bool) -> bool {
+        while let Some(event) = self.session.poll_event() {
+            if let (Event::Saved { numbers, .. }, Some(office)) = (event, &mut self.office) {
+                numbers.for_each(|_| office.controller.handle_saved());
+            }
+        }
+        let news = self.session.take(self.read).expect("nobody trims the catalog");
+        for slice in news.unwrap_or_default().slices {
+            self.catalog.follow(decode(&slice.data).expect("the controller wrote it"));
+        }
+        if now >= self.next_beat {
+            self.next_beat = now + BEAT;
+            self.beat();
+        }
+        let Some(Office { controller, writer, next_tick }) = &mut self.office else { return false };
+        if now >= *next_tick {
+            *next_tick += controller::TICK;
+            controller.handle_tick(now);
+        }
+        while let Some(draft) = controller.poll_draft() {
+            let record = Record::new().with(CATALOG_TAG, draft.data);
+            self.session.append(*writer, record).expect("no other controller fences it");
+        }
+        self.replies.extend(std::iter::from_fn(|| controller.poll_reply()));
+        false
+    }
+
+    fn receive(&mut self, now: Duration, visit: Visit) {
+        let controller = self.office.as_mut().map(|office| &mut office.controller);
+        match (visit, controller) {
+            (Visit::Question(connection, id, body), controller) => {
+                self.last_asker += 1;
+                let asker = Asker(self.last_asker);
+                self.open.insert(asker, (connection, id));
+                match (decode(&body), controller) {
+                    (Some(Request::Worker(beat)), Some(it)) => it.handle_worker(now, asker, &beat),
+                    (Some(Request::Node(beat)), Some(it)) => it.handle_node(asker, &beat),
+                    _ => self.replies.push_back((asker, Reply::NotController)),
+                }
+            }
+            (Visit::HangUp(connection), Some(controller)) => {
+                let closed = self.open.extract_if(.., |_, it| it.0 == connection);
+                closed.for_each(|(asker, _)| controller.handle_hangup(now, asker));
+            }
+            (Visit::HangUp(_), None) => {}
+        }
+    }
+
+    fn poll_reply(&mut self) -> Option<(ConnectionId, Response)> {
+        std::iter::from_fn(|| self.replies.pop_front()).find_map(|(asker, reply)| {
+            let (connection, id) = self.open.remove(&asker)?;
+            Some((connection, Response::Reply(id, log::Reply::Owner(Some(encode(&reply))))))
+        })
+    }
+}

@@ -1,0 +1,185 @@
+//! A large cluster under the real controller, with every process's messages counted.
+//!
+//! It has the shape of `tagline bench crowd`: a task for each worker, 64 shards for each thousand,
+//! and a log node for every four shards. Work takes no time here, so the times that it gives are
+//! those of the protocols alone.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use rand::RngExt;
+use tagline_control::{Edit, Phase, TaskId, TaskReport};
+use tagline_log::{NodeId, TICK};
+
+use super::agent::Agent;
+use super::{Deployment, Setup, WorkerId, WorkerProcess};
+use crate::audit::{PATIENCE, expect};
+use crate::{Breach, ClientId, Party, Promise, Shape, Usage, World, ms};
+
+const ACCOUNTS: u32 = 9000;
+/// Each partition gets a payment this often.
+const PAYMENT_PERIOD: Duration = ms(1000);
+const RUN_IN: Duration = ms(2000);
+const MEASURED: Duration = ms(10_000);
+/// Event time runs this much slower than the clock, so that one window closes in [`MEASURED`].
+const SLOWDOWN: u32 = 40;
+
+/// One run: the job is started, measured under load, and loses a tenth of its workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Crowd {
+    /// At least ten.
+    pub workers: u32,
+    /// Decides everything else.
+    pub seed: u64,
+}
+
+/// What a [`Crowd`] needed.
+#[derive(Clone, Debug)]
+pub struct Needs {
+    /// From the request to start the job until every task ran.
+    pub start: Duration,
+    /// From the crash until every lost task had committed again.
+    pub recovery: Duration,
+    /// All messages of that start, and of the seconds in which the load began.
+    pub start_messages: u64,
+    /// Of each kind of process, the most that any one used in each second of steady load.
+    pub most: BTreeMap<&'static str, Usage>,
+}
+
+struct Cluster {
+    world: World,
+    deployment: Deployment,
+    agents: BTreeMap<NodeId, ClientId<Agent>>,
+    workers: Vec<WorkerId>,
+    partitions: u32,
+    payments: u32,
+}
+
+impl Crowd {
+    /// Makes the run. Fails if any output is wrong, or the job stalls.
+    pub fn run(self) -> Result<Needs, Breach> {
+        let mut cluster = Cluster::gather(self)?;
+        let (asked_at, before) = (cluster.world.now(), cluster.world.messages());
+        cluster.start_job()?;
+        let start = cluster.world.now() - asked_at;
+        cluster.work_for(RUN_IN);
+        let (start_messages, before) = (cluster.world.messages() - before, cluster.world.census());
+        cluster.work_for(MEASURED);
+        let most = cluster.most_since(&before);
+        let recovery = cluster.lose_a_tenth()?;
+        match cluster.deployment.finish(&mut cluster.world).pop() {
+            Some(breach) => Err(breach),
+            None => Ok(Needs { start, recovery, start_messages, most }),
+        }
+    }
+}
+
+impl Cluster {
+    fn gather(Crowd { workers, seed }: Crowd) -> Result<Self, Breach> {
+        let shards = (workers * 64).div_ceil(1000);
+        let shape = Shape { nodes: (shards / 4).max(3), shards: shards as u16 + 1, replicas: 3 };
+        let mut world = World::full_size(shape, seed);
+        let agents: BTreeMap<_, _> = Iterator::collect(world.nodes().map(|node| {
+            (node, world.embed(node, |topology, seed| Agent::new(topology, seed, node)))
+        }));
+        let partitions = workers * 88 / 100;
+        let setup = Setup { partitions, tasks: workers, is_ahead: true, ballast_bytes: 0 };
+        let deployment = Deployment::new(&mut world, setup);
+        world.client(deployment.producer).retention_period = MEASURED;
+        let workers = Vec::from_iter((0..workers).map(|_| WorkerProcess::attended(&mut world)));
+        expect(&mut world, "every node to learn of every worker", |world| {
+            agents.values().all(|&it| world.client(it).catalog().workers.len() == workers.len())
+        })?;
+        world.run_for(ms(1000));
+        Ok(Self { world, deployment, agents, workers, partitions, payments: 0 })
+    }
+
+    fn start_job(&mut self) -> Result<(), Breach> {
+        let Self { world, deployment, agents, workers, .. } = self;
+        let (now, plan) = (world.now(), deployment.job.plan.clone());
+        world.client(agents[&NodeId(1)]).edit(now, &Edit::StartJob { plan, input_retention: None });
+        expect(world, "every task to run", |world| {
+            let running = reports(world, workers).filter(|it| it.1.phase == Phase::Running);
+            running.count() == deployment.job.plan.tasks.len()
+        })
+    }
+
+    fn work_for(&mut self, time: Duration) {
+        let end = self.world.now() + time;
+        while self.world.now() < end {
+            self.work();
+        }
+    }
+
+    /// A tick's worth of load, dealt to the partitions in turn.
+    fn work(&mut self) {
+        let share = f64::from(self.partitions) * TICK.div_duration_f64(PAYMENT_PERIOD);
+        for _ in 0..(share + self.world.rng.random::<f64>()) as u32 {
+            let (time, account) =
+                (self.world.now() / SLOWDOWN, self.world.rng.random_range(0..ACCOUNTS));
+            let partition = self.payments % self.partitions;
+            self.world.client(self.deployment.producer).pay(time, partition, account);
+            self.payments += 1;
+        }
+        self.world.run_for(TICK);
+    }
+
+    fn lose_a_tenth(&mut self) -> Result<Duration, Breach> {
+        let victims = Vec::from_iter(self.workers.extract_if(.., |it| it.number() % 10 == 0));
+        let lost = Vec::from_iter(reports(&mut self.world, &victims).map(|(task, _)| task));
+        victims.into_iter().for_each(|victim| self.world.kill(victim));
+        let killed_at = self.world.now();
+        while self.world.now() < killed_at + PATIENCE {
+            self.work();
+            let heirs = reports(&mut self.world, &self.workers).filter(|it| lost.contains(&it.0));
+            if heirs.filter(|(_, report)| report.markers > 0).count() == lost.len() {
+                return Ok(self.world.now() - killed_at);
+            }
+        }
+        let story = format!("not all of {lost:?} committed again");
+        Err(Breach { promise: Promise::Progress, story })
+    }
+
+    fn most_since(&mut self, before: &BTreeMap<Party, Usage>) -> BTreeMap<&'static str, Usage> {
+        let (now, mut most) = (self.world.census(), BTreeMap::<_, Usage>::new());
+        let mut note = |kind, party: Party| {
+            let (most, now, before) = (most.entry(kind).or_default(), now[&party], before[&party]);
+            let rate = |count: u64| count / MEASURED.as_secs();
+            most.connections = most.connections.max(now.connections);
+            most.messages = most.messages.max(rate(now.messages - before.messages));
+            most.bytes = most.bytes.max(rate(now.bytes - before.bytes));
+        };
+        for node in self.world.nodes() {
+            note(if node == NodeId(1) { "controller" } else { "log node" }, node.into());
+        }
+        for &worker in &self.workers {
+            let is_first_stage = |(task, _): (TaskId, _)| task.index < self.partitions;
+            let is_reader = reports(&mut self.world, &[worker]).all(is_first_stage);
+            note(if is_reader { "stage 1" } else { "stage 2" }, worker.into());
+        }
+        most
+    }
+}
+
+/// What these workers last said of their tasks.
+fn reports(
+    world: &mut World,
+    workers: &[WorkerId],
+) -> impl Iterator<Item = (TaskId, TaskReport)> + use<> {
+    Vec::from_iter(workers.iter().flat_map(|&it| world.client(it).reports.clone())).into_iter()
+}
+
+impl fmt::Display for Needs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { start, recovery, start_messages, most } = self;
+        writeln!(
+            f,
+            "started in {start:?}, with {start_messages} messages; recovered in {recovery:?}"
+        )?;
+        writeln!(f, "at most     connections  messages/s     bytes/s")?;
+        most.iter().try_for_each(|(kind, Usage { connections, messages, bytes })| {
+            writeln!(f, "{kind:11}{connections:12}{messages:12}{bytes:12}")
+        })
+    }
+}
