@@ -237,6 +237,8 @@ pub struct TagInfo {
     pub holds: Vec<(HolderId, Stamp)>,
     /// On the anchor: the other shards that may write the tag.
     pub guests: Vec<ShardId>,
+    /// Elsewhere: whether this shard is one of those, and knows it.
+    pub is_joined: bool,
     /// The offset at which the tag came to this shard. Zero unless it was moved here.
     pub arrival_offset: u64,
     /// Where it has gone from here.

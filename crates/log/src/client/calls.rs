@@ -20,6 +20,7 @@ pub(super) struct Call {
 pub(super) enum Purpose {
     User,
     Fence(WriterKey),
+    Survey { tags: Vec<Tag> },
     Admit { guest: ShardId, tags: Vec<Tag> },
     Join { tags: Vec<Tag> },
     Nudge,
@@ -138,6 +139,7 @@ impl Session {
                 self.events.push_back(Event::Answered { call: id, result });
             }
             Purpose::Fence(writer) => self.handle_fence_result(writer, shard, result),
+            Purpose::Survey { tags } => self.handle_survey(shard, tags, result),
             Purpose::Admit { guest, tags } => self.handle_admission(guest, tags, result),
             Purpose::Join { tags } => self.handle_joined(shard, tags),
             Purpose::Nudge => {}

@@ -10,7 +10,7 @@ use super::pipeline::{Pipeline, Setback};
 use super::session::Work;
 use super::{AppendError, Event, Session, WriterKey, WriterSpec};
 use crate::protocol::{Request, RequestId};
-use crate::{Answer, Command, Failure, NodeId, Position, Record, Refusal, ShardId, Tag};
+use crate::{Answer, Command, Failure, NodeId, Position, Query, Record, Refusal, ShardId, Tag};
 
 /// The shared tags that this session has asked shards to join, and whether that is over.
 pub(super) type Joins = FxHashMap<(ShardId, Tag), bool>;
@@ -36,7 +36,8 @@ impl Session {
         let unjoined: Vec<_> =
             record.tags().filter(|&tag| !is_joined(&self.joins, home, tag)).collect();
         if !unjoined.is_empty() {
-            self.join(home, unjoined.iter().copied());
+            let tags = self.note_joining(home, unjoined.iter().copied());
+            self.seek_admission(home, tags);
         }
         if self.ready.last() != Some(&Work::Writer(writer)) {
             self.ready.push(Work::Writer(writer));
@@ -65,14 +66,41 @@ impl Session {
     }
 
     /// The same for any writer at home on `home`.
+    ///
+    /// The shard is first asked which of them it has joined already. That is usually all, and then
+    /// one question takes the place of two commands for each anchor.
     pub fn join(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) {
-        let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
-        for tag in tags.into_iter().filter(|&tag| needs_join(home, tag)) {
-            self.joins.entry((home, tag)).or_insert_with(|| {
-                by_anchor.entry(tag.anchor()).or_default().push(tag);
-                false
-            });
+        let tags = self.note_joining(home, tags);
+        if !tags.is_empty() {
+            self.start_call(home, Query::Describe(tags.clone()).into(), Purpose::Survey { tags });
         }
+    }
+
+    /// Those of `tags` that `home` must join, and that this session had not yet seen to.
+    fn note_joining(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) -> Vec<Tag> {
+        let is_new = |&tag: &Tag| needs_join(home, tag) && !self.joins.contains_key(&(home, tag));
+        let new: Vec<_> = tags.into_iter().filter(is_new).collect();
+        self.joins.extend(new.iter().map(|&tag| ((home, tag), false)));
+        new
+    }
+
+    pub(super) fn handle_survey(
+        &mut self,
+        home: ShardId,
+        mut tags: Vec<Tag>,
+        result: Result<Answer, Failure>,
+    ) {
+        if let Ok(Answer::Tags(infos)) = result {
+            let joined = infos.iter().filter(|it| it.is_joined).map(|it| it.tag);
+            self.handle_joined(home, joined.collect());
+            tags.retain(|&tag| !is_joined(&self.joins, home, tag));
+        }
+        self.seek_admission(home, tags);
+    }
+
+    fn seek_admission(&mut self, home: ShardId, tags: Vec<Tag>) {
+        let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
+        tags.into_iter().for_each(|tag| by_anchor.entry(tag.anchor()).or_default().push(tag));
         for (anchor, tags) in by_anchor {
             let admit = Command::Admit { guest: home, tags: tags.clone() };
             self.start_call(anchor, admit.into(), Purpose::Admit { guest: home, tags });

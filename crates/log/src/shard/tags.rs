@@ -84,6 +84,7 @@ impl Tags {
             trimmed: state.trimmed,
             holds: state.holds.clone(),
             guests: state.guests.clone(),
+            is_joined: state.joined,
             arrival_offset: state.arrival.1,
             moved_to: self.moved(tag).map(|it| it.to),
         }

@@ -239,6 +239,13 @@ impl Task {
         events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
     }
 
+    /// Whether it is the first task of its stage that the plan puts on its shard.
+    pub fn is_pioneer(&self) -> bool {
+        let ((_, number), index) = (self.wiring.locate(self.id.index), self.id.index);
+        let home = |index| self.wiring.changelog(index).anchor();
+        (index - number..index).all(|other| home(other) != home(index))
+    }
+
     /// The first unprocessed offset of each input, on each shard that is known to have some of it.
     pub fn offsets(&self) -> BTreeMap<(Tag, ShardId), u64> {
         let mut offsets: BTreeMap<_, _> =
@@ -251,6 +258,12 @@ impl Task {
         }
         offsets.retain(|(tag, _), offset| tag.is_shared() || furthest[tag] == *offset);
         offsets
+    }
+
+    /// The same without the tags of watermarks, which are not records to be behind with.
+    pub fn record_offsets(&self) -> impl Iterator<Item = ((Tag, ShardId), u64)> {
+        let is_watermarks = |tag| matches!(self.inputs.roles[&tag].1, Input::Watermarks { .. });
+        self.offsets().into_iter().filter(move |&((tag, _), _)| !is_watermarks(tag))
     }
 
     /// The least watermark that matters among its inputs, and the partition that has it, if one does.

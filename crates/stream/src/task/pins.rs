@@ -79,15 +79,19 @@ impl Task {
                 // The stream's retention trims it, and the hold keeps that behind the job.
                 Input::Source { .. } => pins.holds.push(own),
                 Input::Events { .. } => pins.trims.push((shard, tag, stamp)),
-                // Each reader trims, having made sure that all have a hold, so the slowest decides.
+                // On each shard one reader trims, having made sure that all have a hold, so the
+                // slowest decides.
                 Input::Watermarks { .. } => {
                     let before = self.pinning.watermarks.insert((tag, shard), reached.offset);
-                    if before != Some(reached.offset) {
-                        let first = self.id.index - number;
-                        let readers = first..first + self.wiring.layout.stages[stages.start].tasks;
-                        let holders = readers.map(|index| TaskId { index, ..self.id }.holder());
-                        pins.holds
-                            .extend(holders.map(|it| (shard, it, tag, Stamp::ZERO)).chain([own]));
+                    if before == Some(reached.offset) {
+                        return;
+                    }
+                    pins.holds.push(own);
+                    let readers = self.wiring.layout.stages[stages.start].tasks;
+                    if u32::from(shard.0) % readers == number {
+                        let indices = (self.id.index - number..).take(readers as usize);
+                        let holders = indices.map(|index| TaskId { index, ..self.id }.holder());
+                        pins.holds.extend(holders.map(|it| (shard, it, tag, Stamp::ZERO)));
                         pins.trims.push((shard, tag, stamp));
                     }
                 }

@@ -2,6 +2,9 @@
 //!
 //! Each shard gets one round at a time: holds, then trims, then a question about where the tasks'
 //! inputs end. What arises meanwhile is merged, so a shard that is down causes no backlog.
+//!
+//! A shuffle's receiver has a few slices on every shard. Were all those shards visited in every
+//! sweep, chores would outnumber events in a large cluster, so they take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +15,15 @@ use tagline_log::{
 
 use crate::task::Pins;
 
+/// A shard whose chores can wait is visited at least once in so many sweeps.
+const MAX_SWEEPS_WAITED: usize = 16;
+/// So many such shards are visited in a sweep anyway, which in a small cluster is all of them.
+const MIN_VISITS: usize = 4;
+
 #[derive(Default)]
 struct Chores {
+    /// They are for a stream or a changelog, or for a task that is behind.
+    is_pressing: bool,
     holds: BTreeMap<(HolderId, Tag), Stamp>,
     trims: BTreeMap<Tag, Stamp>,
     measures: BTreeSet<(TaskId, Tag)>,
@@ -24,6 +34,8 @@ pub(super) struct Janitor {
     waiting: BTreeMap<ShardId, Chores>,
     /// Each round that is under way, by its current call, with what is left of it.
     rounds: BTreeMap<CallId, Round>,
+    /// The shards in `waiting`, the one that has waited longest first.
+    turns: Vec<ShardId>,
 }
 
 struct Round {
@@ -41,24 +53,41 @@ pub(super) struct End {
 impl Janitor {
     pub fn pin(&mut self, pins: Pins) {
         for (shard, holder, tag, stamp) in pins.holds {
-            let held =
-                self.waiting.entry(shard).or_default().holds.entry((holder, tag)).or_default();
+            let held = self.chores(tag, shard).holds.entry((holder, tag)).or_default();
             *held = stamp.max(*held);
         }
         for (shard, tag, stamp) in pins.trims {
-            self.waiting.entry(shard).or_default().trims.insert(tag, stamp);
+            self.chores(tag, shard).trims.insert(tag, stamp);
         }
     }
 
-    pub fn measure(&mut self, task: TaskId, (tag, shard): (Tag, ShardId)) {
-        self.waiting.entry(shard).or_default().measures.insert((task, tag));
+    pub fn measure(&mut self, task: TaskId, (tag, shard): (Tag, ShardId), is_behind: bool) {
+        let chores = self.chores(tag, shard);
+        chores.measures.insert((task, tag));
+        chores.is_pressing |= is_behind;
     }
 
-    /// Starts a round on each shard that has chores and no round.
+    fn chores(&mut self, tag: Tag, shard: ShardId) -> &mut Chores {
+        let chores = self.waiting.entry(shard).or_insert_with(|| {
+            self.turns.push(shard);
+            Chores::default()
+        });
+        chores.is_pressing |= !tag.is_shared();
+        chores
+    }
+
+    /// Starts a round on each shard that has none, if its chores are pressing or it has its turn.
     pub fn start(&mut self, session: &mut Session) {
         let busy: BTreeSet<_> = self.rounds.values().map(|round| round.shard).collect();
-        let free: Vec<_> = self.waiting.extract_if(.., |shard, _| !busy.contains(shard)).collect();
-        free.into_iter().for_each(|(shard, chores)| self.go_on(Round { shard, chores }, session));
+        let shards = session.topology().shards.len();
+        let mut visits = 0..shards.div_ceil(MAX_SWEEPS_WAITED).max(MIN_VISITS);
+        let is_due = |shard: &mut ShardId| {
+            !busy.contains(shard) && (self.waiting[shard].is_pressing || visits.next().is_some())
+        };
+        for shard in Vec::from_iter(self.turns.extract_if(.., is_due)) {
+            let chores = self.waiting.remove(&shard).expect("a shard with a turn has chores");
+            self.go_on(Round { shard, chores }, session);
+        }
     }
 
     /// Takes the answer to a call. If it is one of the janitor's, the round goes on.
@@ -86,7 +115,7 @@ impl Janitor {
     }
 
     fn go_on(&mut self, mut round: Round, session: &mut Session) {
-        let Chores { holds, trims, measures } = &mut round.chores;
+        let Chores { holds, trims, measures, .. } = &mut round.chores;
         let operation: Operation = if !holds.is_empty() {
             let hold = |((holder, tag), stamp)| (holder, tag, stamp);
             Command::Hold(std::mem::take(holds).into_iter().map(hold).collect()).into()
@@ -98,5 +127,38 @@ impl Janitor {
             return;
         };
         self.rounds.insert(session.call(round.shard, operation), round);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::protocol::Request;
+    use tagline_log::{NodeId, Placement, Topology, Transmit};
+
+    use super::*;
+
+    #[test]
+    fn a_shuffles_shards_take_turns_and_a_changelogs_does_not_wait() {
+        let (node, home, all) = (NodeId(1), ShardId(63), || (0..64).map(ShardId));
+        let shards = all().map(|shard| (shard, Placement::new(vec![node]))).collect();
+        let topology = Topology { version: 1, nodes: [(node, String::new())].into(), shards };
+        let (mut session, mut janitor) = (Session::new(topology, 0), Janitor::default());
+        let mut visited = BTreeSet::new();
+        for _ in 0..MAX_SWEEPS_WAITED {
+            let shuffle = all().map(|shard| (shard, Tag::shared(home, 1, 0), Stamp(1)));
+            let trims = shuffle.chain([(home, Tag::local(home, 2, 0), Stamp(1))]).collect();
+            janitor.pin(Pins { holds: Vec::new(), trims });
+            janitor.start(&mut session);
+            janitor.rounds.clear();
+
+            let mut called = Vec::new();
+            while let Some(Transmit::Send(_, Request::Call(_, shard, _))) = session.poll_transmit()
+            {
+                called.push(shard);
+            }
+            assert!(called.contains(&home) && called.len() == MIN_VISITS + 1, "{called:?}");
+            visited.extend(called);
+        }
+        assert!(visited.into_iter().eq(all()));
     }
 }

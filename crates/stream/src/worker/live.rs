@@ -21,11 +21,19 @@ struct Reading {
 
 pub(super) struct Live {
     readings: Vec<Reading>,
+    has_joined: bool,
 }
 
 impl Live {
     pub fn open(link: &mut Link<'_>, task: &Task) -> Self {
-        Self { readings: task.feeds().map(|feed| subscribe(link, task, feed, true)).collect() }
+        let readings = task.feeds().map(|feed| subscribe(link, task, feed, true)).collect();
+        Self { readings, has_joined: false }
+    }
+
+    /// Sees to it that the task's home may write all that the task shuffles to.
+    pub fn join(&mut self, link: &mut Link<'_>, task: &Task, writer: WriterKey) {
+        link.session.prepare(writer, task.destinations());
+        self.has_joined = true;
     }
 
     pub fn turn(
@@ -42,6 +50,9 @@ impl Live {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
         while let Some(marker) = task.poll_marker(now) {
+            if !self.has_joined && marker.iter().any(|part| part.tag.is_shared()) {
+                self.join(link, task, writer);
+            }
             let mut record = Record::new();
             marker.into_iter().for_each(|part| record.push(part.tag, part.count, part.data));
             // If the writer has ended, the event that says so is on its way.

@@ -270,8 +270,12 @@ impl Runner {
                 replay.close(link);
                 task.resume(self.report.instance, self.suspect)?;
                 task.count(now, &mut self.report);
-                link.session.prepare(self.writer.expect("it has fenced"), task.destinations());
-                self.state = State::Running(Live::open(link, task), now);
+                let mut live = Live::open(link, task);
+                // When a job starts, one task on each shard has it join, and the others find it done.
+                if self.report.instance > 1 || task.is_pioneer() {
+                    live.join(link, task, self.writer.expect("it has fenced"));
+                }
+                self.state = State::Running(live, now);
                 self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
@@ -338,7 +342,8 @@ impl Runner {
         task.count(now, &mut self.report);
         let pins = task.sweep();
         if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
-            task.offsets().into_keys().for_each(|input| janitor.measure(id, input));
+            let is_behind = self.report.lag > 0 && task.has_backlog();
+            task.record_offsets().for_each(|(input, _)| janitor.measure(id, input, is_behind));
             let watermark = task.watermark();
             self.report.watermark_ms =
                 watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
@@ -352,7 +357,7 @@ impl Runner {
         let (State::Running(..), Some(task)) = (&self.state, &self.task) else { return };
         self.ends.extend(ends.iter().map(|end| (end.input, end.offset)));
         let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
-        self.report.lag = task.offsets().into_iter().filter_map(behind).sum();
+        self.report.lag = task.record_offsets().filter_map(behind).sum();
     }
 }
 
