@@ -1,4 +1,4 @@
-//! The last second or two of each partition that is being fetched, pushed here by the log.
+//! The newest batches of each partition that is being fetched, pushed here by the log.
 //!
 //! The partitions of one shard that are first fetched together share a *feed*: one read of the log,
 //! which lasts until none of them is fetched any more. So a commit wakes one task however many
@@ -26,7 +26,8 @@ use super::buffer::Buffer;
 const TOTAL_BYTES: usize = 64 << 20;
 const MAX_TAIL_BYTES: usize = 8 << 20;
 
-/// A batch is kept for one to two of these.
+/// A batch is kept for one to two of these, or, while there is room, until its readers have had it.
+/// History is far dearer to serve, so a reader that an overload had pushed there would stay there.
 const SWEEP: Duration = Duration::from_secs(1);
 /// A tail that nobody has looked at for this many sweeps keeps nothing.
 const IDLE_SWEEPS: u32 = 10;
@@ -37,6 +38,8 @@ struct Tail {
     confirmed_end: u64,
     /// The end at the last sweep.
     swept_end: u64,
+    /// The least offset that was asked for, in the last sweep's time in which any was.
+    asked: u64,
     idle_sweeps: u32,
     /// Woken, and forgotten, by the next batch.
     waiters: SmallVec<[Weak<Notify>; 2]>,
@@ -81,7 +84,7 @@ impl View<'_> {
     /// None if the tag has no tail. Otherwise `waiter` is notified of the tag's next batch.
     pub fn watch(&mut self, tag: Tag, offset: u64, waiter: &Arc<Notify>) -> Option<Standing> {
         let tail = self.0.tails.get_mut(&tag)?;
-        tail.idle_sweeps = 0;
+        tail.note_asked(offset);
         if !tail.waiters.iter().any(|it| it.as_ptr() == Arc::as_ptr(waiter)) {
             tail.waiters.push(Arc::downgrade(waiter));
         }
@@ -184,9 +187,15 @@ impl Tail {
             buffer: Buffer::starting_at(end),
             confirmed_end: end,
             swept_end: end,
+            asked: end,
             idle_sweeps: 0,
             waiters: SmallVec::new(),
         }
+    }
+
+    fn note_asked(&mut self, offset: u64) {
+        self.asked = if self.idle_sweeps == 0 { self.asked.min(offset) } else { offset };
+        self.idle_sweeps = 0;
     }
 
     fn is_wanted(&self) -> bool {
@@ -195,14 +204,40 @@ impl Tail {
 
     /// Drops old batches, and says whether it is still wanted.
     fn sweep(&mut self) -> bool {
-        self.buffer.drop_before(self.swept_end);
+        self.idle_sweeps = self.idle_sweeps.saturating_add(1);
+        let unread = if self.is_wanted() { self.asked } else { u64::MAX };
+        self.buffer.drop_before(self.swept_end.min(unread));
         self.swept_end = self.buffer.end_offset();
         self.waiters.retain(|waiter| waiter.strong_count() > 0);
-        self.idle_sweeps = self.idle_sweeps.saturating_add(1);
         self.is_wanted()
     }
 
     fn wake(&mut self) {
         self.waiters.drain(..).filter_map(|it| it.upgrade()).for_each(|it| it.notify_one());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::Mark;
+
+    use super::*;
+
+    #[test]
+    fn batches_wait_for_a_slow_reader_but_not_for_one_that_has_gone() {
+        let mut tail = Tail::starting_at(0);
+        for offset in 0..3 {
+            let mark = Mark { offset, count: 1, ..Mark::default() };
+            let (tag, shard, data) = (Tag::from_bits(0), ShardId(0), vec![0; 100].into());
+            tail.buffer.push(&Slice { tag, shard, mark, data }, usize::MAX);
+        }
+        let mut start_after = |asked: &[u64], sweeps| {
+            asked.iter().for_each(|&offset| tail.note_asked(offset));
+            (0..sweeps).for_each(|_| _ = tail.sweep());
+            tail.buffer.start_offset()
+        };
+        assert_eq!(start_after(&[0], IDLE_SWEEPS - 1), 0);
+        assert_eq!(start_after(&[1, 3], 2), 1);
+        assert_eq!(start_after(&[], IDLE_SWEEPS), 3);
     }
 }

@@ -1,5 +1,8 @@
 //! Filling an answer with whole batches, within the sizes that the client allows.
 
+use std::future::ready;
+use std::time::{Duration, Instant};
+
 use futures::StreamExt;
 use tagline_batch::batches;
 
@@ -9,6 +12,9 @@ use crate::partitions::{Allowance, Standing, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
+/// It starts no more such reads after this long. Under overload a fetch of many partitions would
+/// otherwise outlast its client's timeout, every time, and deliver nothing.
+const HISTORY_TIME: Duration = Duration::from_millis(250);
 
 /// What is left of the size of an answer.
 struct Budget {
@@ -49,7 +55,10 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     let read = move |(index, tag, offsets, max_bytes)| async move {
         (index, read_from(&door.host.client, tag, offsets, max_bytes).await)
     };
-    let mut reads = futures::stream::iter(reads).map(read).buffered(CONCURRENT_READS);
+    let start = Instant::now();
+    let in_time =
+        futures::stream::iter(reads).take_while(|_| ready(start.elapsed() < HISTORY_TIME));
+    let mut reads = in_time.map(read).buffered(CONCURRENT_READS);
     while let Some((index, read)) = reads.next().await {
         let want = &mut wants[index];
         let Ok(mut records) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
