@@ -159,6 +159,11 @@ impl Coordinator {
         expired.into_iter().for_each(|name| self.remove(name));
     }
 
+    /// A topic has another number of partitions. Its readers would take minutes to notice.
+    pub fn handle_resize(&mut self, now: Duration, topic: &str) {
+        self.groups.values_mut().for_each(|group| group.reassign(now, topic));
+    }
+
     pub fn take_changes(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.changes)
     }

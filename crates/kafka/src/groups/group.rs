@@ -219,6 +219,13 @@ impl Group {
         self.start_generation_if_ready(now);
     }
 
+    /// Has the partitions dealt again, if a member reads `topic`.
+    pub fn reassign(&mut self, now: Duration, topic: &str) {
+        if self.protocol_type == "consumer" && self.members.values().any(|it| it.names(topic)) {
+            self.rebalance(now);
+        }
+    }
+
     /// For how long it has had no members and no commits.
     pub fn unused_for(&self, now: Duration) -> Option<Duration> {
         let is_empty = self.phase == Phase::Empty && self.invited.is_empty();

@@ -90,6 +90,14 @@ impl Member {
         now > self.heard + self.profile.session_timeout
     }
 
+    /// Whether its subscription has this name. Every version of one spells a name in the same way,
+    /// and a false match costs only a rebalance.
+    pub fn names(&self, topic: &str) -> bool {
+        let name = [&(topic.len() as u16).to_be_bytes(), topic.as_bytes()].concat();
+        let subscription = self.profile.protocols.first().map(|(_, metadata)| metadata);
+        subscription.is_some_and(|it| it.windows(name.len()).any(|it| it == name))
+    }
+
     /// Refuses whatever it is waiting for.
     pub fn interrupt(&mut self, error: ResponseError) {
         if let Some(reply) = self.joining.take() {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, NotCoordinator};
 use parking_lot::Mutex;
+use tagline_control::{Catalog, Stream};
 use tagline_log::ShardId;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
@@ -109,7 +110,7 @@ impl Seats {
             epoch: Instant::now(),
         });
         self.seats.lock().insert(shard, seat.clone());
-        let mut next_tick = Duration::ZERO;
+        let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());
         loop {
             drop(timeout(TICK, seat.has_waiters.notified()).await);
             let (changes, waiters, snapshot) = {
@@ -117,6 +118,9 @@ impl Seats {
                 let Desk { coordinator, waiters } = desk.as_mut().expect("vacated only after this");
                 let now = seat.epoch.elapsed();
                 if now >= next_tick {
+                    let catalog = self.host.catalog.borrow().clone();
+                    resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
+                    seen = catalog;
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
                 }
@@ -145,6 +149,15 @@ impl Seats {
             *seat.desk.lock() = None;
         }
     }
+}
+
+/// The streams whose number of partitions has changed.
+fn resized<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = &'a str> {
+    let streams = after.streams.values().take_while(|_| after.version != before.version);
+    let differs = |it: &&Arc<Stream>| {
+        before.stream(&it.name).is_some_and(|old| old.partitions() != it.partitions())
+    };
+    streams.filter(differs).map(|it| it.name.as_str())
 }
 
 impl Seat {

@@ -68,7 +68,8 @@ impl StartArgs {
         };
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
         let tasks = plan.tasks.len();
-        let partitions = plan.streams.iter().map(|it| it.homes.len()).max().unwrap_or(0);
+        let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
+        let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
         let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
         let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
         for output in plan.streams.iter().filter(|it| spec.empty_outputs.contains(&it.name)) {
