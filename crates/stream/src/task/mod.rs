@@ -222,6 +222,12 @@ impl Task {
         self.inputs.has_backlog()
     }
 
+    /// Whether it has shuffled events left over from its last turn, other than partial aggregates.
+    pub fn is_swamped(&self) -> bool {
+        let mut queues = self.inputs.queues.iter();
+        self.lanes[0].stage > 0 && queues.any(|(&feed, it)| feed != Feed::Bulk && !it.is_empty())
+    }
+
     /// Hands it the feed's next slices. A record's slices must come together.
     pub fn offer(&mut self, feed: Feed, slices: Vec<Slice>) {
         self.inputs.offer(feed, slices);

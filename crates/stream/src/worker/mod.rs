@@ -8,6 +8,7 @@ mod janitor;
 mod link;
 mod live;
 mod replay;
+mod rota;
 mod runner;
 
 use std::cmp::Reverse;
@@ -20,6 +21,7 @@ use tagline_log::{Event, Session};
 
 use janitor::Janitor;
 use link::{Link, Owners};
+use rota::Rota;
 use runner::{Recipe, Runner, recipe};
 
 use crate::Definition;
@@ -41,8 +43,8 @@ pub struct Worker {
     definitions: Vec<Definition>,
     runners: BTreeMap<TaskId, Runner>,
     owners: Owners,
-    /// Tasks that have work, in the order of their turns.
-    ready: VecDeque<TaskId>,
+    /// Tasks that have work.
+    ready: Rota,
     /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
     /// at a time, when nothing else is ready.
     building: VecDeque<TaskId>,
@@ -63,7 +65,7 @@ impl Worker {
             definitions: definitions.to_vec(),
             runners: BTreeMap::new(),
             owners: Owners::default(),
-            ready: VecDeque::new(),
+            ready: Rota::default(),
             building: VecDeque::new(),
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
@@ -105,7 +107,7 @@ impl Worker {
             self.wake(task);
         }
         // One of them may have been told to take over.
-        self.ready.append(&mut self.building);
+        self.building.drain(..).for_each(|task| self.ready.push(task, false));
     }
 
     /// Takes an event of the session. It ignores those that are not its own.
@@ -145,7 +147,7 @@ impl Worker {
             self.turn(now, session, task);
         }
         for _ in 0..TURNS_PER_CALL {
-            let Some(task) = self.ready.pop_front() else { break };
+            let Some(task) = self.ready.pop() else { break };
             match self.runners.get(&task).is_some_and(Runner::is_building) {
                 true => self.building.push_back(task),
                 false => self.turn(now, session, task),
@@ -180,9 +182,9 @@ impl Worker {
     }
 
     fn wake(&mut self, task: TaskId) {
-        if self.runners.get_mut(&task).is_some_and(|it| !std::mem::replace(&mut it.is_queued, true))
-        {
-            self.ready.push_back(task);
+        if let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) {
+            runner.is_queued = true;
+            self.ready.push(task, runner.is_swamped());
         }
     }
 

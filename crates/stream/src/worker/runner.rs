@@ -112,6 +112,10 @@ impl Runner {
         matches!(self.state, State::Following(..)) && self.report.phase != Phase::Following
     }
 
+    pub fn is_swamped(&self) -> bool {
+        self.task.as_ref().is_some_and(Task::is_swamped)
+    }
+
     pub fn report(&self) -> &TaskReport {
         &self.report
     }
