@@ -4,6 +4,7 @@
 //! shard, and gets a [`Position`] in one order that all readers agree on. Readers follow tags and
 //! get only their own slices. Start at [`Client`].
 
+mod appender;
 mod client;
 mod command;
 mod net;
@@ -21,6 +22,7 @@ mod topology;
 
 use std::time::Duration;
 
+pub use appender::Appender;
 pub use client::*;
 pub use command::*;
 pub use net::*;

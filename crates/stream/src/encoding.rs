@@ -3,9 +3,9 @@
 use std::fmt::Display;
 use std::io::Write;
 
-use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tagline_log::Appender;
 
 /// Anything that can be shuffled or kept as state. Deriving serde's two traits is enough.
 ///
@@ -25,32 +25,10 @@ impl<T: Data + Clone + Display> Key for T {}
 #[error("stored data does not fit the job's types; did they change since the job was started?")]
 pub(crate) struct Misfit;
 
-struct Append<'a>(&'a mut Vec<u8>);
-
-impl Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
 /// Adds `value` to the end of `out`. A type that cannot be encoded is a bug in the job.
 #[inline]
 pub(crate) fn put<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
-    if let Err(error) = postcard::serialize_with_flavor(value, Append(out)) {
+    if let Err(error) = postcard::serialize_with_flavor(value, Appender(out)) {
         panic!("a {} cannot be stored: {error}", std::any::type_name::<T>());
     }
 }

@@ -88,7 +88,7 @@ impl Encoder {
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
-        postcard::serialize_with_flavor(message, Appender(&mut self.bytes))
+        postcard::serialize_with_flavor(message, crate::Appender(&mut self.bytes))
             .expect("our messages can be serialized");
         self.open = Some((start, messages + 1));
         if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
@@ -112,34 +112,6 @@ impl Encoder {
         let (header, body) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
-    }
-}
-
-/// Where a message is serialized to. Messages are mostly varints, and for one of those a call of
-/// `memcpy` costs several times more than a loop.
-struct Appender<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Appender<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        const MAX_VARINT_BYTES: usize = 10;
-        match bytes.len() {
-            ..=MAX_VARINT_BYTES => bytes.iter().for_each(|&byte| self.0.push(byte)),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

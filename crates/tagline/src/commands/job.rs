@@ -5,19 +5,12 @@ use tagline_control::{Admin, Edit, Rejection};
 use tagline_stream::program::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
-use crate::ClusterArg;
 use crate::output::{self, line, list, table, time};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
-    #[command(subcommand)]
-    action: Action,
-}
+pub type Args = super::arguments::OnCluster<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
     /// Have a job go on from its state with this program's code, or with other parameters

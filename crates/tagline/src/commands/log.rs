@@ -13,25 +13,15 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
 use super::explain;
-use crate::ClusterArg;
 use crate::output::{self, line};
 
 /// How many appends may be waiting for their position.
 const PIPELINE: usize = 4096;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
-    /// Print JSON objects, one a line
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(subcommand)]
-    action: Action,
-}
+pub type Args = super::arguments::OnClusterWithJson<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Append records, each to all of the tags at once, and print their positions
     Append(Append),
     /// Print the slices of some tags, in the log's one order
@@ -51,7 +41,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Append {
+pub struct Append {
     /// A tag, created if it is new. Repeat it, or give several with commas between
     #[arg(long = "tag", short, required = true, value_delimiter = ',', value_name = "NAME")]
     tags: Vec<String>,
@@ -63,7 +53,7 @@ struct Append {
 }
 
 #[derive(clap::Args)]
-struct Read {
+pub struct Read {
     /// A tag. Repeat it, or give several with commas between
     #[arg(long = "tag", short, required = true, value_delimiter = ',', value_name = "NAME")]
     tags: Vec<String>,

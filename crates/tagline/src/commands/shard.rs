@@ -10,24 +10,14 @@ use tagline_control::status::Role;
 use tagline_control::{Admin, Catalog, Edit, Movable};
 use tagline_log::{NodeId, ShardId};
 
-use crate::ClusterArg;
 use crate::output::{self, line, list, table};
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
-    /// Print JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(subcommand)]
-    action: Action,
-}
+pub type Args = super::arguments::OnClusterWithJson<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Show each data shard's nodes, and how many partitions and tasks it has
     List,
     /// Add data shards. New streams and jobs use them; `rebalance` moves old ones there
@@ -46,7 +36,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Choice {
+pub struct Choice {
     /// The stream of the partition to move
     #[arg(long, requires = "partition", required_unless_present = "job")]
     stream: Option<String>,

@@ -7,22 +7,15 @@ use serde::Serialize;
 use tagline_control::{Catalog, Edit, Grant, Right, Secret, UserEdit};
 use tagline_security::{hash_password, read_password};
 
-use crate::ClusterArg;
 use crate::output;
 
 const NEW_PASSWORD_VARIABLE: &str = "TAGLINE_NEW_PASSWORD";
 const PASSWORD_BYTES: std::ops::RangeInclusive<usize> = 8..=256;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
-    #[command(subcommand)]
-    action: Action,
-}
+pub type Args = super::arguments::OnCluster<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// List the users and their rights
     List {
         /// Print JSON
@@ -43,7 +36,7 @@ enum Action {
 
 /// A prefix covers every stream whose name starts with it, and `*` covers all.
 #[derive(clap::Args)]
-struct Rights {
+pub struct Rights {
     name: String,
     /// Read the streams, and use the consumer groups, whose names start so ('*' for all)
     #[arg(long, value_delimiter = ',', value_parser = parse_prefix, value_name = "PREFIX")]

@@ -12,22 +12,12 @@ use serde::Serialize;
 use tagline_control::{Admin, Catalog, Edit, Retention, Stream};
 use tagline_log::{Client, ShardId, Tag, TagInfo};
 
-use crate::ClusterArg;
 use crate::output::{self, line};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    cluster: ClusterArg,
-    /// Print JSON
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(subcommand)]
-    action: Action,
-}
+pub type Args = super::arguments::OnClusterWithJson<Action>;
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// List the streams
     List,
     /// Create a stream
@@ -60,7 +50,7 @@ enum Action {
 
 /// When old records may go. Records that a job still needs stay regardless.
 #[derive(clap::Args)]
-struct Limits {
+pub struct Limits {
     /// How long records are kept, such as 12h, or "unlimited" [at first: 7days]
     #[arg(long, value_parser = parse_time, value_name = "TIME")]
     retention: Option<Limit>,
