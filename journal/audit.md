@@ -70,7 +70,7 @@ In no run was an acknowledged record lost, or an output wrong for the input that
    too. That is safe and deliberate, but was not written down; it is now in docs/operations.md. Only when it has damaged both does the
    checker accept that message and do as it says.
    **Since fixed:** the node [recovers by itself](returning-replicas.md#a-folder-that-cannot-say-what-it-has-lost), and the checker has no such exception.
-4. **Metadata can leave out a live leader. Open.** Soon after a node has returned, another may still omit it from the brokers, at least in
+4. **Metadata can leave out a live leader. [Fixed since](stuck-clients.md), and the cause was another.** Soon after a node has returned, another may still omit it from the brokers, at least in
    an answer that names no topics. A librdkafka client that was just told that it leads forgets the broker, keeps the leader, and fails
    `get_watermark_offsets` with "Unknown partition" from then on. That happened twice in about 1,400 queries after flurries, and is the
    likely cause of one run's two-minute wait. A new client works. Giving doubted nodes 50 ms to answer did not cure it.

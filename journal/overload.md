@@ -38,3 +38,6 @@ we could see no difference, probably because the producers were themselves 13 s 
 
 On two cores each shard still changes its leader up to seven times a minute, and healthy workers are given up, once six of eight together.
 That costs some seconds each time. In none of six runs did it become a loop.
+
+A task unpacks a batch again for each turn that it spends on it. That is rarely more than four, but outputs cut a turn short too:
+900,000 bad records in batches of up to 30 MB took 8 s to reject.

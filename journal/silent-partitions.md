@@ -19,3 +19,8 @@ The job asks for this by name, with `Job::pace`. Doing it for every join would b
 has a large state and a silent side, and is perfectly well.
 
 The limit itself came from 32-bit handles. Wider ones would cost every entry more, so instead there is one index for each 4 GiB.
+Once, by hand, 4.8 GB were put in one map, most of it expired, and every key was then found or not found as it should be.
+
+On a running cluster with `pace-above=1MiB`, a million impressions were sent to two partitions with no clicks, while workers and nodes
+were killed. Each task stopped at 1.05 MB of state, with about 470,000 records waiting. A first click was charged at once. When the rest
+came, under more kills, all 100,000 were charged and every impression was counted.
