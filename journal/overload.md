@@ -14,7 +14,9 @@ second 36. The door kept a batch in memory for a second or two. A consumer that 
 partitions on a node: three trips to the log each, eight partitions at a time, and no answer until all were done. By our reading of the code,
 that outlasted its 5 s timeout, so it started again, further behind. We did not trace single fetches.
 
-Now a batch stays until its readers have had it, within the same bound on bytes. And a fetch starts no more reads of history after 250 ms.
+Now a batch stays until its readers have had it, within the same bound on bytes.
+At first that had no limit in time, and a test of retention showed that a reader that never moved on was served trimmed records for ever. Now it gets ten seconds.
+And a fetch starts no more reads of history after 250 ms.
 
 | median latency of the clicks of second | 2 | 8 | 14 | 20 | 26 |
 | --- | --- | --- | --- | --- | --- |

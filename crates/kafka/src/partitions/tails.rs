@@ -40,6 +40,8 @@ struct Tail {
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
     asked: u64,
+    /// For how many sweeps a reader has held batches without moving on.
+    stuck_sweeps: u32,
     idle_sweeps: u32,
     /// Woken, and forgotten, by the next batch.
     waiters: SmallVec<[Weak<Notify>; 2]>,
@@ -188,6 +190,7 @@ impl Tail {
             confirmed_end: end,
             swept_end: end,
             asked: end,
+            stuck_sweeps: 0,
             idle_sweeps: 0,
             waiters: SmallVec::new(),
         }
@@ -205,7 +208,11 @@ impl Tail {
     /// Drops old batches, and says whether it is still wanted.
     fn sweep(&mut self) -> bool {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
-        let unread = if self.is_wanted() { self.asked } else { u64::MAX };
+        let is_stuck = self.asked < self.swept_end && self.asked <= self.buffer.start_offset();
+        self.stuck_sweeps = if is_stuck { self.stuck_sweeps.saturating_add(1) } else { 0 };
+        // One that never moves on must not go on being served what retention has removed.
+        let is_awaited = self.is_wanted() && self.stuck_sweeps < IDLE_SWEEPS;
+        let unread = if is_awaited { self.asked } else { u64::MAX };
         self.buffer.drop_before(self.swept_end.min(unread));
         self.swept_end = self.buffer.end_offset();
         self.waiters.retain(|waiter| waiter.strong_count() > 0);
@@ -224,7 +231,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn batches_wait_for_a_slow_reader_but_not_for_one_that_has_gone() {
+    fn batches_wait_for_a_slow_reader_but_not_for_one_that_never_moves_on() {
         let mut tail = Tail::starting_at(0);
         for offset in 0..3 {
             let mark = Mark { offset, count: 1, ..Mark::default() };
@@ -238,6 +245,6 @@ mod tests {
         };
         assert_eq!(start_after(&[0], IDLE_SWEEPS - 1), 0);
         assert_eq!(start_after(&[1, 3], 2), 1);
-        assert_eq!(start_after(&[], IDLE_SWEEPS), 3);
+        assert_eq!((0..IDLE_SWEEPS).map(|_| start_after(&[1], 1)).max(), Some(3));
     }
 }
