@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Stamp, Tag};
+use crate::{
+    Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp, Tag, Violation,
+};
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +65,9 @@ pub enum Command<B = Bytes> {
     Seal(Move),
     /// The third, on the new home. Gives [`Answer::Done`].
     Adopt(Box<Handover>),
+    /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them. They
+    /// read as trimmed and cannot be written. Gives [`Answer::Done`].
+    Retire(Spaces),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -273,8 +278,8 @@ pub enum Refusal {
     /// The tag is local to another shard, or shared but not joined.
     #[error("tag {0} cannot be written on this shard")]
     ForeignTag(Tag),
-    /// The shard has as many tags as it can keep track of.
-    #[error("the shard has too many tags; spread them over more shards")]
+    /// The shard has as many tags, or holds and guests of tags, as it can keep track of.
+    #[error("the shard has too many tags or holds; spread them over more shards")]
     TooManyTags,
     /// The client is a visitor, and its pass does not allow this.
     #[error("this login has no right to that")]
@@ -285,6 +290,12 @@ pub enum Refusal {
     /// Some of a [`Move`] is not on the shard that it is to leave, or has been where it is to go.
     #[error("it is not where the move starts, or has been where the move ends")]
     Unmovable,
+    /// The tag's space was retired.
+    #[error("tag {0} was deleted")]
+    Retired(Tag),
+    /// No shard would take it.
+    #[error("{0}")]
+    Invalid(Violation),
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

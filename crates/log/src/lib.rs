@@ -15,10 +15,12 @@ mod record;
 mod replica;
 mod shard;
 mod slice;
+mod spaces;
 mod status;
 pub mod store;
 mod tag;
 mod topology;
+mod vetting;
 
 use std::time::Duration;
 
@@ -26,16 +28,16 @@ pub use appender::Appender;
 pub use client::*;
 pub use command::*;
 pub use net::*;
-pub use node::{
-    ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning, Violation,
-};
+pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
 pub use shard::Handover;
 pub use slice::*;
+pub use spaces::Spaces;
 pub use status::*;
 pub use tag::*;
 pub use topology::*;
+pub use vetting::{MAX_OPERATION_BYTES, Violation};
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

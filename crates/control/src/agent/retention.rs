@@ -2,7 +2,7 @@
 //!
 //! Streams are trimmed by age and size, but never past what a job still needs: the log clamps each
 //! trim to the tag's holds, and an input that its job has not yet held is left alone. What belonged
-//! to a deleted stream or a removed job is dropped whole. A catalog that is out of date misses
+//! to a deleted stream or a removed job is retired, so that a shard forgets its tags. A catalog that is out of date misses
 //! deletions, and never invents one.
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
-use tagline_log::{Client, Failure, HolderId, Mark, Seek, ShardId, Stamp, Tag, TagInfo};
+use tagline_log::{
+    Client, Command, Failure, HolderId, Mark, Seek, ShardId, Spaces, Stamp, Tag, TagInfo,
+};
 use tokio::sync::watch;
 
 use super::Leading;
@@ -25,17 +27,24 @@ const SEEKS_AT_ONCE: usize = 128;
 /// tell from it that there is nothing to search for.
 type Floors = BTreeMap<Tag, (Retention, Mark)>;
 
+/// What is remembered of a shard while this node leads it.
+#[derive(Default)]
+struct Memory {
+    floors: Floors,
+    retired: Spaces,
+}
+
 pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, leading: Leading) {
     let client = client.with_patience(3 * ROUND);
-    let mut shards: BTreeMap<ShardId, Floors> = BTreeMap::new();
+    let mut shards: BTreeMap<ShardId, Memory> = BTreeMap::new();
     loop {
         tokio::time::sleep(ROUND).await;
         let (catalog, led) = (catalog.borrow().clone(), leading.borrow().clone());
         let data = catalog.data_shards().into_iter().filter(|shard| led.contains_key(shard));
         shards = data.map(|shard| (shard, shards.remove(&shard).unwrap_or_default())).collect();
         let (client, catalog) = (&client, &catalog);
-        let rounds = shards.iter_mut().map(|(&shard, floors)| async move {
-            if let Err(failure) = trim_shard(client, catalog, shard, floors).await {
+        let rounds = shards.iter_mut().map(|(&shard, memory)| async move {
+            if let Err(failure) = trim_shard(client, catalog, shard, memory).await {
                 tracing::debug!(%shard, %failure, "retention waits for the next round");
             }
         });
@@ -48,8 +57,13 @@ async fn trim_shard(
     client: &Client,
     catalog: &Catalog,
     shard: ShardId,
-    floors: &mut Floors,
+    Memory { floors, retired }: &mut Memory,
 ) -> Result<(), Failure> {
+    let dead = catalog.dead_spaces();
+    if dead != *retired {
+        client.call(shard, Command::Retire(dead.clone())).await?;
+        *retired = dead;
+    }
     let (now_ms, tags) = try_join(client.time_ms(shard), client.list(shard)).await?;
     Round { client, catalog, shard, now_ms }.run(&tags, floors).await
 }
@@ -74,9 +88,7 @@ impl Round<'_> {
     async fn run(&self, tags: &[TagInfo], floors: &mut Floors) -> Result<(), Failure> {
         let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
         self.client.release(self.shard, &releases).await?;
-        let dead = tags.iter().filter(|info| self.catalog.is_dead_space(info.tag.space()));
-        let mut trims: Vec<_> = dead.filter_map(|it| Some((it.tag, it.last?.stamp))).collect();
-        trims.extend(self.remnants(tags).await);
+        let mut trims = self.remnants(tags).await;
 
         let mut partitions = Vec::new();
         for some in tags.chunks(SEEKS_AT_ONCE) {
@@ -109,10 +121,7 @@ impl Round<'_> {
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
-        let needless = |holder| {
-            self.catalog.is_removed(JobId::of_holder(holder))
-                || self.catalog.is_dead_space(info.tag.space())
-        };
+        let needless = |holder| self.catalog.is_removed(JobId::of_holder(holder));
         info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, Placement, ShardId, Tag, Topology};
+use tagline_log::{NodeId, Placement, ShardId, Spaces, Tag, Topology};
 
 pub use account::*;
 pub use change::Change;
@@ -160,6 +160,16 @@ impl Catalog {
         (FIRST_SPACE..self.next_space()).contains(&space)
             && !self.stream_spaces.contains_key(&space)
             && !self.jobs.values().any(|job| job.spaces().contains(&space))
+    }
+
+    /// Every space for which [`Catalog::is_dead_space`] holds.
+    pub fn dead_spaces(&self) -> Spaces {
+        let streams = self.stream_spaces.keys().map(|&space| space..space + 1);
+        let live =
+            Spaces::from(Vec::from_iter(streams.chain(self.jobs.values().map(|it| it.spaces()))));
+        let starts = [FIRST_SPACE].into_iter().chain(live.ranges().iter().map(|it| it.end));
+        let ends = live.ranges().iter().map(|it| it.start).chain([self.next_space()]);
+        Vec::from_iter(starts.zip(ends).map(|(start, end)| start.max(FIRST_SPACE)..end)).into()
     }
 
     /// Whether this job existed and was removed.

@@ -68,6 +68,9 @@ fn a_removed_job_gives_up_its_spaces_and_its_outputs() {
     world.edit(Edit::RemoveJob("count".into())).unwrap();
     assert!(job.spaces().all(|space| world.catalog.is_dead_space(space)));
     assert!(!world.catalog.is_dead_space(job.spaces().end));
+    let dead = world.catalog.dead_spaces();
+    let is_listed = |space| dead.ranges().iter().any(|range| range.contains(&space));
+    assert!((0..200).all(|space| is_listed(space) == world.catalog.is_dead_space(space)));
     assert_eq!(world.catalog.stream("out").unwrap().owner, None);
     world.start(plan(3, 0)).unwrap();
     assert!(world.catalog.is_removed(job.id));

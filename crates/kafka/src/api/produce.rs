@@ -213,6 +213,8 @@ fn explain(failure: Failure) -> Complaint {
         }
         Failure::Refused(Refusal::Busy) => NotEnoughReplicas,
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
+        Failure::Refused(Refusal::Retired(_)) => UnknownTopicOrPartition,
+        Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,
         Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
         Failure::Refused(Refusal::TooManyTags | Refusal::Forbidden | Refusal::Unmovable) => {

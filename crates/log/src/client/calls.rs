@@ -32,7 +32,9 @@ impl Session {
     /// Ends with [`Event::Answered`]. Calls may take effect in any order. A publish follows its tags
     /// if they have all moved to one shard.
     pub fn call(&mut self, shard: ShardId, operation: impl Into<Operation>) -> CallId {
-        self.start_call(shard, operation.into(), Purpose::User)
+        let operation = operation.into();
+        self.refuse_invalid(&operation)
+            .unwrap_or_else(|| self.start_call(shard, operation, Purpose::User))
     }
 
     /// Takes a move through its three steps, however far an earlier attempt came. Until one has
@@ -44,6 +46,9 @@ impl Session {
     /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.
     /// Ends with [`Event::Answered`].
     pub fn call_once(&mut self, node: NodeId, shard: ShardId, operation: Operation) -> CallId {
+        if let Some(refused) = self.refuse_invalid(&operation) {
+            return refused;
+        }
         let id = CallId(self.next_key());
         let call = Call { shard, operation: None, purpose: Purpose::User, doubtful: false };
         self.calls.insert(id, call);
@@ -66,6 +71,14 @@ impl Session {
     /// Stops retrying a call. It may still take effect.
     pub fn cancel(&mut self, call: CallId) {
         self.calls.remove(&call);
+    }
+
+    /// A node would hang up on it, along with everything else in flight, and it would be sent again.
+    fn refuse_invalid(&mut self, operation: &Operation) -> Option<CallId> {
+        let result = Err(Refusal::Invalid(operation.vet_for_sending().err()?).into());
+        let call = CallId(self.next_key());
+        self.events.push_back(Event::Answered { call, result });
+        Some(call)
     }
 
     pub(super) fn start_call(

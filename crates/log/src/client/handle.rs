@@ -11,8 +11,8 @@ use tokio::time::{Instant, Sleep, timeout_at};
 
 use super::task::{Errand, Receipt, Task};
 use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec};
-use crate::node::MAX_OPERATION_TAGS;
 use crate::protocol::{Inquiry, Reply};
+use crate::vetting::MAX_OPERATION_TAGS;
 use crate::{
     Answer, Command, ConnectError, Contact, Failure, Fence, HolderId, Item, MAX_RECORD_BYTES, Mark,
     NodeId, NodeStatus, Operation, Position, Published, Query, Record, RecordError, Refusal, Seek,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Client;
-use crate::node::MAX_OPERATION_TAGS;
+use crate::vetting::MAX_OPERATION_TAGS;
 use crate::{Answer, Failure, Mark, Move, Query, Seek, ShardId, Tag, TagInfo};
 
 impl Client {

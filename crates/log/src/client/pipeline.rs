@@ -182,6 +182,8 @@ impl Pipeline {
             Refusal::Replaced
             | Refusal::ForeignTag(_)
             | Refusal::TooManyTags
+            | Refusal::Retired(_)
+            | Refusal::Invalid(_)
             | Refusal::Unmovable
             | Refusal::Forbidden => true,
         }

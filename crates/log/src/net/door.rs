@@ -20,7 +20,7 @@ use crate::protocol::{Request, Response};
 use crate::store::Identity;
 use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
 
-/// The largest frame that a client may send, and so the largest operation.
+/// The largest frame that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_RECORD_BYTES;
 /// What all clients together may have in large frames that are still arriving.
 const ARRIVING_BYTES: usize = 256 << 20;

@@ -19,8 +19,6 @@ use rand::rngs::SmallRng;
 
 pub(crate) use context::{Asker, Context};
 pub use envelope::{Envelope, Route};
-pub(crate) use requests::MAX_OPERATION_TAGS;
-pub use requests::Violation;
 pub use tuning::Tuning;
 
 use crate::protocol::{RequestId, Response};

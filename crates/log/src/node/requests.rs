@@ -2,39 +2,16 @@
 
 use super::{Asker, ConnectionId, Node, Output};
 use crate::protocol::{End, Inquiry, Reply, Request, RequestId, Response, Subscription};
-use crate::record::PackedRun;
-use crate::{Command, Operation, Query, Refusal, ShardId, Stamp};
+use crate::{Refusal, ShardId, Stamp, Violation};
 
-/// The most tags that one operation may name.
-pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
 /// The most tags that one connection may be subscribed to, counting each subscription's.
 const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
 const STEP_DOWN_TICKS: u64 = 100;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.
 const HORIZON_NS: u64 = 100 * 365 * 86_400 * 1_000_000_000;
 
-/// A request that no correct client sends. The connection should be closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Violation {
-    /// A run's bytes are not records, or an item is empty of items.
-    #[error("a record is malformed")]
-    Malformed,
-    /// See the limits on one operation and on one connection.
-    #[error("a request names too many tags")]
-    TooManyTags,
-    /// It would drag the shard's stamps towards their end.
-    #[error("a stamp is more than a century ahead")]
-    FarFuture,
-    /// Its id is in use, or its tags are none or not in ascending order.
-    #[error("a subscription is malformed")]
-    BadSubscription,
-    /// It names a shard that no tag could.
-    #[error("there can be no shard {0}")]
-    NoSuchShard(ShardId),
-}
-
 impl Node {
-    /// Takes in a client's request.
+    /// Takes in a client's request. After a violation, the connection should be closed.
     pub fn handle_request(
         &mut self,
         connection: ConnectionId,
@@ -44,7 +21,11 @@ impl Node {
         match request {
             Request::Ping => self.context.respond(connection, Response::Pong),
             Request::Call(id, shard, operation) => {
-                self.check(&operation)?;
+                // A client cannot know this node's clock, so here it is refused and not cut off.
+                if let Err(violation) = self.check_stamp(operation.vet()?) {
+                    self.context.answer(asker(id), Err(Refusal::Invalid(violation).into()));
+                    return Ok(());
+                }
                 match self.replicas.get_mut(&shard) {
                     Some(replica) => replica.handle_call(asker(id), operation, &mut self.context),
                     None => self.context.answer(asker(id), Err(Refusal::NotLeader(None).into())),
@@ -141,45 +122,6 @@ impl Node {
     fn shard_of(&self, subscription: Asker) -> Option<ShardId> {
         let connection = self.context.connections.get(&subscription.connection)?;
         connection.subscriptions.get(&subscription.id).map(|&(shard, _)| shard)
-    }
-
-    fn check(&self, operation: &Operation) -> Result<(), Violation> {
-        let require = |holds: bool, violation| holds.then_some(()).ok_or(violation);
-        let tags = match operation {
-            Operation::Query(Query::Describe(tags)) => tags.len(),
-            Operation::Query(_) | Operation::Command(Command::Fence { .. }) => 0,
-            Operation::Command(Command::Append(append)) => {
-                require(PackedRun(&append.run).is_well_formed(), Violation::Malformed)?;
-                return self.check_stamp(append.after);
-            }
-            Operation::Command(Command::Publish(items)) => {
-                require(items.iter().all(|item| item.count > 0), Violation::Malformed)?;
-                items.len()
-            }
-            Operation::Command(Command::Admit { guest, tags }) => {
-                require(*guest <= ShardId::MAX, Violation::NoSuchShard(*guest))?;
-                tags.len()
-            }
-            Operation::Command(Command::Join { tags, above }) => {
-                self.check_stamp(*above)?;
-                tags.len()
-            }
-            Operation::Command(Command::Hold(holds)) => holds.len(),
-            Operation::Command(Command::Release(holds)) => holds.len(),
-            Operation::Command(Command::Trim(trims)) => trims.len(),
-            Operation::Command(Command::Advance(stamp)) => return self.check_stamp(*stamp),
-            Operation::Command(Command::Expect(it) | Command::Seal(it)) => {
-                let shard = it.from.max(it.to);
-                require(shard <= ShardId::MAX, Violation::NoSuchShard(shard))?;
-                it.writers.len() + it.tags.len()
-            }
-            Operation::Command(Command::Adopt(handover)) => {
-                require(handover.is_sound(), Violation::Malformed)?;
-                self.check_stamp(Stamp(handover.logged_ms.saturating_mul(1_000_000)))?;
-                return self.check_stamp(handover.stamp);
-            }
-        };
-        require(tags <= MAX_OPERATION_TAGS, Violation::TooManyTags)
     }
 
     fn check_stamp(&self, stamp: Stamp) -> Result<(), Violation> {

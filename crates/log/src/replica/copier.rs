@@ -207,5 +207,6 @@ impl Replica {
         self.raft.mut_store().reset(self.applied);
         cx.store.reset(self.shard, offer.checkpoint);
         self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
+        cx.store.retire(self.shard, self.state.tags.retired());
     }
 }

@@ -25,7 +25,9 @@ impl Replica {
             Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::WantTrims => self.serve_trims(from, cx),
-            Message::Trims { applied, trims } => self.handle_trims(applied, trims, cx),
+            Message::Trims { applied, trims, retired } => {
+                self.handle_trims(applied, trims, &retired, cx)
+            }
             _ if !self.standing.is_cleared() => {}
             Message::Receiving => self.note_presence(from),
             Message::Snapshot { term, checkpoint } => {

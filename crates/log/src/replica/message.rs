@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::Members;
 use crate::store::{Checkpoint, Entry, LogEnd};
-use crate::{NodeId, Slice, Stamp, Tag};
+use crate::{NodeId, Slice, Spaces, Stamp, Tag};
 
 /// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
 /// disk would go back with the disk.
@@ -57,6 +57,7 @@ pub(crate) enum Message {
     Trims {
         applied: LogEnd,
         trims: Vec<(Tag, Stamp)>,
+        retired: Spaces,
     },
     /// From a follower that cannot answer heartbeats, because they are behind a long message.
     Receiving,
@@ -131,7 +132,9 @@ impl RaftMessage {
 
     pub fn unpack(self, from: NodeId, to: NodeId) -> Option<eraftpb::Message> {
         let indexes = self.entries.iter().map(|entry| entry.index.wrapping_sub(self.index));
-        if self.term == 0 || !indexes.eq(1..=self.entries.len() as u64) {
+        let terms = [self.log_term.max(1)].into_iter().chain(self.entries.iter().map(|it| it.term));
+        let is_in_order = self.entries.is_empty() || terms.chain([self.term]).is_sorted();
+        if self.term == 0 || !is_in_order || !indexes.eq(1..=self.entries.len() as u64) {
             return None;
         }
         Some(eraftpb::Message {

@@ -76,6 +76,7 @@ impl Replica {
             None => (LogEnd::default(), ShardState::new(shard, founders)),
         };
         state.tags.extents().for_each(|(tag, trimmed, _)| cx.store.trim(shard, tag, trimmed));
+        cx.store.retire(shard, state.tags.retired());
 
         let mut ballot = disk.ballot;
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));

@@ -95,7 +95,7 @@ impl Replica {
 
     fn apply_proposal(&mut self, entry: &Entry, cx: &mut Context) {
         let Self { shard, state, feed, .. } = self;
-        let proposal = postcard::from_bytes(&entry.data).expect("leaders write valid proposals");
+        let Ok(proposal) = postcard::from_bytes(&entry.data) else { return self.pass_over(entry) };
         let outcomes = state.apply(proposal, &mut |effect| match effect {
             Effect::Stored(tag, mark, data) => {
                 let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
@@ -104,6 +104,7 @@ impl Replica {
                 cx.store.index(*shard, entry.index, within, tag, mark);
             }
             Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
+            Effect::Retired(spaces) => cx.store.retire(*shard, &spaces),
             Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
             Effect::Moved(moved) => feed.forward(moved),
         });
@@ -111,20 +112,29 @@ impl Replica {
     }
 
     fn apply_change(&mut self, entry: &Entry) {
-        let step = ConfChange::parse_from_bytes(&entry.data).expect("leaders write valid changes");
+        let step = ConfChange::parse_from_bytes(&entry.data).unwrap_or_default();
+        let is_node = (1..=u32::MAX.into()).contains(&step.node_id);
+        // Raft refuses a change that would leave no voter.
+        if !is_node || self.raft.apply_conf_change(&step).is_err() {
+            return self.pass_over(entry);
+        }
         let node = NodeId(step.node_id as u32);
         let change = match step.change_type {
             ConfChangeType::AddLearnerNode => Change::AddLearner(node),
             ConfChangeType::AddNode => Change::Promote(node),
             ConfChangeType::RemoveNode => Change::Remove(node),
         };
-        self.raft.apply_conf_change(&step).expect("a group keeps at least one voter");
         // It was elected with the end of its own vote already in its log.
         if self.raft.raft.state == StateRole::Leader && !self.raft.raft.promotable() {
             self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         }
         self.state.members.apply(change, step.id);
         tracing::info!(shard = %self.shard, ?change, "membership changed");
+    }
+
+    /// No leader writes such an entry. It is committed, so a crash would come again at every start.
+    fn pass_over(&self, entry: &Entry) {
+        tracing::error!(shard = %self.shard, index = entry.index, "ignoring an entry that makes no sense");
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.

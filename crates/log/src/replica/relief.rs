@@ -8,7 +8,7 @@ use super::Replica;
 use super::message::Message;
 use crate::node::Context;
 use crate::store::LogEnd;
-use crate::{NodeId, Stamp, Tag};
+use crate::{NodeId, Spaces, Stamp, Tag};
 
 /// How often a replica asks, while its disk refuses writes.
 const ASK_TICKS: u64 = 100;
@@ -26,7 +26,8 @@ impl Replica {
     pub(super) fn serve_trims(&self, peer: NodeId, cx: &mut Context) {
         let points = self.state.tags.extents().map(|(tag, trimmed, _)| (tag, trimmed));
         let trims = points.filter(|&(_, trimmed)| trimmed > Stamp::ZERO).collect();
-        self.send(peer, Message::Trims { applied: self.applied, trims }, cx);
+        let retired = self.state.tags.retired().clone();
+        self.send(peer, Message::Trims { applied: self.applied, trims, retired }, cx);
     }
 
     /// The store is then ahead of the state, just as after copying from a peer that has trimmed.
@@ -34,9 +35,11 @@ impl Replica {
         &mut self,
         applied: LogEnd,
         trims: Vec<(Tag, Stamp)>,
+        retired: &Spaces,
         cx: &mut Context,
     ) {
         self.copier.trusted_from = self.copier.trusted_from.max(applied);
         trims.into_iter().for_each(|(tag, through)| cx.store.trim(self.shard, tag, through));
+        cx.store.retire(self.shard, retired);
     }
 }

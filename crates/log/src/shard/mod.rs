@@ -21,9 +21,10 @@ pub(crate) use tags::Tags;
 use writers::Writers;
 
 use crate::record::PackedRun;
+use crate::vetting::LAST_STAMP;
 use crate::{
     Answer, Append, Command, Counters, Item, Mark, Moved, NodeId, Position, Published, Refusal,
-    ShardId, Stamp, Tag,
+    ShardId, Spaces, Stamp, Tag,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -43,6 +44,7 @@ pub(crate) enum Effect<'a> {
     Trimmed(Tag, Stamp),
     Admitted(Tag, ShardId),
     Moved(Moved),
+    Retired(Spaces),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,8 +91,8 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         effects: &mut impl FnMut(Effect<'a>),
     ) -> Vec<Result<Answer, Refusal>> {
-        self.last_stamp = self.last_stamp.max(proposal.floor);
-        self.ceiling = self.ceiling.max(proposal.ceiling);
+        self.last_stamp = self.last_stamp.max(proposal.floor.min(LAST_STAMP));
+        self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
         self.logged_ms = self.logged_ms.max(proposal.time_ms);
         proposal.commands.into_iter().map(|command| self.execute(command, effects)).collect()
     }
@@ -100,6 +102,7 @@ impl ShardState {
         command: Command<&'a [u8]>,
         effects: &mut impl FnMut(Effect<'a>),
     ) -> Result<Answer, Refusal> {
+        command.vet().map_err(Refusal::Invalid)?;
         match command {
             Command::Append(append) => return self.append(append, effects).map(Answer::Saved),
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
@@ -108,20 +111,24 @@ impl ShardState {
                 let fence = self.writers.fence(writer, claim, token, position, &mut self.counters);
                 return fence.map(Answer::Fenced);
             }
-            Command::Admit { guest, tags } => {
+            Command::Admit { guest, mut tags } => {
+                tags.retain(|&tag| !self.tags.retired().has(tag));
                 self.check_all(&tags, |tag| tag.is_shared() && tag.anchor() == self.shard)?;
+                self.tags.check_room_for_guest(guest, &tags)?;
                 for tag in tags.into_iter().filter(|&tag| self.tags.admit(tag, guest)) {
                     effects(Effect::Admitted(tag, guest));
                 }
                 return Ok(Answer::Admitted(self.next_stamp()));
             }
-            Command::Join { tags, above } => {
+            Command::Join { mut tags, above } => {
+                tags.retain(|&tag| !self.tags.retired().has(tag));
                 self.check_all(&tags, Tag::is_shared)?;
                 self.last_stamp = self.last_stamp.max(above);
                 tags.into_iter().for_each(|tag| self.tags.join(tag));
             }
-            Command::Hold(holds) => {
-                holds.iter().try_for_each(|&(_, tag, _)| self.tags.check_room(tag))?;
+            Command::Hold(mut holds) => {
+                holds.retain(|&(_, tag, _)| !self.tags.retired().has(tag));
+                self.tags.check_room_for_holds(&holds)?;
                 holds.into_iter().for_each(|(holder, tag, at)| self.tags.hold(tag, holder, at));
             }
             Command::Release(holds) => {
@@ -138,6 +145,11 @@ impl ShardState {
             Command::Expect(what) => self.expect(what)?,
             Command::Seal(what) => return Ok(Answer::Sealed(self.seal(what, effects)?.into())),
             Command::Adopt(handover) => self.adopt(*handover),
+            Command::Retire(spaces) => {
+                let stamp = self.next_stamp();
+                self.tags.retire(&spaces, stamp)?;
+                effects(Effect::Retired(spaces));
+            }
         }
         Ok(Answer::Done)
     }

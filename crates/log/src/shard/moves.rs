@@ -84,6 +84,10 @@ impl<K: Eq + Hash> Register<K> {
         self.0.get(&key).copied()
     }
 
+    pub fn forget(&mut self, is_forgotten: impl Fn(&K) -> bool) {
+        self.0.retain(|key, _| !is_forgotten(key));
+    }
+
     fn expect(&mut self, key: K, from: ShardId) {
         self.0.entry(key).or_insert(Stay { from: Some(from), is_awaited: true, left: None });
     }

@@ -4,15 +4,24 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::moves::{MAX_COUNT, Register};
-use crate::{HolderId, Mark, Moved, Refusal, Seek, ShardId, Stamp, Tag, TagInfo};
+use crate::{HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
 
 /// Keeps a shard's state small enough to be sent in one message.
 const MAX_TAGS: usize = 250_000;
+/// Likewise, for the holds and guests of all its tags together.
+const MAX_TIES: usize = 2_000_000;
+/// A tag's holds are a sorted list, and each trim looks at all of them.
+const MAX_HOLDS_OF_TAG: usize = 20_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Tags {
     states: FxHashMap<Tag, TagState>,
     pub(super) stays: Register<Tag>,
+    /// How many holds and guests there are.
+    ties: usize,
+    retired: Spaces,
+    /// Above every slice of a retired tag. It stands for their last stamps and their trim points.
+    retired_through: Stamp,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -47,11 +56,19 @@ impl MovedTag {
 
 impl Tags {
     pub fn last_stamp(&self, tag: Tag) -> Stamp {
-        self.states.get(&tag).map_or(Stamp::ZERO, |state| state.last.stamp)
+        self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.last.stamp)
     }
 
     pub fn trimmed(&self, tag: Tag) -> Stamp {
-        self.states.get(&tag).map_or(Stamp::ZERO, |state| state.trimmed)
+        self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.trimmed)
+    }
+
+    fn end_of_unknown(&self, tag: Tag) -> Stamp {
+        if self.retired.has(tag) { self.retired_through } else { Stamp::ZERO }
+    }
+
+    pub fn retired(&self) -> &Spaces {
+        &self.retired
     }
 
     pub fn guests(&self, tag: Tag) -> &[ShardId] {
@@ -81,7 +98,7 @@ impl Tags {
             tag,
             last: (state.last.count > 0).then_some(state.last),
             total_bytes: state.total_bytes,
-            trimmed: state.trimmed,
+            trimmed: self.trimmed(tag),
             holds: state.holds.clone(),
             guests: state.guests.clone(),
             is_joined: state.joined,
@@ -102,9 +119,40 @@ impl Tags {
         has_room.then_some(()).ok_or(Refusal::TooManyTags)
     }
 
+    /// Raising a hold that is there is always allowed, since that is what lets data go.
+    pub(super) fn check_room_for_holds(
+        &self,
+        holds: &[(HolderId, Tag, Stamp)],
+    ) -> Result<(), Refusal> {
+        let of = |tag| self.states.get(&tag).map_or(&[][..], |state| &state.holds);
+        let new =
+            holds.iter().filter(|it| of(it.1).binary_search_by_key(&it.0, |it| it.0).is_err());
+        let mut tags: Vec<Tag> = new.map(|it| it.1).collect();
+        tags.sort_unstable();
+        for same in tags.chunk_by(Tag::eq) {
+            self.check_room(same[0])?;
+            if of(same[0]).len() + same.len() > MAX_HOLDS_OF_TAG {
+                return Err(Refusal::TooManyTags);
+            }
+        }
+        self.check_room_for_ties(tags.len())
+    }
+
+    pub(super) fn check_room_for_guest(&self, guest: ShardId, tags: &[Tag]) -> Result<(), Refusal> {
+        self.check_room_for_ties(
+            tags.iter().filter(|&&it| !self.guests(it).contains(&guest)).count(),
+        )
+    }
+
+    fn check_room_for_ties(&self, new: usize) -> Result<(), Refusal> {
+        (new == 0 || self.ties + new <= MAX_TIES).then_some(()).ok_or(Refusal::TooManyTags)
+    }
+
     #[inline]
     pub(super) fn check_write(&self, tag: Tag, shard: ShardId) -> Result<(), Refusal> {
-        if let Some(stay) = self.stays.get(tag) {
+        if self.retired.has(tag) {
+            return Err(Refusal::Retired(tag));
+        } else if let Some(stay) = self.stays.get(tag) {
             return stay.check();
         } else if tag.anchor() == shard {
             return self.check_room(tag);
@@ -133,6 +181,7 @@ impl Tags {
         let guests = &mut self.states.entry(tag).or_default().guests;
         let is_new = guest != tag.anchor() && !guests.contains(&guest);
         guests.extend(is_new.then_some(guest));
+        self.ties += usize::from(is_new);
         is_new
     }
 
@@ -144,14 +193,30 @@ impl Tags {
         let holds = &mut self.states.entry(tag).or_default().holds;
         match holds.binary_search_by_key(&holder, |&(holder, _)| holder) {
             Ok(at) => holds[at].1 = holds[at].1.max(stamp),
-            Err(at) => holds.insert(at, (holder, stamp)),
+            Err(at) => {
+                holds.insert(at, (holder, stamp));
+                self.ties += 1;
+            }
         }
     }
 
     pub(super) fn release(&mut self, tag: Tag, holder: HolderId) {
         if let Some(state) = self.states.get_mut(&tag) {
-            state.holds.retain(|&(other, _)| other != holder);
+            self.ties -= state.holds.extract_if(.., |it| it.0 == holder).count();
         }
+    }
+
+    pub(super) fn retire(&mut self, spaces: &Spaces, stamp: Stamp) -> Result<(), Refusal> {
+        let retired = self.retired.union(spaces);
+        if retired.ranges().len() > MAX_TAGS {
+            return Err(Refusal::TooManyTags);
+        } else if retired != self.retired {
+            (self.retired, self.retired_through) = (retired, stamp);
+        }
+        let forgotten = self.states.extract_if(|&tag, _| spaces.has(tag));
+        self.ties -= forgotten.map(|(_, it)| it.holds.len() + it.guests.len()).sum::<usize>();
+        self.stays.forget(|&tag| spaces.has(tag));
+        Ok(())
     }
 
     pub(super) fn pack(&self, tag: Tag) -> MovedTag {

@@ -185,3 +185,52 @@ fn a_dead_voter_is_removed_only_after_its_replacement_has_caught_up_and_votes() 
     }
     assert_eq!((members.next_step(&wanted, |_| true), members.voters), (None, wanted.to_vec()));
 }
+
+fn retire(spaces: std::ops::Range<u32>) -> Command<&'static [u8]> {
+    Command::Retire(vec![spaces].into())
+}
+
+#[test]
+fn a_shard_that_is_full_of_tags_has_room_again_once_they_are_retired() {
+    let mut shard = Shard::new();
+    let empty_bytes = postcard::to_stdvec(&shard.state).unwrap().len();
+    let hold = |space| {
+        let tags = (0..50_000).map(|index| Tag::local(HERE, space, index));
+        Command::Hold(tags.map(|tag| (HolderId(1), tag, Stamp::ZERO)).collect())
+    };
+    (200..205).for_each(|space| assert_eq!(shard.run(hold(space)), Ok(Answer::Done)));
+    assert_eq!(shard.run(hold(205)), Err(Refusal::TooManyTags));
+    (200..205).for_each(|space| assert_eq!(shard.run(retire(space..space + 1)), Ok(Answer::Done)));
+    // A late hold must not bring them back.
+    shard.run(hold(200)).unwrap();
+    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
+    assert_eq!(shard.run(hold(205)), Ok(Answer::Done));
+}
+
+#[test]
+fn a_retired_tag_reads_as_trimmed_and_takes_no_more() {
+    let mut shard = Shard::new();
+    shard.fence(0, 0).unwrap();
+    let saved = shard.append(1, 1, &[LOCAL]).unwrap();
+    shard.run(retire(100..101)).unwrap();
+    assert!(shard.state.tags.trimmed(LOCAL) >= saved);
+    assert_eq!(shard.append(1, 2, &[LOCAL]), Err(Refusal::Retired(LOCAL)));
+    assert_eq!(shard.append(1, 1, &[LOCAL]), Ok(saved), "a repeat is never refused");
+}
+
+#[test]
+fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
+    let mut shard = Shard::new();
+    let hold = |index, holders: std::ops::Range<u64>, stamp| {
+        let tag = Tag::local(HERE, 100, index);
+        Command::Hold(holders.map(|it| (HolderId(it), tag, Stamp(stamp))).collect())
+    };
+    assert_eq!(shard.run(hold(0, 0..20_001, 1)), Err(Refusal::TooManyTags));
+    (0..100).for_each(|index| assert_eq!(shard.run(hold(index, 0..20_000, 1)), Ok(Answer::Done)));
+    let admit = || Command::Admit { guest: ShardId(2), tags: vec![Tag::shared(HERE, 101, 0)] };
+    assert_eq!(shard.run(hold(100, 0..1, 1)), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(admit()), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(hold(0, 0..1, 2)), Ok(Answer::Done));
+    shard.run(Command::Release(vec![(HolderId(0), LOCAL)])).unwrap();
+    assert!(shard.run(admit()).is_ok());
+}

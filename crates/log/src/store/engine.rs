@@ -25,7 +25,7 @@ use super::{
     Ballot, Checkpoint, Disk, Done, Entry, Event, FileName, Identity, Job, LogEnd, OpenError,
     Recovered, Space, StoreConfig, Usage, WriteMark,
 };
-use crate::{Mark, ShardId, Slice, Stamp, Tag};
+use crate::{Mark, ShardId, Slice, Spaces, Stamp, Tag};
 
 /// One node's storage, shared by all its shards so that they share their syncs.
 ///
@@ -224,6 +224,14 @@ impl Store {
     /// has been acted on.
     pub fn trim(&mut self, shard: ShardId, tag: Tag, through: Stamp) {
         if self.shards.admit(shard).trim(tag, through) {
+            self.shards.trims_version += 1;
+        }
+    }
+
+    /// Trims every tag of these spaces for good, and keeps nothing else about them.
+    pub fn retire(&mut self, shard: ShardId, spaces: &Spaces) {
+        if !spaces.ranges().is_empty() {
+            self.shards.admit(shard).retire(spaces);
             self.shards.trims_version += 1;
         }
     }

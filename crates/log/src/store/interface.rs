@@ -203,9 +203,11 @@ pub enum OpenError {
         /// Whose it is.
         owner: Identity,
     },
-    /// A later release wrote it.
-    #[error("{folder} is in format {version}, which is newer than this program; upgrade it")]
-    NewerFormat {
+    /// A release with another format wrote it.
+    #[error(
+        "{folder} is in format {version}, which this program cannot read; use the release that wrote it"
+    )]
+    OtherFormat {
         /// The folder.
         folder: String,
         /// Its format.

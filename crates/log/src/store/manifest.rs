@@ -26,7 +26,7 @@ use crate::{ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
 /// The version of every file in the folder. Later ones must keep the manifest's first four fields.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// A copy is padded to a multiple of this many pages, so that it seldom has to grow.
 const PADDING_PAGES: usize = 16;
 
@@ -91,7 +91,7 @@ pub(super) struct Manifest {
 /// What one copy turned out to be.
 pub(super) enum Copy {
     Valid(Box<Manifest>),
-    Newer(u32),
+    OtherFormat(u32),
     Unreadable,
 }
 
@@ -124,7 +124,7 @@ impl Manifest {
         }
         match format {
             FORMAT => postcard::from_bytes(&rest[..len]).ok().map(Copy::Valid),
-            newer => Some(Copy::Newer(newer)),
+            other => Some(Copy::OtherFormat(other)),
         }
     }
 
@@ -173,8 +173,11 @@ impl Manifest {
                 let tail = shard.tails.entry(tag).or_default();
                 (tail.passed, tail.streamed, tail.held, tail.filed) = (passed, passed, held, held);
             }
-            for (&tag, &through) in self.trims.0.get(&tenancy).into_iter().flatten() {
-                shard.trim(tag, through);
+            if let Some(trims) = self.trims.0.get(&tenancy) {
+                for (&tag, &through) in &trims.points {
+                    shard.trim(tag, through);
+                }
+                shard.retire(&trims.retired);
             }
             shards.present.insert(saved.id, shard);
         }

@@ -38,7 +38,7 @@ pub(super) struct Opened {
 /// An [`OpenError`] that does not know its folder yet.
 enum Refusal {
     Foreign(Identity),
-    Newer(u32),
+    OtherFormat(u32),
     Damaged,
     Io(io::Error),
 }
@@ -57,7 +57,7 @@ pub(super) fn open(
     let folder = disk.location();
     recover(disk, identity, config).map_err(|refusal| match refusal {
         Refusal::Foreign(owner) => OpenError::Foreign { folder, owner },
-        Refusal::Newer(version) => OpenError::NewerFormat { folder, version },
+        Refusal::OtherFormat(version) => OpenError::OtherFormat { folder, version },
         Refusal::Damaged => OpenError::Damaged { folder },
         Refusal::Io(error) => OpenError::Io { folder, error },
     })
@@ -114,7 +114,7 @@ fn load_or_format(
         let Some(&len) = files.get(&FileName::Manifest(copy)) else { continue };
         match Manifest::load(disk, copy, len)? {
             Copy::Valid(manifest) => valid.push((*manifest, copy ^ 1)),
-            Copy::Newer(version) => return Err(Refusal::Newer(version)),
+            Copy::OtherFormat(version) => return Err(Refusal::OtherFormat(version)),
             Copy::Unreadable => {}
         }
     }

@@ -14,7 +14,7 @@ use super::item::{self, Item};
 use super::page::Place;
 use super::tail::Tail;
 use super::{Ballot, Checkpoint, Event, FileName, LogEnd};
-use crate::{ShardId, Stamp, Tag};
+use crate::{ShardId, Spaces, Stamp, Tag};
 
 /// One stay of a shard on this node, from its first write to its removal. Tables know shards by
 /// this, so a shard that comes back finds nothing of its earlier stay.
@@ -116,6 +116,7 @@ pub(super) struct Shard {
     pub tenancy: Tenancy,
     pub log: RaftLog,
     pub tails: FxHashMap<Tag, Tail>,
+    pub retired: Spaces,
     /// None of them reaches below its tag's trim point.
     pub gaps: Vec<Gap>,
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
@@ -144,18 +145,34 @@ impl Shard {
         closed
     }
 
+    pub fn retire(&mut self, spaces: &Spaces) {
+        self.retired = self.retired.union(spaces);
+        self.tails.retain(|&tag, _| !spaces.has(tag));
+        self.gaps.retain(|gap| !spaces.has(gap.tag));
+    }
+
     pub fn trimmed(&self, tag: Tag) -> Stamp {
+        if self.retired.has(tag) {
+            return Stamp::MAX;
+        }
         self.tails.get(&tag).map_or(Stamp::ZERO, |tail| tail.trimmed)
     }
 }
 
 /// Every tag's trim point at one moment. A tenancy that is absent has no live slices at all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Trims(pub BTreeMap<Tenancy, FxHashMap<Tag, Stamp>>);
+pub(super) struct Trims(pub BTreeMap<Tenancy, ShardTrims>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ShardTrims {
+    pub points: FxHashMap<Tag, Stamp>,
+    pub retired: Spaces,
+}
 
 impl Trims {
     pub fn of(&self, tenancy: Tenancy, tag: Tag) -> Stamp {
-        self.0.get(&tenancy).map_or(Stamp::MAX, |tags| tags.get(&tag).copied().unwrap_or_default())
+        let trims = self.0.get(&tenancy).filter(|it| !it.retired.has(tag));
+        trims.map_or(Stamp::MAX, |it| it.points.get(&tag).copied().unwrap_or_default())
     }
 }
 
@@ -204,7 +221,8 @@ impl Shards {
     pub fn trims(&self) -> Trims {
         let of_shard = |shard: &Shard| {
             let trimmed = shard.tails.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
-            (shard.tenancy, trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect())
+            let points = trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect();
+            (shard.tenancy, ShardTrims { points, retired: shard.retired.clone() })
         };
         Trims(self.all().map(of_shard).collect())
     }

@@ -71,3 +71,24 @@ async fn after_a_stop_of_all_nodes_two_wait_for_the_third_unless_vouched_for() {
             .eq(0..20)
     );
 }
+
+#[tokio::test]
+async fn a_reader_that_is_behind_a_retired_tag_is_told_so_by_every_replica_even_a_new_one() {
+    let mut cluster = Cluster::start().await;
+    let (gone, kept) = (Tag::local(SHARDS[0], 200, 0), Tag::local(SHARDS[0], 201, 0));
+    let writer = cluster.writer(1, SHARDS[0]).await;
+    let first = save_all(&writer, gone, 0..2000).await[0];
+    save_all(&writer, kept, 0..2000).await;
+    let retire = Command::Retire(vec![199..200, 200..201].into());
+    cluster.client.call(SHARDS[0], retire).await.unwrap();
+    cluster.wipe(NodeId(3));
+    cluster.restart(NodeId(3)).await;
+    cluster.await_role(NodeId(3), |role| matches!(role, Role::Follower | Role::Leader)).await;
+
+    for source in [Source::Leader, Source::Follower, Source::Follower, Source::Follower] {
+        let from = Start::After(Cursor::after(first));
+        let mut reader = cluster.client.reader(ReadSpec { from, source, ..ReadSpec::new([gone]) });
+        assert_eq!(reader.next().await, Err(ReadError::Trimmed(gone)));
+    }
+    assert_eq!(read(&mut cluster.client.reader(ReadSpec::new([kept])), 2000).await.len(), 2000);
+}

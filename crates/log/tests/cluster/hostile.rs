@@ -212,3 +212,24 @@ async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let status = async || cluster.client.status(NodeId(1)).await.ok();
     eventually(async || status().await.filter(|it| it.topology_version == 2)).await;
 }
+
+#[tokio::test]
+async fn a_call_that_no_node_would_take_is_refused_and_not_sent_for_ever() {
+    let cluster = Cluster::start().await;
+    let publish = |len| {
+        let item = Item { tag: TAG, count: 1, time_ms: 0, serial: None, data: vec![0; len].into() };
+        Command::Publish(vec![item])
+    };
+    let calls = [
+        (publish(MAX_OPERATION_BYTES), Violation::TooLarge),
+        (Command::Trim(vec![(TAG, Stamp::ZERO); 100_001]), Violation::TooManyTags),
+        (Command::Advance(Stamp::MAX), Violation::FarFuture),
+        (Command::Advance(Stamp(1 << 63)), Violation::FarFuture),
+    ];
+    assert_serves(&cluster).await;
+    for (command, violation) in calls {
+        let outcome = cluster.client.call(SHARDS[0], command).await;
+        assert_eq!(outcome, Err(Refusal::Invalid(violation).into()));
+    }
+    cluster.client.call(SHARDS[0], publish(MAX_OPERATION_BYTES - 100)).await.unwrap();
+}

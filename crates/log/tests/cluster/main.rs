@@ -1,6 +1,7 @@
 //! The log as a client sees it, over real sockets and files.
 
 mod failures;
+mod forged;
 mod harness;
 mod hostile;
 mod links;

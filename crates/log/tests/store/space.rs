@@ -124,3 +124,22 @@ fn a_trim_makes_room_even_when_nothing_can_be_written() {
     rig.settle();
     assert_eq!(rig.store.synced(), rig.store.written());
 }
+
+#[test]
+fn retired_tags_leave_the_disk_and_the_manifest_and_stay_unreadable() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    let kept = tagline_log::Tag::local(SHARD, 71, 0);
+    let slices: Vec<_> = (0..500).flat_map(|it| rig.write(&[(tag(it), 500), (kept, 1)])).collect();
+    rig.settle();
+    let before = disk.used_bytes();
+    rig.store.retire(SHARD, &vec![69..70, 70..71].into());
+    rig.settle();
+    assert!(disk.used_bytes() < before / 3, "{} of {before} bytes are left", disk.used_bytes());
+
+    disk.crash();
+    let mut rig = Rig::on(&disk);
+    assert_eq!(rig.store.held_through(SHARD, tag(7)), tagline_log::Stamp::ZERO);
+    assert_eq!(rig.read(tag(7), 0), Err(ReadFailure::Trimmed(tag(7))));
+    assert!(rig.read(kept, 0).unwrap().iter().eq(slices.iter().filter(|it| it.tag == kept)));
+}

@@ -73,4 +73,6 @@ async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
     cluster.cli().run(&["job", "remove", "count"]).unwrap();
     wait_until_kept(&admin, input, 0).await;
     wait_until_kept(&admin, state, 0).await;
+    let forgotten = admin.client().describe(shard, vec![state]).await.unwrap().remove(0);
+    assert_eq!((forgotten.last, forgotten.holds), (None, vec![]));
 }

@@ -1,0 +1,99 @@
+//! What makes an operation well formed, whatever the state of its shard.
+//!
+//! A session checks this so that it never sends what could not be answered, a node so that nothing
+//! bad enters its log, and every replica again because an entry may not have come from a leader.
+
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+
+use crate::record::PackedRun;
+use crate::{Command, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
+
+/// The most tags that one operation may name.
+pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
+/// The most that one operation may take on the wire. Its frame may hold small ones besides.
+pub const MAX_OPERATION_BYTES: usize = 2 * MAX_RECORD_BYTES - (256 << 10);
+/// Nothing can drag a shard's stamps beyond this, so it never runs out of them.
+pub(crate) const LAST_STAMP: Stamp = Stamp(1 << 63);
+
+/// What is wrong with a request that no correct client sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Violation {
+    /// A run's bytes are not records, or an item is empty of items.
+    #[error("a record is malformed")]
+    Malformed,
+    /// See the limits on one operation and on one connection.
+    #[error("a request names too many tags; split it")]
+    TooManyTags,
+    /// It is over [`MAX_OPERATION_BYTES`].
+    #[error("a request is over the limit of {MAX_OPERATION_BYTES} bytes; split it")]
+    TooLarge,
+    /// It would drag the shard's stamps towards their end.
+    #[error("a stamp is more than a century ahead")]
+    FarFuture,
+    /// Its id is in use, or its tags are none or not in ascending order.
+    #[error("a subscription is malformed")]
+    BadSubscription,
+    /// It names a shard that no tag could.
+    #[error("there can be no shard {0}")]
+    NoSuchShard(ShardId),
+}
+
+fn require(holds: bool, violation: Violation) -> Result<(), Violation> {
+    holds.then_some(()).ok_or(violation)
+}
+
+impl Operation {
+    /// Gives the highest stamp that it would raise its shard to.
+    pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
+        match self {
+            Self::Command(command) => command.vet(),
+            Self::Query(Query::Describe(tags)) if tags.len() > MAX_OPERATION_TAGS => {
+                Err(Violation::TooManyTags)
+            }
+            Self::Query(_) => Ok(Stamp::ZERO),
+        }
+    }
+
+    /// Whether a node would take it, as far as that can be told without a clock.
+    pub(crate) fn vet_for_sending(&self) -> Result<(), Violation> {
+        let bytes = postcard::serialize_with_flavor(self, Size::default());
+        require(bytes.is_ok_and(|it: usize| it <= MAX_OPERATION_BYTES), Violation::TooLarge)?;
+        self.vet().map(drop)
+    }
+}
+
+impl<B: AsRef<[u8]>> Command<B> {
+    /// Gives the highest stamp that it would raise its shard to.
+    pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
+        let exists = |shard| require(shard <= ShardId::MAX, Violation::NoSuchShard(shard));
+        let (tags, stamp) = match self {
+            Self::Fence { .. } => (0, Stamp::ZERO),
+            Self::Append(append) => {
+                require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
+                (0, append.after)
+            }
+            Self::Publish(items) => {
+                require(items.iter().all(|item| item.count > 0), Violation::Malformed)?;
+                (items.len(), Stamp::ZERO)
+            }
+            Self::Admit { guest, tags } => exists(*guest).map(|()| (tags.len(), Stamp::ZERO))?,
+            Self::Join { tags, above } => (tags.len(), *above),
+            Self::Hold(holds) => (holds.len(), Stamp::ZERO),
+            Self::Release(holds) => (holds.len(), Stamp::ZERO),
+            Self::Trim(trims) => (trims.len(), Stamp::ZERO),
+            Self::Advance(stamp) => (0, *stamp),
+            Self::Expect(it) | Self::Seal(it) => {
+                exists(it.from.max(it.to))?;
+                (it.writers.len() + it.tags.len(), Stamp::ZERO)
+            }
+            Self::Adopt(handover) => {
+                require(handover.is_sound(), Violation::Malformed)?;
+                (0, handover.stamp.max(Stamp(handover.logged_ms.saturating_mul(1_000_000))))
+            }
+            Self::Retire(spaces) => (spaces.ranges().len(), Stamp::ZERO),
+        };
+        require(tags <= MAX_OPERATION_TAGS, Violation::TooManyTags)?;
+        require(stamp <= LAST_STAMP, Violation::FarFuture).map(|()| stamp)
+    }
+}
