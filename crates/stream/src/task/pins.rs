@@ -12,11 +12,21 @@ use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 use super::Task;
 use super::inputs::Input;
 
+/// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
+const LAST_REPEAT_SWEEPS: u32 = 32;
+
 /// Holds to place, and then trims to make.
 #[derive(Default)]
 pub(crate) struct Pins {
     pub holds: Vec<(ShardId, HolderId, Tag, Stamp)>,
     pub trims: Vec<(ShardId, Tag, Stamp)>,
+}
+
+impl Pins {
+    fn add(&mut self, more: &Self) {
+        self.holds.extend(&more.holds);
+        self.trims.extend(&more.trims);
+    }
 }
 
 #[derive(Default)]
@@ -29,11 +39,27 @@ pub(super) struct Pinning {
     is_wanted: bool,
     /// The offset up to which each tag of watermarks has been pinned, on each shard.
     watermarks: BTreeMap<(Tag, ShardId), u64>,
+    /// The last trim of each such tag. Another reader's hold may have risen only after it was made.
+    repeats: BTreeMap<(Tag, ShardId), Pins>,
+    idle_sweeps: u32,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
     delayed: VecDeque<(Duration, Position)>,
 }
 
 impl Pinning {
+    /// What to give out in a sweep that has no new pins.
+    fn repeat(&mut self) -> Option<Pins> {
+        self.idle_sweeps = self.idle_sweeps.saturating_add(1);
+        let is_due = (2..=LAST_REPEAT_SWEEPS).contains(&self.idle_sweeps)
+            && self.idle_sweeps.is_power_of_two()
+            && self.prepared.is_none();
+        (is_due && !self.repeats.is_empty()).then(|| {
+            let mut pins = Pins::default();
+            self.repeats.values().for_each(|repeat| pins.add(repeat));
+            pins
+        })
+    }
+
     /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
     fn delay(
         &mut self,
@@ -56,7 +82,9 @@ impl Task {
         if !self.has_changes() {
             self.note_commit();
         }
-        ready.map(|(_, pins)| pins)
+        let Some((_, pins)) = ready else { return self.pinning.repeat() };
+        self.pinning.idle_sweeps = 0;
+        Some(pins)
     }
 
     /// Called when all that the task has done is in markers.
@@ -91,8 +119,10 @@ impl Task {
                     if u32::from(shard.0) % readers == number {
                         let indices = (self.id.index - number..).take(readers as usize);
                         let holders = indices.map(|index| TaskId { index, ..self.id }.holder());
-                        pins.holds.extend(holders.map(|it| (shard, it, tag, Stamp::ZERO)));
-                        pins.trims.push((shard, tag, stamp));
+                        let holds = holders.map(|it| (shard, it, tag, Stamp::ZERO)).collect();
+                        let trim = Pins { holds, trims: vec![(shard, tag, stamp)] };
+                        pins.add(&trim);
+                        self.pinning.repeats.insert((tag, shard), trim);
                     }
                 }
             }
