@@ -134,12 +134,12 @@ impl Disk for FileDisk {
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(
-            &*self.file(file, true)?,
-            rustix::fs::FallocateFlags::empty(),
-            0,
-            len,
-        )?)
+        let file = self.file(file, true)?;
+        // Reading ahead in it would zero megabytes without giving up the core, on which the
+        // kernel's own disk thread may be waiting, and behind that every sync of the machine.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random);
+        Ok(rustix::fs::fallocate(&*file, rustix::fs::FallocateFlags::empty(), 0, len)?)
     }
 
     fn sync(&self, file: FileName) -> io::Result<()> {
