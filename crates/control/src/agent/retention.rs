@@ -7,7 +7,7 @@
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
@@ -22,10 +22,12 @@ use crate::{Access, Catalog, JobId, Retention, Stream};
 const ROUND: Duration = Duration::from_secs(1);
 /// How many searches one shard is given at once.
 const SEEKS_AT_ONCE: usize = 128;
+/// A partition that is kept for no more than this many rounds is trimmed by its [`Partition::ends`].
+const REMEMBERED_ROUNDS: u32 = 64;
 
 /// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
-/// tell from it that there is nothing to search for.
-type Floors = BTreeMap<Tag, (Retention, Mark)>;
+/// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
+type Floors = BTreeMap<Tag, (Retention, Mark, VecDeque<Mark>)>;
 
 /// What is remembered of a shard while this node leads it.
 #[derive(Default)]
@@ -82,6 +84,23 @@ struct Partition<'a> {
     info: &'a TagInfo,
     last: Mark,
     floor: Mark,
+    /// Its last slice in each recent round, oldest first. One of them soon marks what has grown too
+    /// old, to within a round, which spares a search on disk for every partition in every round.
+    ends: VecDeque<Mark>,
+}
+
+impl Partition<'_> {
+    /// Notes where it ends now, and gives the last end that was logged before `oldest_ms`.
+    fn last_end_before(&mut self, oldest_ms: u64) -> Option<Mark> {
+        let kept = Duration::from_millis(self.stream.retention.ms?);
+        if kept <= REMEMBERED_ROUNDS * ROUND && self.ends.back() != Some(&self.last) {
+            self.ends.push_back(self.last);
+        }
+        let too_old = self.ends.partition_point(|end| end.logged_ms < oldest_ms);
+        let surplus = self.ends.len().saturating_sub(2 * REMEMBERED_ROUNDS as usize);
+        self.ends.drain(..surplus.max(too_old.saturating_sub(1)));
+        self.ends.front().copied().filter(|end| end.logged_ms < oldest_ms)
+    }
 }
 
 impl Round<'_> {
@@ -105,8 +124,10 @@ impl Round<'_> {
                 trims.extend(some.iter().zip(ends).filter_map(|(it, end)| self.trim(it, end)));
             }
         }
-        *floors =
-            partitions.iter().map(|it| (it.info.tag, (it.stream.retention, it.floor))).collect();
+        *floors = partitions
+            .into_iter()
+            .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
+            .collect();
         self.client.trim_on(self.shard, &trims).await
     }
 
@@ -134,11 +155,16 @@ impl Round<'_> {
         else {
             return Ok(None);
         };
-        let floor = match floors.get(&info.tag) {
-            Some(&(policy, floor)) if policy == stream.retention => Some(floor),
-            _ => self.client.seek(self.shard, info.tag, Seek::Stamp(Stamp::ZERO)).await?,
+        let (floor, ends) = match floors.get(&info.tag) {
+            Some((policy, floor, ends)) if *policy == stream.retention => {
+                (Some(*floor), ends.clone())
+            }
+            _ => (
+                self.client.seek(self.shard, info.tag, Seek::Stamp(Stamp::ZERO)).await?,
+                VecDeque::new(),
+            ),
         };
-        Ok(floor.map(|floor| Partition { stream, info, last, floor }))
+        Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
     }
 
     /// The most that any of these partitions, all of one stream, may keep.
@@ -161,15 +187,19 @@ impl Round<'_> {
     /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
     /// Size alone never takes a partition's last slice.
     async fn raise_floor(&self, partition: &mut Partition<'_>, cap: u64) -> Result<Stamp, Failure> {
-        let Partition { stream, info, last, floor } = partition;
-        let oldest_ms = stream.retention.ms.map_or(0, |ms| self.now_ms.saturating_sub(ms));
+        let oldest_ms =
+            partition.stream.retention.ms.map_or(0, |ms| self.now_ms.saturating_sub(ms));
+        let aged = partition.last_end_before(oldest_ms);
+        let Partition { info, last, floor, .. } = partition;
         if last.logged_ms < oldest_ms {
             *floor = *last;
             return Ok(last.stamp);
         }
         let cap = if self.is_resident(info) { cap } else { u64::MAX };
         let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
-        for limit in [Seek::LoggedMs(oldest_ms), Seek::BytesBefore(surplus)] {
+        *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
+        let by_age = aged.is_none().then_some(Seek::LoggedMs(oldest_ms));
+        for limit in by_age.into_iter().chain([Seek::BytesBefore(surplus)]) {
             if !limit.is_met_by(floor)
                 && let Some(found) = self.client.seek(self.shard, info.tag, limit).await?
             {
@@ -178,7 +208,9 @@ impl Round<'_> {
             }
         }
         // A trim to just before the first slice here would end what earlier homes have.
-        Ok(if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() })
+        let end =
+            if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
+        Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
     }
 
     /// The trim to ask for, if it would change anything.

@@ -47,6 +47,21 @@ async fn streams_are_trimmed_by_age_by_size_and_when_deleted() {
 }
 
 #[tokio::test]
+async fn a_stream_that_is_never_idle_loses_its_old_slices_and_no_young_ones() {
+    let cluster = cluster(1, &[]);
+    let admin = connect(&cluster).await;
+    let tag = filled(&admin, "busy", Retention { ms: Some(2_000), ..FOR_EVER }).await;
+    let first = async || admin.client().seek(tag.anchor(), tag, Seek::Stamp(Stamp::ZERO)).await;
+    let started_ms = first().await.unwrap().map_or(0, |mark| mark.logged_ms);
+    let trimmed = eventually("its first slices have gone", async || {
+        fill(&admin, tag).await;
+        first().await.unwrap().is_none_or(|mark| mark.offset > 0).then_some(())
+    });
+    trimmed.await;
+    assert!(admin.client().time_ms(tag.anchor()).await.unwrap() >= started_ms + 2_000);
+}
+
+#[tokio::test]
 async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
     let cluster = cluster(1, &[]);
     let admin = connect(&cluster).await;
