@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use super::table::Slots;
+use super::slots::Slots;
 use super::{Store, View};
 use crate::encoding::{Misfit, put, recall};
 use crate::{Data, Time};

@@ -11,6 +11,7 @@ mod chunk;
 mod expiring;
 mod index;
 mod queues;
+mod slots;
 mod table;
 mod view;
 
