@@ -19,6 +19,9 @@ use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 /// No honest count comes near this, and a dishonest one must not overflow.
 pub(super) const MAX_COUNT: u64 = 1 << 60;
 
+/// A shard remembers at most so many moved tags, and as many writers.
+const MAX_STAYS: usize = 100_000;
+
 /// All that a shard knew of the writers and tags that it has sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
@@ -78,7 +81,7 @@ impl<K: Eq + Hash> Default for Register<K> {
     }
 }
 
-impl<K: Eq + Hash> Register<K> {
+impl<K: Copy + Eq + Hash> Register<K> {
     #[inline]
     pub fn get(&self, key: K) -> Option<Stay> {
         self.0.get(&key).copied()
@@ -86,6 +89,12 @@ impl<K: Eq + Hash> Register<K> {
 
     pub fn forget(&mut self, is_forgotten: impl Fn(&K) -> bool) {
         self.0.retain(|key, _| !is_forgotten(key));
+    }
+
+    /// A repeated step always finds room.
+    fn check_room(&self, keys: &[K]) -> Result<(), Refusal> {
+        let new = keys.iter().filter(|key| !self.0.contains_key(key)).count();
+        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::TooManyTags)
     }
 
     fn expect(&mut self, key: K, from: ShardId) {
@@ -106,7 +115,14 @@ impl<K: Eq + Hash> Register<K> {
 }
 
 impl ShardState {
-    pub(super) fn expect(&mut self, Move { from, to, writers, tags }: Move) -> Result<(), Refusal> {
+    /// What is known of a retired tag is gone, and that must not make a repeated step fail.
+    fn without_retired(&self, mut what: Move) -> Move {
+        what.tags.retain(|&tag| !self.tags.retired().has(tag));
+        what
+    }
+
+    pub(super) fn expect(&mut self, what: Move) -> Result<(), Refusal> {
+        let Move { from, to, writers, tags } = self.without_retired(what);
         let is_welcome =
             |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
         let is_possible = to == self.shard
@@ -118,6 +134,7 @@ impl ShardState {
                 is_welcome(self.tags.stays.get(it), !it.is_shared() && it.anchor() != to)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
+        self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
         // A repeat may come after the seal, when it is too late to refuse.
         let mut new = tags.iter().filter(|&&tag| self.tags.stays.get(tag).is_none());
         new.try_for_each(|&tag| self.tags.check_room(tag))?;
@@ -128,9 +145,10 @@ impl ShardState {
 
     pub(super) fn seal<'a>(
         &mut self,
-        Move { from, to, writers, mut tags }: Move,
+        what: Move,
         effects: &mut impl FnMut(Effect<'a>),
     ) -> Result<Handover, Refusal> {
+        let Move { from, to, writers, mut tags } = self.without_retired(what);
         let may_leave =
             |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
         let is_possible = from == self.shard
@@ -140,6 +158,7 @@ impl ShardState {
                 may_leave(self.tags.stays.get(it), !it.is_shared() && it.anchor() == from)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
+        self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
 
         let stamp = self.next_stamp();
         tags.sort_unstable();

@@ -25,7 +25,10 @@ impl Stage {
 
     /// Moves the clerk and its orders.
     fn try_move(&mut self, from: ShardId, to: ShardId) -> Result<Answer, Failure> {
-        let what = Move { from, to, writers: vec![CLERK], tags: vec![ORDERS] };
+        self.carry(Move { from, to, writers: vec![CLERK], tags: vec![ORDERS] })
+    }
+
+    fn carry(&mut self, what: Move) -> Result<Answer, Failure> {
         let porter = self.launch(|topology, seed| Porter::new(topology, seed, what));
         self.wait_for("the move", |it| it.client(porter).outcome.is_some());
         self.client(porter).outcome.take().unwrap()
@@ -210,4 +213,18 @@ fn a_hold_goes_along_and_no_read_skips_the_gap_that_a_trim_of_the_new_home_leave
     stage.wait_for("the read to fail", |it| it.history.borrow()[overtaken].failure.is_some());
     assert_eq!(stage.history.borrow()[overtaken].failure, Some(ReadError::Trimmed(ORDERS)));
     assert_eq!(stage.seen(overtaken), [first]);
+}
+
+#[test]
+fn a_move_can_be_finished_although_one_of_its_tags_was_retired_after_the_seal() {
+    let (mut stage, notes) = (three_shards(), Tag::local(HOME, 102, 0));
+    let hop = |from, to| Move { from, to, writers: vec![CLERK], tags: vec![ORDERS, notes] };
+    let clerk = stage.clerk(1);
+    assert_eq!(stage.carry(hop(HOME, SECOND)), Ok(Answer::Done));
+    stage.command(THIRD, Command::Expect(hop(SECOND, THIRD)));
+    stage.command(SECOND, Command::Seal(hop(SECOND, THIRD)));
+    stage.command(SECOND, Command::Retire(vec![90..91, 102..103].into()));
+
+    assert_eq!(stage.carry(hop(SECOND, THIRD)), Ok(Answer::Done));
+    assert_eq!(stage.save(clerk, ORDERS).shard, THIRD);
 }

@@ -1,6 +1,5 @@
 //! `tagline node`: one log node, with its agent. After SIGTERM it hands over what it leads.
 
-use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -264,8 +263,10 @@ impl Serve {
             && let Ok(Ok((theirs, topology))) = timeout(LOOK_AROUND, discover(&seeds)).await
             && theirs == name
         {
-            let founders = |it: &Topology| -> BTreeMap<_, _> {
-                it.shards.iter().map(|(&shard, place)| (shard, place.founders.clone())).collect()
+            // It may have been given more shards since.
+            let founders = |it: &Topology| {
+                let shards = it.shards.values().take(first.shards.len());
+                Vec::from_iter(shards.map(|place| place.founders.clone()))
             };
             ensure!(
                 founders(&topology) == founders(&first),

@@ -1,9 +1,9 @@
 use serde_json::{Value, json};
 use tagline_control::{Edit, Movable, Retention};
 use tagline_log::{Command, Item, Move, ShardId};
-use tagline_testbed::cluster::LocalCluster;
+use tagline_testbed::cluster::{LocalCluster, free_ports};
 
-use crate::rig::{cluster, connect, eventually, kill, log_node};
+use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
 
 fn run(cluster: &LocalCluster, line: &str) -> Result<String, String> {
     cluster.cli().run(&Vec::from_iter(line.split(' '))).map_err(|it| format!("{it:#}"))
@@ -89,4 +89,32 @@ async fn a_move_whose_controller_died_after_the_seal_is_finished_by_the_next() {
     let item = Item { tag, count: 1, time_ms: 0, serial: None, data: vec![0].into() };
     admin.client().call(from, Command::Publish(vec![item])).await.unwrap();
     assert_eq!(admin.client().describe(to, vec![tag]).await.unwrap()[0].end_offset(), 2);
+}
+
+#[tokio::test]
+async fn a_wiped_founder_comes_back_although_shards_have_been_added() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    run(&cluster, "shard add").unwrap();
+    let command = kill(log_node(&cluster, 1)).await;
+    std::fs::remove_dir_all(cluster.home().join("cluster/node-1")).unwrap();
+    cluster.spawn(&command).unwrap();
+    status_when(&admin, "node 1 has caught up", |status| {
+        status.shards.len() == 4 && status.shards.iter().all(|shard| shard.in_sync.len() == 3)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_joins_gets_replicas_of_the_shards_that_are_added() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    let (dir, port) = (cluster.home().join("node-4"), free_ports(1).unwrap());
+    let (dir, seed) = (dir.display(), cluster.address());
+    let line = format!("{TAGLINE} node --id 4 --dir {dir} --listen 127.0.0.1:{port} --join {seed}");
+    cluster.spawn(&Vec::from_iter(line.split(' ').map(String::from))).unwrap();
+    status_when(&admin, "it is up", |it| it.nodes.iter().any(|node| node.id == 4 && node.up)).await;
+
+    let shards = json(&cluster, "shard add");
+    assert!(shards[2]["replicas"].as_array().unwrap().contains(&json!(4)), "{shards}");
 }

@@ -48,6 +48,8 @@ fn a_user_can_do_what_was_granted_and_nothing_else() {
         ("ann", "stream create payroll2"),
         ("ann", "stream delete payroll"),
         ("ann", "job start billing"),
+        ("ann", "shard add"),
+        ("ann", "shard move --stream ads.clicks --partition 0 --to 2"),
         ("ann", "user grant ann --admin *"),
         ("ann", "user password root"),
         ("root", "log append --tag raw forged"),
