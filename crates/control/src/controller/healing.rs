@@ -22,14 +22,20 @@ pub(crate) struct Healer {
     silent: BTreeMap<NodeId, u32>,
     heard: BTreeSet<NodeId>,
     next_round: Duration,
-    /// Whether the last round found nothing to do or to wait for, and no node has appeared since.
-    pub is_content: bool,
+    /// Whether the last round found nothing to do or to wait for.
+    is_content: bool,
 }
 
 impl Healer {
     pub fn new(now: Duration) -> Self {
         let (silent, heard) = Default::default();
         Self { silent, heard, next_round: now + ROUND, is_content: false }
+    }
+
+    /// Whether shards will stay where they are. A node that has just joined may change that.
+    pub fn is_content(&self, catalog: &Catalog) -> bool {
+        let is_given_up = |id| self.silent.get(id).is_some_and(|&rounds| ROUND * rounds > FRESH);
+        self.is_content && catalog.nodes.keys().all(|id| self.heard.contains(id) || is_given_up(id))
     }
 
     /// Notes a beat, and ends the moves that it reports complete.

@@ -102,7 +102,7 @@ impl Controller {
 
     /// Whether tasks, standbys or replicas may yet be moved although nothing more happens.
     pub fn is_placing(&self) -> bool {
-        self.place_at.is_some() || !self.healer.is_content
+        self.place_at.is_some() || !self.healer.is_content(self.scribe.ahead())
     }
 
     /// Makes or refuses an edit.
