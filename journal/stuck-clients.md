@@ -15,7 +15,7 @@ So two *true* answers were enough, and each could be had at will:
 | told | then |
 | --- | --- |
 | the leaders of topic A; later, asking about B while a node is dead, the nodes that are alive | stuck for A's partition on that node, after it has returned |
-| "no leader", during an election | stuck for those partitions: 6 clients of 6 |
+| "no leader", during an election | stuck for those partitions |
 
 ## Options
 
@@ -37,3 +37,6 @@ Three nodes, six flurries of kills and pauses, and 24 new clients in each that s
 
 What remains is the client's own: it goes on asking a dead node for as long as that is down, and gets timeouts. An application that
 renames librdkafka with `client.software.name` gets the answers of old.
+
+Renaming it is also how the test in `tests/kafka-clients` was shown to fail, three times of three for each case. Its first version passed
+even without the fix: it called `list_topics` for the topic, after which a client keeps that topic fresh by itself.

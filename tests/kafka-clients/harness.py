@@ -1,5 +1,6 @@
 """A cluster, and the clients as child processes."""
 
+import contextlib
 import json
 import os
 import random
@@ -64,15 +65,20 @@ class Tagline:
 
         return wait_until("the cluster has healed", find)
 
-    def pids(self):
-        """The nodes' processes, in the order of their addresses."""
+    @contextlib.contextmanager
+    def without(self, *ids):
+        """Kills these nodes, and keeps `up` from restarting them meanwhile."""
+        self.settled_leader(0)
         command = [self.executable, "status", "--json", "--cluster", ",".join(self.addresses)]
-        return [node["pid"] for node in json.loads(subprocess.check_output(command))["nodes"] if node["role"] == "log"]
-
-    def run(self, line):
-        """What one of its commands prints."""
-        command = [self.executable, *line.split(), "--cluster", ",".join(self.addresses)]
-        return subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=PATIENCE_S).stdout
+        nodes = json.loads(subprocess.check_output(command))["nodes"]
+        self.up.send_signal(signal.SIGSTOP)
+        try:
+            for node in nodes:
+                if node["id"] in ids:
+                    os.kill(node["pid"], signal.SIGKILL)
+            yield
+        finally:
+            self.up.send_signal(signal.SIGCONT)
 
     def stop(self):
         os.killpg(self.up.pid, signal.SIGKILL)

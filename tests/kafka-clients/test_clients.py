@@ -199,30 +199,36 @@ class Clients(unittest.TestCase):
     @only_on_tagline
     def test_a_client_that_only_asks_for_offsets_gets_over_what_it_was_told_during_an_outage(self):
         topic, other = new_topic(3), new_topic(3)
-        cluster.settled_leader(0)
-        first, second, _ = cluster.pids()
         early, late = (Consumer({"bootstrap.servers": cluster.addresses[2], "group.id": topic, "logger": QUIET}) for _ in "ab")
 
         def has_offsets(client):
             with contextlib.suppress(KafkaException):
                 return all(client.get_watermark_offsets(TopicPartition(topic, it), 5) == (0, 0) for it in range(3))
 
-        def ask_while_away(node, client, about):
-            os.kill(node, signal.SIGSTOP)
-            for _ in range(3):
-                with contextlib.suppress(KafkaException):
-                    client.list_topics(about, 1)
-                time.sleep(0.5)
+        def leaders():
+            return {it.leader for it in admin.list_topics(topic).topics[topic].partitions.values()}
 
-        # One knows the leaders, and then hears of the nodes while one is away. The other asks first when a shard has no leader.
-        self.assertTrue(has_offsets(early))
-        try:
-            ask_while_away(first, early, other)
-            ask_while_away(second, late, topic)
-        finally:
-            for node in [first, second]:
-                os.kill(node, signal.SIGCONT)
-        wait_until("both clients get offsets", lambda: has_offsets(early) and has_offsets(late))
+        # After `list_topics`, a client would keep that topic fresh by itself.
+        def ask(client, about):
+            with contextlib.suppress(KafkaException):
+                client.get_watermark_offsets(TopicPartition(about, 0), 1)
+
+        # One knows the leaders, and then hears of the nodes while one of those is away.
+        wait_until("node 1 leads a partition", lambda: 1 in leaders() and has_offsets(early))
+        with cluster.without(1):
+            for _ in range(6):
+                time.sleep(0.5)
+                with contextlib.suppress(KafkaException):
+                    early.list_topics(other, 1)
+        wait_until("the first client gets offsets", lambda: has_offsets(early))
+
+        # The other first asks about the topic when it has no leaders.
+        time.sleep(2)
+        ask(late, other)
+        with cluster.without(1, 2):
+            ask(late, topic)
+        wait_until("the second client gets offsets", lambda: has_offsets(late))
+        cluster.settled_leader(0)
 
     def test_a_topic_can_limit_its_batches(self):
         topic, outcomes = new_topic(1, config={"max.message.bytes": "1000"}), []
