@@ -21,8 +21,6 @@ use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a search goes beyond the control shard's replicas.
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
-/// An attendant's own connection wakes once in so many ticks.
-const STRIDE: u32 = 5;
 /// A worker that is leaving does not wait longer than this for a controller.
 const ABANDONED: Duration = Duration::from_secs(2);
 /// Errors are cut to this length, so that a beat stays small.
@@ -87,7 +85,6 @@ impl Attendant {
                 return;
             }
         };
-        transport.set_stride(STRIDE);
         let start = Instant::now();
         let mut attendant = Self::new(Duration::ZERO, worker);
         while !reports.is_closed() && !attendant.may_go(start.elapsed()) {

@@ -107,6 +107,11 @@ impl Session {
         !self.events.is_empty()
     }
 
+    /// Whether something waits for the next tick. If not, ticks may come several at a time.
+    pub fn is_retrying(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
     /// The next thing to do on the network. Appends made since the last call travel together.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         for work in std::mem::take(&mut self.ready) {

@@ -1,5 +1,5 @@
-//! A session's ticks, which come several at a time while it has nothing to do. Waking a hundred
-//! times a second is most of what an idle process would otherwise cost.
+//! A session's ticks, counted whenever it wakes. It is woken for them only as often as it needs:
+//! a hundred times a second would be most of what a lightly loaded process costs.
 
 use std::pin::Pin;
 
@@ -7,46 +7,37 @@ use tokio::time::{Instant, Sleep};
 
 use crate::TICK;
 
-/// After this many ticks without traffic, they come [`QUIET_STRIDE`] at a time.
-const QUIET_TICKS: u32 = 10;
-const QUIET_STRIDE: u32 = 6;
-
 pub(super) struct Metronome {
-    pub least_stride: u32,
-    quiet_ticks: u32,
-    /// How many ticks the timer stands for.
-    stride: u32,
+    /// The time of the last tick that was counted.
+    counted: Instant,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Metronome {
     pub fn new() -> Self {
-        let timer = Box::pin(tokio::time::sleep(TICK));
-        Self { least_stride: 1, quiet_ticks: 0, stride: 1, timer }
+        Self { counted: Instant::now(), timer: Box::pin(tokio::time::sleep(TICK)) }
     }
 
-    pub fn note_traffic(&mut self) {
-        self.quiet_ticks = 0;
-        if self.stride > self.least_stride {
-            self.wind(Instant::now());
+    /// Waits until there are so many ticks to count. Cancel-safe.
+    pub async fn wait(&mut self, ticks: u32) {
+        let due = self.counted + TICK * ticks;
+        if due != self.timer.deadline() {
+            self.timer.as_mut().reset(due);
         }
-    }
-
-    /// Waits for the next ticks, and says how many they are. Missed ones are not made up for.
-    /// Cancel-safe.
-    pub async fn beat(&mut self) -> u32 {
         self.timer.as_mut().await;
         // Let the sockets be read first, lest our own delay pass for a node's silence.
         tokio::task::yield_now().await;
-        let (ticks, due, now) = (self.stride, self.timer.deadline(), Instant::now());
-        self.quiet_ticks = self.quiet_ticks.saturating_add(ticks);
-        self.wind(if now < due + TICK { due } else { now });
-        ticks
     }
 
-    fn wind(&mut self, from: Instant) {
-        let stride = if self.quiet_ticks > QUIET_TICKS { QUIET_STRIDE } else { 1 };
-        self.stride = stride.max(self.least_stride);
-        self.timer.as_mut().reset(from + TICK * self.stride);
+    /// The ticks since the last count. A process that overslept was held up itself, and counts one.
+    pub fn count(&mut self) -> u32 {
+        let now = Instant::now();
+        if now > self.timer.deadline().max(self.counted + TICK) + TICK {
+            self.counted = now;
+            return 1;
+        }
+        let ticks = (now - self.counted).div_duration_f32(TICK) as u32;
+        self.counted += TICK * ticks;
+        ticks
     }
 }

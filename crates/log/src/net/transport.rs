@@ -17,6 +17,8 @@ use crate::{Contact, Credentials, NodeId, Route, Session, Topology, Transmit, Wi
 const INBOX_FRAMES: usize = 256;
 /// A connection for replays is closed when it has had none for so many ticks.
 const UNUSED_TICKS: u32 = 100;
+/// The most ticks that a session sleeps through. Its timeouts are that coarse.
+const STRIDE: u32 = 6;
 
 /// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
@@ -88,34 +90,23 @@ impl Transport {
         &self.cluster
     }
 
-    /// Wakes at most once for every `stride` ticks, which are then passed together. The session
-    /// costs that much less, and its timeouts and retries are that much coarser. Messages are not
-    /// delayed. A session that has had no traffic for a while is treated so anyway.
-    pub fn set_stride(&mut self, stride: u32) {
-        self.metronome.least_stride = stride;
-    }
-
     pub(super) fn set_shortcut(&mut self, shortcut: Shortcut) {
         self.shortcut = Some(shortcut);
     }
 
-    /// Sends what the session has to send, then waits until something has come in or a tick has
+    /// Sends what the session has to send, then waits until something has come in or some ticks have
     /// passed, and hands that to the session. Does not wait if the session has events already.
     ///
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
         self.flush(session);
-        tokio::select! {
+        let news = tokio::select! {
             biased;
-            ticks = self.metronome.beat() => {
-                self.take_news(session);
-                (0..ticks).for_each(|_| session.handle_tick());
-                self.close_unused(ticks);
-            }
-            Some(news) = self.inbox.1.recv() => self.pass_on(news, session),
-            () = tokio::task::yield_now(), if session.has_events() => {}
-        }
-        self.take_news(session);
+            () = self.metronome.wait(if session.is_retrying() { 1 } else { STRIDE }) => None,
+            news = self.inbox.1.recv() => news,
+            () = tokio::task::yield_now(), if session.has_events() => None,
+        };
+        self.catch_up(news, session);
     }
 
     /// As [`Transport::exchange`], but waits only for the sockets to have had their turn.
@@ -123,7 +114,19 @@ impl Transport {
         tokio::select! {
             biased;
             () = self.exchange(session) => {}
-            () = tokio::task::yield_now() => self.take_news(session),
+            () = tokio::task::yield_now() => self.catch_up(None, session),
+        }
+    }
+
+    /// All but the last tick passed before the news came. That one may judge by it.
+    fn catch_up(&mut self, first: Option<News>, session: &mut Session) {
+        let ticks = self.metronome.count();
+        (1..ticks).for_each(|_| session.handle_tick());
+        first.into_iter().for_each(|news| self.pass_on(news, session));
+        self.take_news(session);
+        if ticks > 0 {
+            session.handle_tick();
+            self.close_unused(ticks);
         }
     }
 
@@ -143,9 +146,6 @@ impl Transport {
             self.hang_up(node);
             return session.handle_disconnect(node);
         };
-        if !matches!(responses[..], [Response::Pong]) {
-            self.metronome.note_traffic();
-        }
         for response in responses {
             if route == Route::Live {
                 session.handle_response(node, response);
@@ -182,9 +182,6 @@ impl Transport {
     }
 
     fn send(&mut self, node: NodeId, request: &Request, topology: &Topology) {
-        if !matches!(request, Request::Ping) {
-            self.metronome.note_traffic();
-        }
         let route = self.route_of(node, request);
         if !self.lines.contains_key(&(node, route)) {
             self.open(node, route, topology.nodes.get(&node).cloned());

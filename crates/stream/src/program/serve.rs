@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
@@ -15,6 +16,7 @@ use tagline_security::check_exposure;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
 
 use super::board::Board;
 use crate::{Definition, Worker};
@@ -161,6 +163,7 @@ async fn drive(
         }
     };
     let start = Instant::now();
+    let mut alarm = pin!(sleep_until(start));
     while let Ok(has_changed) = duties.has_changed() {
         let now = start.elapsed();
         if has_changed {
@@ -178,11 +181,15 @@ async fn drive(
             board.post(task, &report);
             permit.send((task, report));
         }
+        if alarm.deadline() != start + worker.next_alarm() {
+            alarm.as_mut().reset(start + worker.next_alarm());
+        }
         match is_busy {
             true => transport.exchange_now(&mut session).await,
             false => tokio::select! {
                 biased;
                 () = transport.exchange(&mut session) => {}
+                () = &mut alarm => {}
                 Ok(()) = duties.changed() => duties.mark_changed(),
             },
         }

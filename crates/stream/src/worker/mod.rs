@@ -37,7 +37,7 @@ const BUILDING_GAP: Duration = Duration::from_millis(5);
 ///
 /// Its driver passes on the controller's [duties](Worker::assign) and the session's
 /// [events](Worker::handle_event), calls [`Worker::work`] after each exchange with the network and
-/// at least every [tick](tagline_log::TICK), and sends off its [reports](Worker::poll_report).
+/// at its [next alarm](Worker::next_alarm), and sends off its [reports](Worker::poll_report).
 /// `now` is any monotonic time.
 pub struct Worker {
     definitions: Vec<Definition>,
@@ -169,6 +169,11 @@ impl Worker {
             _ => {}
         }
         self.review(task);
+    }
+
+    /// When [`Worker::work`] should be called next, if nothing comes from the network first.
+    pub fn next_alarm(&self) -> Duration {
+        self.alarms.peek().map_or(self.next_sweep, |Reverse((at, _))| self.next_sweep.min(*at))
     }
 
     /// Whether [`Worker::poll_report`] has something.
