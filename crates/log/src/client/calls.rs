@@ -8,7 +8,7 @@ use crate::protocol::{Inquiry, Request};
 use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
 
 pub(super) struct Call {
-    shard: ShardId,
+    pub shard: ShardId,
     /// What to send again. None for a call that is tried only once.
     operation: Option<Operation>,
     purpose: Purpose,

@@ -7,6 +7,7 @@ mod calls;
 mod handle;
 mod merge;
 mod moves;
+mod parking;
 mod pipeline;
 mod reads;
 mod router;

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use super::calls::Call;
 use super::merge::Merge;
+use super::parking::Parking;
 use super::pipeline::Pipeline;
 use super::router::Router;
 use super::writes::Joins;
@@ -35,8 +36,7 @@ pub struct Session {
     pub(super) attempts: FxHashMap<RequestId, (NodeId, Work)>,
     /// Work to be sent before the next transmit, in the order in which it arose.
     pub(super) ready: Vec<Work>,
-    /// Work that found no leader, to be tried again on the next tick.
-    pub(super) parked: BTreeSet<Work>,
+    pub(super) parked: Parking,
     pub(super) events: VecDeque<Event>,
     pub(super) seen: Stamp,
     pub(super) rng: SmallRng,
@@ -67,7 +67,7 @@ impl Session {
             joins: Joins::default(),
             attempts: FxHashMap::default(),
             ready: Vec::new(),
-            parked: BTreeSet::new(),
+            parked: Parking::default(),
             events: VecDeque::new(),
             seen: Stamp::ZERO,
             rng: SmallRng::seed_from_u64(seed),
@@ -107,9 +107,9 @@ impl Session {
         !self.events.is_empty()
     }
 
-    /// Whether something waits for the next tick. If not, ticks may come several at a time.
-    pub fn is_retrying(&self) -> bool {
-        !self.parked.is_empty()
+    /// In how many ticks something is to be tried again. Until then they may come several at a time.
+    pub fn ticks_to_retry(&self) -> Option<u32> {
+        self.parked.next_due().map(|due| due.saturating_sub(self.ticks).max(1) as u32)
     }
 
     /// The next thing to do on the network. Appends made since the last call travel together.
@@ -137,6 +137,7 @@ impl Session {
             Response::Pong => {}
             Response::Deliver(id, delivery) => {
                 if let Some(&(_, Work::Read(read, shard))) = self.attempts.get(&id) {
+                    self.parked.relieve(self.ticks, shard);
                     self.handle_delivery(read, shard, delivery);
                 }
             }
@@ -145,11 +146,17 @@ impl Session {
                     self.handle_end(read, shard, node, end);
                 }
             }
-            Response::Answer(id, result) => match self.finish(id) {
-                Some(Work::Call(call)) => self.handle_call_result(call, node, result),
-                Some(Work::Writer(writer)) => self.handle_run_result(writer, id, node, result),
-                _ => {}
-            },
+            Response::Answer(id, result) => {
+                let Some(work) = self.finish(id) else { return };
+                if let (Ok(_), Some(shard)) = (&result, self.shard_of(work)) {
+                    self.parked.relieve(self.ticks, shard);
+                }
+                match work {
+                    Work::Call(call) => self.handle_call_result(call, node, result),
+                    Work::Writer(writer) => self.handle_run_result(writer, id, node, result),
+                    _ => {}
+                }
+            }
             Response::Reply(id, reply) => {
                 if let Reply::Topology(topology) = &reply {
                     self.router.learn(topology);
@@ -189,13 +196,14 @@ impl Session {
         for node in self.router.tick() {
             self.handle_disconnect(node);
         }
-        if !self.parked.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
+        let due = self.parked.take_due(self.ticks);
+        if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
             self.refreshed_tick = self.ticks;
-            if let Some(node) = self.router.any(self.ticks / REFRESH_TICKS) {
+            if let Some(node) = self.router.any(self.rng.random()) {
                 self.attempt(node, Work::Refresh, |id| Request::Inquire(id, Inquiry::Topology));
             }
         }
-        self.ready.extend(std::mem::take(&mut self.parked));
+        self.ready.extend(due);
     }
 
     pub(super) fn next_key(&mut self) -> u64 {
@@ -224,8 +232,18 @@ impl Session {
     pub(super) fn retry(&mut self, work: Work, at_once: bool) {
         if at_once {
             self.ready.push(work);
-        } else {
-            self.parked.insert(work);
+        } else if let Some(shard) = self.shard_of(work) {
+            self.parked.park(self.ticks, shard, work);
+        }
+    }
+
+    /// The shard that work is for, unless it is for a node or has been given up.
+    fn shard_of(&self, work: Work) -> Option<ShardId> {
+        match work {
+            Work::Call(call) => self.calls.get(&call).map(|it| it.shard),
+            Work::Writer(writer) => self.writers.get(&writer).map(|it| it.spec.home),
+            Work::Read(_, shard) => Some(shard),
+            Work::Inquiry(_) | Work::Refresh => None,
         }
     }
 }

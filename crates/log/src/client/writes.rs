@@ -163,7 +163,7 @@ impl Session {
     pub(super) fn send_runs(&mut self, writer: WriterKey) {
         let work = Work::Writer(writer);
         let Self { writers, router, attempts, joins, parked, .. } = self;
-        let Some(pipeline) = writers.get_mut(&writer).filter(|_| !parked.contains(&work)) else {
+        let Some(pipeline) = writers.get_mut(&writer).filter(|_| !parked.holds(work)) else {
             return;
         };
         let home = pipeline.spec.home;

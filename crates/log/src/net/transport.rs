@@ -100,9 +100,10 @@ impl Transport {
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
         self.flush(session);
+        let ticks = session.ticks_to_retry().map_or(STRIDE, |it| it.min(STRIDE));
         let news = tokio::select! {
             biased;
-            () = self.metronome.wait(if session.is_retrying() { 1 } else { STRIDE }) => None,
+            () = self.metronome.wait(ticks) => None,
             news = self.inbox.1.recv() => news,
             () = tokio::task::yield_now(), if session.has_events() => None,
         };
