@@ -7,6 +7,9 @@ use tokio::time::{Instant, Sleep};
 
 use crate::TICK;
 
+/// The most ticks that a session sleeps through. Its timeouts are that coarse.
+const STRIDE: u32 = 6;
+
 pub(super) struct Metronome {
     /// The time of the last tick that was counted.
     counted: Instant,
@@ -18,9 +21,9 @@ impl Metronome {
         Self { counted: Instant::now(), timer: Box::pin(tokio::time::sleep(TICK)) }
     }
 
-    /// Waits until there are so many ticks to count. Cancel-safe.
-    pub async fn wait(&mut self, ticks: u32) {
-        let due = self.counted + TICK * ticks;
+    /// Waits until there are so many ticks to count, or a stride of them. Cancel-safe.
+    pub async fn wait(&mut self, ticks: Option<u32>) {
+        let due = self.counted + TICK * ticks.unwrap_or(STRIDE).min(STRIDE);
         if due != self.timer.deadline() {
             self.timer.as_mut().reset(due);
         }
@@ -29,15 +32,10 @@ impl Metronome {
         tokio::task::yield_now().await;
     }
 
-    /// The ticks since the last count. A process that overslept was held up itself, and counts one.
+    /// The ticks since the last count. Those beyond a stride were missed, and are not made up for.
     pub fn count(&mut self) -> u32 {
-        let now = Instant::now();
-        if now > self.timer.deadline().max(self.counted + TICK) + TICK {
-            self.counted = now;
-            return 1;
-        }
-        let ticks = (now - self.counted).div_duration_f32(TICK) as u32;
+        let ticks = (self.counted.elapsed().as_nanos() / TICK.as_nanos()) as u32;
         self.counted += TICK * ticks;
-        ticks
+        ticks.min(STRIDE)
     }
 }

@@ -17,8 +17,6 @@ use crate::{Contact, Credentials, NodeId, Route, Session, Topology, Transmit, Wi
 const INBOX_FRAMES: usize = 256;
 /// A connection for replays is closed when it has had none for so many ticks.
 const UNUSED_TICKS: u32 = 100;
-/// The most ticks that a session sleeps through. Its timeouts are that coarse.
-const STRIDE: u32 = 6;
 
 /// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
@@ -100,10 +98,9 @@ impl Transport {
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
         self.flush(session);
-        let ticks = session.ticks_to_retry().map_or(STRIDE, |it| it.min(STRIDE));
         let news = tokio::select! {
             biased;
-            () = self.metronome.wait(ticks) => None,
+            () = self.metronome.wait(session.ticks_to_retry()) => None,
             news = self.inbox.1.recv() => news,
             () = tokio::task::yield_now(), if session.has_events() => None,
         };
