@@ -7,23 +7,26 @@ use tokio::time::{Instant, Sleep};
 
 use crate::TICK;
 
-/// The most ticks that a session sleeps through. Its timeouts are that coarse.
-const STRIDE: u32 = 6;
+/// The most ticks that a session sleeps through.
+const LONGEST_STRIDE: u32 = 6;
 
 pub(super) struct Metronome {
     /// The time of the last tick that was counted.
     counted: Instant,
+    /// How many ticks the session meant to sleep through.
+    stride: u32,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Metronome {
     pub fn new() -> Self {
-        Self { counted: Instant::now(), timer: Box::pin(tokio::time::sleep(TICK)) }
+        Self { counted: Instant::now(), stride: 1, timer: Box::pin(tokio::time::sleep(TICK)) }
     }
 
-    /// Waits until there are so many ticks to count, or a stride of them. Cancel-safe.
+    /// Waits until there are so many ticks to count, or the longest stride of them. Cancel-safe.
     pub async fn wait(&mut self, ticks: Option<u32>) {
-        let due = self.counted + TICK * ticks.unwrap_or(STRIDE).min(STRIDE);
+        self.stride = ticks.unwrap_or(LONGEST_STRIDE).min(LONGEST_STRIDE);
+        let due = self.counted + TICK * self.stride;
         if due != self.timer.deadline() {
             self.timer.as_mut().reset(due);
         }
@@ -32,10 +35,10 @@ impl Metronome {
         tokio::task::yield_now().await;
     }
 
-    /// The ticks since the last count. Those beyond a stride were missed, and are not made up for.
+    /// The ticks since the last count. Those beyond the stride were missed, and are not made up for.
     pub fn count(&mut self) -> u32 {
         let ticks = (self.counted.elapsed().as_nanos() / TICK.as_nanos()) as u32;
         self.counted += TICK * ticks;
-        ticks.min(STRIDE)
+        ticks.min(self.stride)
     }
 }

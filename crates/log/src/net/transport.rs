@@ -43,6 +43,8 @@ struct Line {
     /// The subscriptions that it carries, if its route is [`Route::Bulk`].
     replays: FxHashSet<RequestId>,
     unused_ticks: u32,
+    /// The calls that it has carried and that have no answer yet.
+    unanswered: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -97,10 +99,17 @@ impl Transport {
     ///
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
+        if !self.awaits_answers() {
+            // What was slept through must not count against a request that is sent only now.
+            let ticks = self.metronome.count();
+            self.pass_ticks(ticks, session);
+        }
         self.flush(session);
+        // A call's time is counted tick by tick, so that a process that is held up waits longer.
+        let ticks = if self.awaits_answers() { Some(1) } else { session.ticks_to_retry() };
         let news = tokio::select! {
             biased;
-            () = self.metronome.wait(session.ticks_to_retry()) => None,
+            () = self.metronome.wait(ticks) => None,
             news = self.inbox.1.recv() => news,
             () = tokio::task::yield_now(), if session.has_events() => None,
         };
@@ -119,13 +128,21 @@ impl Transport {
     /// All but the last tick passed before the news came. That one may judge by it.
     fn catch_up(&mut self, first: Option<News>, session: &mut Session) {
         let ticks = self.metronome.count();
-        (1..ticks).for_each(|_| session.handle_tick());
+        self.pass_ticks(ticks.saturating_sub(1), session);
         first.into_iter().for_each(|news| self.pass_on(news, session));
         self.take_news(session);
-        if ticks > 0 {
+        self.pass_ticks(ticks.min(1), session);
+    }
+
+    fn pass_ticks(&mut self, ticks: u32, session: &mut Session) {
+        for _ in 0..ticks {
             session.handle_tick();
-            self.close_unused(ticks);
+            self.close_unused();
         }
+    }
+
+    fn awaits_answers(&self) -> bool {
+        self.lines.values().any(|line| line.unanswered > 0)
     }
 
     fn take_news(&mut self, session: &mut Session) {
@@ -145,6 +162,9 @@ impl Transport {
             return session.handle_disconnect(node);
         };
         for response in responses {
+            if matches!(response, Response::Answer(..)) {
+                line.unanswered = line.unanswered.saturating_sub(1);
+            }
             if route == Route::Live {
                 session.handle_response(node, response);
                 continue;
@@ -161,10 +181,10 @@ impl Transport {
         self.lines.retain(|&(to, _), _| to != node);
     }
 
-    fn close_unused(&mut self, ticks: u32) {
+    fn close_unused(&mut self) {
         self.lines.retain(|&(_, route), line| {
             let is_unused = route == Route::Bulk && line.replays.is_empty();
-            line.unused_ticks = if is_unused { line.unused_ticks + ticks } else { 0 };
+            line.unused_ticks = if is_unused { line.unused_ticks + 1 } else { 0 };
             line.unused_ticks < UNUSED_TICKS
         });
     }
@@ -186,6 +206,7 @@ impl Transport {
         }
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
         line.link.push(request);
+        line.unanswered += usize::from(matches!(request, Request::Call(..)));
         match (route, request) {
             (Route::Bulk, Request::Subscribe(id, _)) => line.replays.insert(*id),
             (Route::Bulk, Request::Unsubscribe(id)) => line.replays.remove(id),
@@ -232,7 +253,8 @@ impl Transport {
             }
             drop(inbox.send(News { origin, responses: None }).await);
         });
-        let line = Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0 };
+        let line =
+            Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0, unanswered: 0 };
         self.lines.insert((node, route), line);
     }
 }
