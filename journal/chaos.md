@@ -46,3 +46,7 @@ With that fix, the same seed ran its full 30 minutes: 989 faults, 1,916 refusals
 Sixteen more seeds passed at 150 s each. Peak memory was level from the first five minutes to the last (log 718 and 754 MB, workers 422
 and 468 MB), though a process that is killed every minute has little chance to leak. Disk was not level: about 1 GiB after three minutes,
 and 1.4 to 1.9 GiB in the last five. All outputs are kept in such a run, but whether they explain all of that was not measured.
+
+They do. With `--output-retention 2m` the same seed stayed between 1,089 and 1,185 MiB, as means of five minutes. Simply letting outputs expire would have
+excused them from the last reading, which is what shows a rollback. So each is read again when it is half as old as its retention, and the run fails
+if any has gone before that.

@@ -1,0 +1,44 @@
+# What had no limit, or no way out
+
+A review of the log listed seven weaknesses. None had lost data. Six are fixed, each with a test, and the last is a known cost.
+
+## Tags were never forgotten
+
+A shard takes 250,000 tags, and kept each for life: trimming leaves a tag's offsets and trim point. So a cluster that creates and deletes
+streams or jobs would one day refuse all new ones.
+
+1. **Forget a tag once it is trimmed to its end.** Wrong: its offsets would start again, and a reader that was behind would skip without a word.
+2. **A command that forgets named tags.** The same for late readers, and a zombie's append or a late hold brings the tag back.
+3. **Retire whole spaces, and remember the ranges.** The catalog never uses a space twice, so its dead spaces are the gaps between the live
+   ones. There are at most as many ranges as live streams and jobs, plus one, however long the history. This is built (`Command::Retire`).
+
+A retired tag reads as trimmed and refuses writes. The store keeps the same ranges, in place of a trim point for each tag. We first meant to drop
+a tag from the store once no table could hold it, but an outline gives only a range of tags, so one old table would have pinned thousands.
+
+What is still kept for life: tags of the raw log, which belong to no stream, and about 200 bytes for each task of a removed job.
+
+## A slow link never finished a large frame
+
+Pings and heartbeats wait behind whatever is being sent. A client hung up after at most 3.3 s of silence, and peers after 1.5 s, and then they
+sent the same frame again. Longer waits would make every real failure slower. Cutting frames into pieces, with pings between them, would change the
+protocol and cost a copy. Instead the *receiver* treats bytes that keep coming as a sign of life, and tells the sender. The test passes 1.4 MB through
+proxies of 400 KB/s. With the reports switched off, it had not been saved after 25 s.
+
+## A forged entry crashed its replicas
+
+Without TLS anyone can speak as a peer, and can always damage a shard that way. But an entry that failed to decode was committed first and crashed
+the replica afterwards, again at every start. Now every replica checks each command as it applies it (`vetting.rs`), and passes over what makes no
+sense. The test mangles thousands of entries between three nodes, and fails without the check. Forged votes, acknowledgements and snapshots are not covered.
+
+## The rest
+
+- **A call over the limits** made the node hang up, and the session sent it again for ever. The session now runs the same check first, and refuses.
+- **Idle connections** to a machine that had vanished were kept for ever. TCP keepalive now ends them after 40 s.
+- **Holds and guests** are limited to 2,000,000 on a shard, and holds to 20,000 on a tag. Raising a hold is always allowed.
+
+## Outlines grow with the log
+
+This is left as it is. By arithmetic, not measurement: a table covers 64 MiB, and its outline takes about 300 bytes and 56 more for each 256 blocks.
+That is 6 MB of memory for each terabyte with few tags, and 40 MB with 10,000 tags in every table. It follows what is *retained*, so a steady job
+levels off. The manifest holds the same outlines and is written twice at each cut, so at a terabyte with that many tags it would cost about as much
+writing as the data. A node that is meant to keep terabytes needs a manifest that is written in parts. Nothing above 10 GB was measured.
