@@ -1,8 +1,8 @@
 //! The rules for moving a writer or a partition to another shard, each played out on the raw log.
 
 use tagline_log::{
-    Answer, Command, Failure, HolderId, Move, Order, Placement, Position, ReadError, ReadSpec,
-    Refusal, Serial, ShardId, Stamp, Tag, WriterId, WriterSpec,
+    Answer, Command, Failure, HolderId, Item, Move, Order, Placement, Position, ReadError,
+    ReadSpec, Refusal, Serial, ShardId, Stamp, Tag, WriterId, WriterSpec,
 };
 use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
 
@@ -169,6 +169,24 @@ fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
     assert_eq!([10, 20, 20].map(|first| offset_of(&mut stage, first)), [10, 20, 20]);
     stage.relocate(SECOND, THIRD);
     assert_eq!([0, 20, 30].map(|first| offset_of(&mut stage, first)), [0, 20, 30]);
+}
+
+#[test]
+fn the_new_home_knows_a_retry_of_what_the_old_one_stored() {
+    let mut stage = three_shards();
+    let (read, producer) = (stage.read(ReadSpec::new([ORDERS])), stage.user());
+    let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+    let item = Item { tag: ORDERS, count: 1, time_ms: 0, serial, data: "once".into() };
+    let send_to = |stage: &mut Stage, shard| {
+        stage.client(producer).call(shard, Command::Publish(vec![item.clone()]));
+        stage.wait_for("an answer", |it| it.client(producer).is_settled());
+        stage.history.borrow().calls.last().unwrap().answer.clone().unwrap().1
+    };
+    let first = send_to(&mut stage, HOME);
+    stage.relocate(HOME, SECOND);
+    assert_eq!(send_to(&mut stage, SECOND), first);
+    stage.run_for(ms(100));
+    assert_eq!(stage.seen(read).len(), 1);
 }
 
 #[test]
