@@ -54,11 +54,7 @@ impl Session {
         let Some(merge) = self.reads.get_mut(&read) else { return };
         let node = match merge.spec.source {
             Source::Leader => self.router.leader(shard),
-            Source::Follower => {
-                // A live read goes to the first follower, which is the one that knows of commits early.
-                let spread = if merge.spec.through.is_none() { 0 } else { read.0 };
-                self.router.follower(shard, spread, merge.inlets[&shard].failures)
-            }
+            Source::Follower => self.router.follower(shard, read.0, merge.inlets[&shard].failures),
         };
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };

@@ -33,7 +33,6 @@ impl Replica {
             Message::Snapshot { term, checkpoint } => {
                 self.handle_snapshot(from, term, checkpoint, cx)
             }
-            Message::Synced(end) => self.leader_synced = self.leader_synced.max(end),
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
                     self.step(message, cx);

@@ -49,8 +49,6 @@ pub(crate) enum Message {
         id: u64,
         page: Option<CopiedPage>,
     },
-    /// From a leader, whose own disk has its log up to here.
-    Synced(LogEnd),
     /// Tells the sender's life to a peer that addressed another.
     Introduce,
     /// From a replica whose disk is too full to take the entries that would trim it.

@@ -17,7 +17,6 @@ mod relief;
 mod standing;
 mod steering;
 mod tail;
-mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -53,8 +52,6 @@ pub(crate) struct Replica {
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
-    /// How far the leader has said that its own disk has got.
-    leader_synced: LogEnd,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (Ballot, WriteMark),
     state: ShardState,
@@ -102,7 +99,6 @@ impl Replica {
             patience: Patience::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            leader_synced: LogEnd::default(),
             ballot: (ballot, WriteMark::default()),
             state,
             applied,
@@ -136,7 +132,6 @@ impl Replica {
         loop {
             self.propose(cx);
             self.hand_over();
-            self.share_commit(cx);
             if !self.raft.has_ready() {
                 break;
             }

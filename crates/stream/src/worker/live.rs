@@ -92,9 +92,6 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let (tags, cursor) = task.subscription(feed);
     let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
-    let is_shuffle = feed == Feed::Ahead && tags.iter().all(|it| it.is_shared());
-    let source =
-        if is_shuffle { tagline_log::Source::Follower } else { tagline_log::Source::Leader };
-    let spec = ReadSpec { source, from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
+    let spec = ReadSpec { from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
     Reading { feed, read: link.read(spec), is_resumed }
 }
