@@ -1,7 +1,7 @@
 //! One replica of one shard: Raft, the shard's state, and the readers that follow it.
 //!
-//! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it, and
-//! applies it once a majority has synced it; [`feed`] pushes its slices to readers.
+//! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
+//! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
 //! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going wrong.
 
 mod copier;
@@ -17,6 +17,7 @@ mod relief;
 mod standing;
 mod steering;
 mod tail;
+mod thrift;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -52,6 +53,8 @@ pub(crate) struct Replica {
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
+    /// Entries for followers that no commit is waiting for. Raft's window limits how many.
+    held: Vec<(NodeId, Letter)>,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (Ballot, WriteMark),
     state: ShardState,
@@ -99,6 +102,7 @@ impl Replica {
             patience: Patience::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
+            held: Vec::new(),
             ballot: (ballot, WriteMark::default()),
             state,
             applied,
@@ -115,6 +119,7 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.release_held(|_| true, cx);
         self.tick_standing(cx);
         if self.standing.is_cleared() {
             self.tick_raft(cx);

@@ -49,7 +49,11 @@ impl Replica {
         let mut letters = Vec::new();
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
+            let is_append = message.msg_type == MessageType::MsgAppend;
             match self.address(message) {
+                Some((to, letter)) if is_free && has_ballot && is_append => {
+                    self.post_entries(to, letter, cx)
+                }
                 Some((to, letter)) if is_free && has_ballot => self.post(to, letter, cx),
                 addressed => letters.extend(addressed),
             }

@@ -1,6 +1,6 @@
 //! Timeouts may affect speed only: a cluster that is slower than all of them still gets its work done.
 
-use tagline_sim::{Stop, ms};
+use tagline_sim::{Fate, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
 
@@ -24,4 +24,24 @@ fn and_although_every_round_trip_does() {
     let mut stage = Stage::group(3);
     stage.weather.latency = ms(250);
     elect_and_save(stage);
+}
+
+#[test]
+fn a_busy_shard_hardly_waits_for_a_follower_that_stalls_whichever_was_ahead() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    for stalled in [NODES[1], NODES[2], NODES[1]] {
+        let mut records = Vec::new();
+        for beat in 0..200 {
+            if beat == 100 {
+                stage.pause(stalled);
+            }
+            records.push(stage.append(writer, ORDERS));
+            stage.run_for(ms(1));
+            let oldest = records.len().checked_sub(30).map(|at| stage.fate(records[at]));
+            assert!(oldest.is_none_or(|fate| matches!(fate, Fate::Saved(_))), "at {beat} ms");
+        }
+        stage.resume(stalled);
+    }
+    stage.finish();
 }

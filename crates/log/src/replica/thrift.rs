@@ -1,0 +1,34 @@
+//! Entries go at once only to the followers that a commit is waiting for.
+//!
+//! The others get theirs at the next tick, in one packet, and sync them together. A follower that
+//! stalls is overtaken within a tick, and is then the one that waits. On a quiet shard all
+//! followers are level, so none waits. To Raft this is only a slow link.
+
+use super::{Letter, Replica};
+use crate::NodeId;
+use crate::node::Context;
+
+impl Replica {
+    /// Sends a follower entries, now or at the next tick.
+    pub(super) fn post_entries(&mut self, follower: NodeId, letter: Letter, cx: &mut Context) {
+        self.held.push((follower, letter));
+        if !self.can_spare(follower, cx) {
+            self.release_held(|to| to == follower, cx);
+        }
+    }
+
+    /// Sends what was held back for the followers that `is_due` picks.
+    pub(super) fn release_held(&mut self, is_due: impl Fn(NodeId) -> bool, cx: &mut Context) {
+        let mut held = std::mem::take(&mut self.held);
+        held.extract_if(.., |(to, _)| is_due(*to)).for_each(|(to, it)| self.post(to, it, cx));
+        self.held = held;
+    }
+
+    /// Whether this leader and the voters that are ahead of `follower` are a majority.
+    fn can_spare(&self, follower: NodeId, cx: &Context) -> bool {
+        let matched = |node: NodeId| self.raft.raft.prs().get(node.0.into()).map(|it| it.matched);
+        let voters = &self.state.members.voters;
+        let is_ahead = |&&voter: &&NodeId| voter != cx.me && matched(voter) > matched(follower);
+        voters.iter().filter(is_ahead).count() >= voters.len() / 2
+    }
+}
