@@ -4,6 +4,8 @@
 //! stalls is overtaken within a tick, and is then the one that waits. On a quiet shard all
 //! followers are level, so none waits. To Raft this is only a slow link.
 
+use raft::ProgressState;
+
 use super::{Letter, Replica};
 use crate::NodeId;
 use crate::node::Context;
@@ -26,9 +28,12 @@ impl Replica {
 
     /// Whether this leader and the voters that are ahead of `follower` are a majority.
     fn can_spare(&self, follower: NodeId, cx: &Context) -> bool {
-        let matched = |node: NodeId| self.raft.raft.prs().get(node.0.into()).map(|it| it.matched);
+        let progress = |node: NodeId| self.raft.raft.prs().get(node.0.into());
+        let matched = |node| progress(node).map(|it| it.matched);
         let voters = &self.state.members.voters;
         let is_ahead = |&&voter: &&NodeId| voter != cx.me && matched(voter) > matched(follower);
-        voters.iter().filter(is_ahead).count() >= voters.len() / 2
+        // Finding out what a follower has takes several exchanges, and each would cost a tick.
+        progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)
+            && voters.iter().filter(is_ahead).count() >= voters.len() / 2
     }
 }
