@@ -70,7 +70,8 @@ clean sweep shows that what is left is rare, not that nothing is.
 - It stopped restarting nodes the moment that all looked well, and left one down that exited just then (seeds 3917 and 8855).
   The recovery now has to last.
 - A lying fsync seldom got as far as the durability checker: the store notices and refuses to start. That test was scripted
-  for a while. Now that such a node starts by itself, the random test is back, and finds the loss like the others.
+  for a while. Now such a node starts, but its shard stops if a majority noticed, so the checker saw a loss in one seed of 300, and in
+  none after an unrelated change of timing. The random test now plants a lie that leaves no trace, `volatile-cache`, which is seen in 19.
 
 ## Would it notice?
 

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use tagline_log::protocol::{Request, Response};
-use tagline_log::store::{Disk, FileName, MemoryDisk};
+use tagline_log::store::{Disk, DiskSnapshot, FileName, MemoryDisk};
 use tagline_log::{Answer, Command, NodeId, Operation, Refusal, ShardId, Slice, Stamp, Tag};
 
 use crate::RecordId;
@@ -18,6 +18,8 @@ use crate::RecordId;
 pub enum Bug {
     /// An fsync returns without doing anything.
     LyingFsync,
+    /// A power cut takes a disk back to when its node started, which leaves no trace to notice.
+    VolatileCache,
     /// A restarted node takes part at once, whatever its disk has forgotten.
     TrustsAnyDisk,
     /// A publish is stored and then reported as refused.
@@ -53,18 +55,27 @@ pub enum Bug {
 pub(crate) struct Saboteur {
     bug: Option<Bug>,
     trims: BTreeMap<(ShardId, Tag), Stamp>,
+    mounted: BTreeMap<NodeId, DiskSnapshot>,
 }
 
 impl Saboteur {
     pub fn new(bug: Option<Bug>) -> Self {
-        Self { bug, trims: BTreeMap::new() }
+        Self { bug, trims: BTreeMap::new(), mounted: BTreeMap::new() }
     }
 
-    pub fn mount(&self, disk: &MemoryDisk) -> Arc<dyn Disk> {
+    pub fn mount(&mut self, node: NodeId, disk: &MemoryDisk) -> Arc<dyn Disk> {
+        if self.bug == Some(Bug::VolatileCache) {
+            self.mounted.insert(node, disk.snapshot());
+        }
         match self.bug {
             Some(Bug::LyingFsync) => Arc::new(LyingDisk(disk.clone())),
             _ => Arc::new(disk.clone()),
         }
+    }
+
+    pub fn cut_power(&self, node: NodeId, disk: &MemoryDisk) {
+        self.mounted.get(&node).into_iter().for_each(|earlier| disk.restore(earlier));
+        disk.crash();
     }
 
     pub fn trusts_any_disk(&self) -> bool {

@@ -78,7 +78,7 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
-        let node = Node::open(self.saboteur.mount(&host.disk), config, self.rng.random(), now)?;
+        let node = Node::open(self.saboteur.mount(id, &host.disk), config, self.rng.random(), now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         host.process = Some(Process { node, started, inbox, jobs });
         (host.life, host.is_powered) = (host.life + 1, true);
@@ -108,7 +108,7 @@ impl World {
                 self.close_all_of(id);
             }
             Stop::PowerCut => {
-                host.disk.crash();
+                self.saboteur.cut_power(id, &host.disk);
                 host.is_powered = false;
                 self.mark(id, "fault: power cut", "");
             }

@@ -14,12 +14,12 @@ fn is_found(bug: Bug, promise: Promise) {
 }
 
 #[test]
-fn a_lying_fsync_loses_what_was_acknowledged() {
-    is_found(Bug::LyingFsync, Promise::Durability);
+fn a_volatile_cache_loses_what_was_acknowledged() {
+    is_found(Bug::VolatileCache, Promise::Durability);
 }
 
 #[test]
-fn so_does_vouching_for_disks_that_have_noticed_the_lie() {
+fn so_does_vouching_for_disks_that_have_noticed_a_lying_fsync() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(Bug::LyingFsync));
     let writer = stage.writer(HOME);
     for _ in 0..10 {
