@@ -217,7 +217,9 @@ async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
 async fn a_call_that_no_node_would_take_is_refused_and_not_sent_for_ever() {
     let cluster = Cluster::start().await;
     let publish = |len| {
-        let item = Item { tag: TAG, count: 1, time_ms: 0, serial: None, data: vec![0; len].into() };
+        // Without a serial it could not be sent again, and so could end as unknown.
+        let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+        let item = Item { tag: TAG, count: 1, time_ms: 0, serial, data: vec![0; len].into() };
         Command::Publish(vec![item])
     };
     let calls = [
