@@ -97,8 +97,10 @@ impl Liveness {
     }
 
     pub fn hung_up(&mut self, now: Duration, id: WorkerId) {
+        // A worker also hangs up on a node that is slow, so false alarms lengthen this wait too.
+        let wait = RECONNECT + (self.patience - PATIENCE);
         if let Some(watch) = self.workers.get_mut(&id) {
-            watch.due = watch.due.min(now + RECONNECT);
+            watch.due = watch.due.min(now + wait);
         }
     }
 

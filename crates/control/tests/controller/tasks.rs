@@ -90,6 +90,22 @@ fn a_worker_that_keeps_stalling_is_soon_left_alone_and_later_watched_closely_aga
 }
 
 #[test]
+fn after_a_false_alarm_a_worker_that_hangs_up_has_longer_to_call_again() {
+    let mut world = World::with_job(4, 12, 0);
+    world.workers[0].frozen = true;
+    world.run(millis(700));
+    world.workers[0].frozen = false;
+    world.run(millis(4000));
+
+    let before = world.catalog.assignments.clone();
+    world.kill(1);
+    world.run(millis(200));
+    assert_eq!(world.catalog.assignments, before);
+    world.run(millis(200));
+    assert_ne!(world.catalog.assignments, before);
+}
+
+#[test]
 fn a_pause_of_the_controller_moves_nothing() {
     let mut world = World::with_job(8, 40, 1);
     let before = world.catalog.assignments.clone();
