@@ -1,6 +1,7 @@
 """Runs billing under hostile traffic and faults, and judges what the clients saw. Exits 0 only if all was right."""
 
 import argparse
+import contextlib
 import random
 import re
 import shlex
@@ -12,10 +13,27 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from confluent_kafka.admin import AdminClient, NewTopic
+
 from . import doctor, run
+from .changes import CHANGES
+from .clients import settings
 from .cluster import Cluster, Hang, LocalCluster
-from .faults import KINDS, Faults
-from .history import OUTPUTS, History
+from .faults import CUTS, KINDS, Faults
+from .history import INPUTS, OUTPUTS, History
+from .network import Network
+
+UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
+
+
+def some_of(everything, *extras):
+    def names(text):
+        chosen = {"all": list(everything), "none": []}.get(text, text.split(","))
+        if unknown := set(chosen) - {*everything, *extras}:
+            raise argparse.ArgumentTypeError(f"there is no {unknown}")
+        return chosen
+
+    return names
 
 
 def arguments():
@@ -27,53 +45,76 @@ def arguments():
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
     add("--job", default="", help="options for `tagline job start billing`, as one string")
-    add("--faults", default=",".join(KINDS), help="any of the default ones and fill_disk, or none")
+    add("--faults", type=some_of(KINDS + CUTS, "fill_disk"), default="all", help=f"all, none, or some of {KINDS + CUTS} and fill_disk")
+    add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
+    add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
+    add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
     add("--speed", type=int, default=30, help="of event time; at 1 it is the real time, and some clocks are ahead")
     add("--seed", type=int, default=random.randrange(10**6))
     add("--doctor", action="store_true", help="then show that the judges catch each of a list of forgeries")
-    add("--judge", type=Path, metavar="HISTORY", help="only judge the history that an earlier run of yours kept")
+    add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
+    add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
     return parser.parse_args()
 
 
-def start_job(cluster, options):
-    """Returns an empty history for it."""
-    answer = cluster.command("job", "start", "billing", *shlex.split(options.job))
-    if answer.returncode:
-        raise Hang(f"job start: {answer.stderr}")
-    print(answer.stdout.strip())
+def prepare(cluster, options):
+    """Returns an empty history, and what is to be done once traffic flows."""
     times = {"attribution": 600_000, "lateness": 5000}
     for name, number, unit in re.findall(r"(attribution|lateness)=(\d+)(ms|s|m|h)", options.job):
         times[name] = int(number) * {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}[unit]
     if options.speed == 1 and times["lateness"] > 20 * 60_000:
         sys.exit("in real time, no heartbeat can be far enough ahead to end a run with over 20m of lateness")
-    partitions = int(re.search(r"^clicks\s+(\d+)", cluster.command("stream", "list").stdout, re.MULTILINE)[1])
-    return History(partitions, times["attribution"], times["lateness"], options.clock_error_ms)
+    history = History({}, times["attribution"], times["lateness"], options.clock_error_ms)
+
+    def start_job(after_s=0):
+        time.sleep(after_s)
+        answer = cluster.command("job", "start", "billing", *shlex.split(options.job))
+        if answer.returncode:
+            raise Hang(f"job start: {answer.stderr}")
+        print(answer.stdout.strip(), flush=True)
+        history.widths.update(cluster.widths())
+
+    if not options.topics_first:
+        start_job()
+        return history, lambda: None
+    history.widths.update(UNEVEN_WIDTHS)
+    admin = AdminClient(settings(cluster.address))
+    for made in admin.create_topics([NewTopic(*topic) for topic in UNEVEN_WIDTHS.items()]).values():
+        made.result()
+    return history, lambda: start_job(after_s=3)
+
+
+@contextlib.contextmanager
+def noting_hangs(history):
+    try:
+        yield
+    except Hang as hang:
+        history.troubles.append(("progress", str(hang)))
 
 
 def audit_given(options):
     cluster = Cluster(options.tagline, options.cluster)
-    history = start_job(cluster, options)
-    run.record(cluster, history, options, lambda: None)
-    run.reread(cluster, history)
+    history, start_job = prepare(cluster, options)
+    with noting_hangs(history):
+        run.record(cluster, history, options, start_job, lambda: None)
+        run.reread(cluster, history)
     return history
 
 
 def audit_own(options, folder):
-    cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up), options.log_nodes)
+    network = Network() if set(options.faults) & set(CUTS) else None
+    cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up), options.log_nodes, network)
     try:
-        history = start_job(cluster, options)
-        kinds = [kind for kind in options.faults.split(",") if kind != "none"]
+        history, start_job = prepare(cluster, options)
         faults = Faults(cluster, history, options.seed)
-        try:
-            run.record(cluster, history, options, lambda: faults.run(kinds, time.time() + options.seconds))
+        with noting_hangs(history):
+            run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds))
             (folder / "status.json").write_text(cluster.command("status", "--json").stdout)
             cluster.stop(signal.SIGKILL)  # so that the second reading comes from the disks
             cluster.start()
             run.reread(cluster, history)
-        except Hang as hang:
-            history.troubles.append(("progress", str(hang)))
     finally:
         cluster.stop(signal.SIGKILL)
     for log in cluster.folder.glob("*.log"):
@@ -85,7 +126,9 @@ def audit_own(options, folder):
 def report(history):
     print("sent:", dict(Counter(send.error or send.outcome for send in history.sends)))
     print("read:", {stream: len(history.rows(stream)) for stream in OUTPUTS})
-    print(f"beside: {sum(map(bool, history.appends))} raw appends, {sum(saved for _, saved, _ in history.commits)} group commits")
+    print(f"beside: {sum(map(bool, history.appends))} raw appends, {sum(saved for _, saved, _ in history.commits)} group commits,",
+          f"{len(history.ends)} end offsets; changes: {dict(Counter(history.changes))}")
+    print("stored again under a new epoch:", sum(len(rows) - len({r.send for r in rows}) for (s, _), rows in history.final.items() if s in INPUTS))
     counts = Counter()
     for promise, what in run.verdict(history):
         counts[promise] += 1
@@ -99,11 +142,14 @@ def main():
     options = arguments()
     if options.judge:
         history = History.load(options.judge)
+        if options.cluster:
+            with noting_hangs(history):
+                run.reread(Cluster(options.tagline, options.cluster), history)
         return report(history) and (not options.doctor or doctor.all_caught(history))
     folder = Path(tempfile.mkdtemp(prefix="audit-"))
     print(f"seed {options.seed}; the evidence is in {folder}, and stays there if anything is wrong", flush=True)
     history = audit_given(options) if options.cluster else audit_own(options, folder)
-    history.save(folder / "history")
+    history.save(options.keep or folder / "history")
     right = report(history) and (not options.doctor or doctor.all_caught(history))
     if right:
         shutil.rmtree(folder)

@@ -1,5 +1,6 @@
 """Real librdkafka clients, which write down all that they send and get."""
 
+import contextlib
 import json
 import logging
 import threading
@@ -90,19 +91,28 @@ class Reader(threading.Thread):
 
     def __init__(self, address, history, streams, rows):
         super().__init__(daemon=True)
-        self.history, self.rows, self.stopping = history, rows, False
-        self.places = [(stream, p) for stream in streams for p in range(history.partitions)]
+        self.history, self.streams, self.rows = history, streams, rows
+        self.places, self.stopping = [], False
         own = {"group.id": "audit", "enable.auto.commit": False, "isolation.level": "read_committed", "check.crcs": True,
                "auto.offset.reset": "error", "fetch.error.backoff.ms": 50, "fetch.queue.backoff.ms": 10}
         self.consumer = Consumer(settings(address) | own)
         self.asker = Consumer(settings(address) | own)  # a consumer serves one thread at a time
-        self.consumer.assign([TopicPartition(*place, 0) for place in self.places])
-        for place in self.places:
-            rows.setdefault(place, [])
+        self._take_new_partitions()
         self.start()
+
+    def _take_new_partitions(self):
+        if len(places := self.history.places(*self.streams)) > len(self.places):
+            for stream in self.streams if self.places else ():
+                with contextlib.suppress(KafkaException):
+                    self.consumer.list_topics(stream, timeout=5)
+            for place in places:
+                self.rows.setdefault(place, [])
+            self.consumer.incremental_assign([TopicPartition(*place, 0) for place in set(places) - set(self.places)])
+            self.places = places
 
     def run(self):
         while not self.stopping:
+            self._take_new_partitions()
             messages = self.consumer.consume(2000, 0.02)
             now = time.time()
             for message in messages:

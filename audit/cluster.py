@@ -46,7 +46,23 @@ class Cluster:
 
     def command(self, *words, **options):
         line = [self.program, *map(str, words), "--cluster", self.address]
-        return subprocess.run(line, capture_output=True, text=True, timeout=180, **options)
+        try:
+            return subprocess.run(line, capture_output=True, text=True, timeout=180, **options)
+        except subprocess.TimeoutExpired as error:
+            raise Hang(str(error)) from None
+
+    def insist(self, *words, unless=()):
+        """Repeats a command until it works, or is refused with one of the given phrases. Returns the last answer."""
+        deadline = time.time() + 120
+        while (answer := self.command(*words)).returncode and not any(phrase in answer.stderr for phrase in unless):
+            if time.time() > deadline or "panicked" in answer.stderr:
+                raise Hang(f"{words}: {answer.stderr}")
+            time.sleep(0.5)
+        return answer
+
+    def widths(self):
+        """Each stream's number of partitions."""
+        return {stream["name"]: stream["partitions"] for stream in json.loads(self.insist("stream", "list", "--json").stdout)}
 
     def status(self):
         def ask():
@@ -59,9 +75,11 @@ class Cluster:
 class LocalCluster(Cluster):
     """`tagline up`. Signals go only to it and to its children."""
 
-    def __init__(self, program, folder, options=(), nodes=3):
-        self.folder, self.port, self.nodes = folder, free_ports(), nodes
+    def __init__(self, program, folder, options=(), nodes=3, network=None):
+        self.folder, self.port, self.nodes, self.network = folder, free_ports(), nodes, network
         self.options = ["--log-nodes", str(nodes), *options]
+        if network:
+            self.options += ["--advertise-port", str(network.relay(self.port, nodes))]
         super().__init__(program, ",".join(f"127.0.0.1:{self.port + n}" for n in range(nodes)))
         self.start()
 

@@ -51,6 +51,34 @@ def _forgotten_commit(history):
     history.commits = history.commits + [(len(history.commits) + 1, True, len(history.commits))]
 
 
+def _resent(copies, epochs, timeouts):
+    """A record is there again, in batches whose epochs are so much later, and so many others timed out while it waited."""
+
+    def forge(history):
+        rows, batches = history.final["bids", 0], history.batches["bids", 0]
+        row = next(row for row in rows if history.sends[row.send].outcome == "ok" and not history.sends[row.send].producer)
+        send, batch = history.sends[row.send], next(b for b in reversed(batches) if b.offset <= row.offset)
+        again = [replace(batch, offset=len(rows) + n, count=1, epoch=batch.epoch + (n + 1) * epochs, sequence=0) for n in range(copies)]
+        history.final["bids", 0] = rows + [replace(row, offset=it.offset) for it in again]
+        history.batches = history.batches | {("bids", 0): batches + again}
+        history.sends = history.sends + [replace(send, outcome="unknown", error="_MSG_TIMED_OUT")] * timeouts
+
+    return forge
+
+
+def _gap_in_numbering(history):
+    first, *others = history.batches["bids", 0]
+    history.batches = history.batches | {("bids", 0): [replace(first, sequence=1), *others]}
+
+
+def _stale_end(history):
+    history.ends = [(float("inf"), ("charges", p), 0, len(history.final["charges", p]) - 1) for p, _ in history.rows("charges")[:1]]
+
+
+def _haunted_topic(history):
+    history.lives = [([(1, b"new")], [(0, b"old"), (1, b"new")])]
+
+
 def _lose(row):
     return []
 
@@ -66,6 +94,12 @@ def _hasten(row):
 FORGERIES = [
     ("lost input", "P2 durability", _in_log("bids", lambda rows: rows[1:])),
     ("doubled input", "idempotence", _in_log("bids", lambda rows: rows + rows[:1])),
+    ("resent in the same epoch", "idempotence", _resent(copies=1, epochs=0, timeouts=1)),
+    ("resent without a timeout", "idempotence", _resent(copies=1, epochs=1, timeouts=0)),
+    ("resent more often than timed out", "idempotence", _resent(copies=2, epochs=1, timeouts=1)),
+    ("gap in a producer's numbers", "numbering", _gap_in_numbering),
+    ("stale end offset", "fresh offsets", _stale_end),
+    ("record of a deleted topic", "fresh topics", _haunted_topic),
     ("reordered input", "producer order", _in_log("bids", lambda rows: rows[::-1])),
     ("altered input", "P5 integrity", _in_log("bids", lambda rows: [replace(rows[0], value=b"?")] + rows[1:])),
     ("output rolled back", "P3 permanence", _in_log("charges", lambda rows: rows[:-1])),

@@ -4,15 +4,19 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
+import threading
 import time
 
 from confluent_kafka import KafkaException, Producer
 
 from .clients import settings
-from .cluster import Hang, wait_for
+from .cluster import Hang, free_ports, running, wait_for
 
 KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controller", "pause_controller", "kill_all", "pause_all",
-         "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry")
+         "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry",
+         "ruin_manifests", "rolling_restart", "visitors")
+CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 
 
 class Faults:
@@ -20,6 +24,7 @@ class Faults:
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]
         self.workers = sorted(set(cluster.children()) - set(self.nodes))
+        self.next_id = cluster.nodes + 1
         self.rotting = self.random.choice(self.nodes)  # damage may lie unnoticed, so only one node ever gets any
 
     def run(self, kinds, until):
@@ -137,6 +142,21 @@ class Faults:
         with self.cluster.dead(self.rotting):
             pass
 
+    def ruin_manifests(self):
+        """The node must set its files aside, copy its shards, and then delete those files, all by itself."""
+        folder = self.cluster.folder / self.rotting
+        with self.cluster.dead(self.rotting):
+            manifests = [path for path in folder.rglob("*manifest*") if path.suffix != ".aside"]
+            if len(manifests) != 2:
+                raise Hang(f"two manifests, not {manifests}")
+            for path in manifests:
+                path.write_bytes(self.random.randbytes(path.stat().st_size))
+        if self.random.random() < 0.5:
+            self._linger(0.5)
+            self.cluster.signal([self.rotting], signal.SIGKILL)
+        self.cluster.heal()
+        wait_for("files that were set aside to be deleted", lambda: not any(folder.glob("*.aside")))
+
     def no_majority(self):
         """Leaves one node."""
         how = self.random.choice([self.cluster.dead, self.cluster.paused])
@@ -163,6 +183,77 @@ class Faults:
                 self._linger(0.4)
                 self.cluster.signal(victims[1:], signal.SIGKILL)
                 self._linger(0.4)
+
+    def rolling_restart(self):
+        """Asks each process to stop in turn. Half of the time, one is killed as it hands over."""
+        unlucky = self.random.choice(self.nodes + self.workers) if self.random.random() < 0.5 else None
+        for name in self.random.sample(self.nodes + self.workers, len(self.nodes + self.workers)):
+            pid = wait_for(f"{name} to run", lambda: self.cluster.children().get(name))
+            self.cluster.signal([name], signal.SIGTERM)
+            if name == unlucky:
+                self._linger(0.05)
+                self.cluster.signal([name], signal.SIGKILL)
+            wait_for(f"{name} to stop", lambda: not running(pid))
+            self.cluster.insist("wait", "--timeout", "30s")
+
+    def visitors(self):
+        """A log node and a worker join. Each is drained while a leader dies, must then hold nothing, and is removed."""
+        cluster, name, self.next_id = self.cluster, f"visitor-{self.next_id}", self.next_id + 1
+        node = ["node", "--id", self.next_id - 1, "--listen", f"127.0.0.1:{free_ports()}", "--join", cluster.address]
+        worker = ["worker", "--name", name, "--cluster", cluster.address]
+        with contextlib.ExitStack() as cleanup:
+            log, processes = cleanup.enter_context((cluster.folder / f"{name}.log").open("a")), []
+            for words in (node, worker):
+                line = [cluster.program, *words, "--rack", name, "--dir", cluster.folder / f"{name}-{words[0]}"]
+                processes.append(subprocess.Popen(list(map(str, line)), stdout=log, stderr=log))
+                cleanup.callback(processes[-1].kill)
+            for process in processes:
+                id_ = wait_for("a visitor to join", lambda: next((n["id"] for n in cluster.status()["nodes"] if n["pid"] == process.pid), None))
+                self._linger(4)
+                killer = threading.Timer(self.random.random(), lambda: cluster.signal([self.random.choice(self.nodes)], signal.SIGKILL))
+                killer.start()
+                cluster.insist("drain", id_)
+                killer.join()
+                wait_for("a drained process to hold nothing", lambda: id_ not in self._holders(), 10)
+                process.terminate()
+                process.wait(60)
+                cluster.insist("remove", id_, unless=["there is no"])
+                wait_for("a removed process to be forgotten", lambda: all(n["id"] != id_ for n in cluster.status()["nodes"]), 10)
+
+    def _holders(self):
+        status = self.cluster.status()
+        return {id_ for s in status["shards"] for id_ in s["replicas"]} | {id_ for t in status["tasks"] for id_ in (t["worker"], *t["standbys"])}
+
+    @contextlib.contextmanager
+    def _cut(self, senders, receivers, both_ways=True):
+        """Kafka clients still reach every node."""
+        links = [(a, b) for a in senders for b in receivers if a != b]
+        links += [(b, a) for a, b in links if both_ways]
+        with self.cluster.network.cut(links, self.cluster.children(), reset=self.random.random() < 0.3):
+            yield
+
+    def cut_leader(self):
+        """With a worker on its side."""
+        side = [self._leader(control=self.random.random() < 0.3), self.random.choice(self.workers)]
+        with self._cut(side, set(self.nodes + self.workers) - set(side)):
+            self._linger(6)
+
+    def cut_one_way(self):
+        with self._cut(*self.random.sample([[self._leader()], self.nodes + self.workers], 2), both_ways=False):
+            self._linger(6)
+
+    def cut_link(self):
+        with self._cut([leader := self._leader()], [self.random.choice([node for node in self.nodes if node != leader])]):
+            self._linger(6)
+
+    def cut_worker(self):
+        """It goes on working, and what it sent arrives after it has been replaced."""
+        with self._cut([self.random.choice(self.workers)], self.nodes, both_ways=self.random.random() < 0.5):
+            time.sleep(3)
+
+    def cut_all(self):
+        with self._cut(self.nodes, self.nodes), self._outage("a partition of every node from the others"):
+            time.sleep(4)
 
     def fill_disk(self):
         """Needs `up --disk-quota`. Writes ballast until the nodes say that they are full, and then deletes it."""

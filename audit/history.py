@@ -36,24 +36,43 @@ class Row:
     read: float
 
 
+@dataclass(slots=True)
+class Batch:
+    """How a producer had numbered the records from `offset` on."""
+
+    offset: int
+    count: int
+    producer_id: int
+    epoch: int
+    sequence: int
+
+
 @dataclass
 class History:
-    partitions: int
+    widths: dict  # stream: its number of partitions
     attribution_ms: int
     lateness_ms: int
     clock_error_ms: int  # how far the log's clock may be from ours
     sends: list = field(default_factory=list)
     live: dict = field(default_factory=lambda: defaultdict(list))  # (stream, partition): rows as first read
     final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
+    batches: dict = field(default_factory=dict)  # (input, partition): its batches, at the end
+    ends: list = field(default_factory=list)  # (when it was asked, (stream, partition), first offset, end)
+    lives: list = field(default_factory=list)  # of a topic that is made and deleted: (what was acknowledged, what was read)
+    changes: list = field(default_factory=list)  # the planned ones that were made
     appends: list = field(default_factory=list)  # to the raw log: the position of each, or None if unknown
     tag_readings: list = field(default_factory=list)  # of (position, append); the last two are of both tags, at the end
     commits: list = field(default_factory=list)  # of a group: (offset, whether it was saved, the offset fetched afterwards)
     outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
     troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors
 
+    def places(self, *streams):
+        """Every (stream, partition) of these."""
+        return [(stream, p) for stream in streams for p in range(self.widths[stream])]
+
     def rows(self, stream):
         """Every (partition, row) of a stream, as first read."""
-        return [(p, row) for p in range(self.partitions) for row in self.live[stream, p]]
+        return [(p, row) for p in range(self.widths[stream]) for row in self.live[stream, p]]
 
     def save(self, path):
         parts = vars(self) | {"live": dict(self.live), "final": dict(self.final)}

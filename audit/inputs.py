@@ -58,9 +58,8 @@ class Inputs:
         self.events = {}  # (stream, partition): its events, in order
         self.bad = set()  # (stream, partition, offset)
         self._rises = {}  # (stream, partition): each new watermark, and when its record was sent
-        for stream in INPUTS:
-            for partition in range(history.partitions):
-                self._read(history, stream, partition, rejected)
+        for stream, partition in history.places(*INPUTS):
+            self._read(history, stream, partition, rejected)
 
     def _read(self, history, stream, partition, rejected):
         events = self.events[stream, partition] = []

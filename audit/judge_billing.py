@@ -56,7 +56,7 @@ def _join(history, inputs, out):
     for rows in out["charges"].values():
         for row in rows:
             charges[row["impression_id"]].append(row)
-    for partition in range(history.partitions):
+    for partition in range(history.widths["clicks"]):
         impressions, clicks = defaultdict(list), defaultdict(list)
         for stream, by_id in (("impressions", impressions), ("clicks", clicks)):
             for event in inputs.events[stream, partition]:
@@ -106,7 +106,7 @@ def _explain(attribution, impressions, clicks, charges, unbilled, pairs):
 def _ledgers(history, inputs, out):
     """Rules 3 and 4."""
     budgets = defaultdict(list)
-    for partition in range(history.partitions):
+    for partition in range(history.widths["budgets"]):
         for event in inputs.events["budgets", partition]:
             budgets[event.fields["advertiser"]].append(event)
     for advertiser in {*budgets, *out["charges"], *out["cutoffs"]}:
@@ -164,7 +164,7 @@ def _windows(history, inputs, charged, spend):
     for advertiser, its_rows in spend.items():
         for row in its_rows:
             rows[advertiser, row["window_start"]].append(row)
-    partitions = [(stream, p) for stream in EVENTS for p in range(history.partitions)]
+    partitions = history.places(*EVENTS)
     closed = {start: max(inputs.reached(*p, start + WINDOW_MS) for p in partitions) for start in {s for _, s in rows}}
     for window in {*due, *rows}:
         got = rows[window]

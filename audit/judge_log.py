@@ -1,6 +1,8 @@
 """The promises about storage: what was acknowledged or read is there for good, once, and in order."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from itertools import accumulate, pairwise
 
 from .history import INPUTS
 
@@ -10,6 +12,9 @@ def judge(history):
     yield from history.troubles
     yield from _reads_are_dense_and_permanent(history)
     yield from _sends_are_stored_as_answered(history)
+    yield from _batches_follow_their_numbering(history)
+    yield from _ends_are_fresh(history)
+    yield from _deleted_topics_leave_nothing(history)
     yield from _tags_share_one_order(history)
     yield from _group_offsets_last(history)
     for start, end, why in history.outages:
@@ -34,28 +39,84 @@ def _reads_are_dense_and_permanent(history):
 
 def _sends_are_stored_as_answered(history):
     stored = defaultdict(list)
-    for stream in INPUTS:
-        for partition in range(history.partitions):
-            newest = {}
-            for row in history.final[stream, partition]:
-                send = history.sends[row.send]
-                if (send.stream, send.partition, send.key, send.value) != (stream, partition, row.key, row.value):
-                    yield "P5 integrity", f"{send} was read as {row} from {stream}/{partition}"
-                if row.send in stored:
-                    if not _may_be_renumbered(history, send):
-                        yield "idempotence", f"{send} is at offsets {stored[row.send]} and {row.offset}"
-                elif send.outcome == "ok":
-                    if newest.get(send.producer, -1) > row.send:
-                        yield "producer order", f"{send} was overtaken"
-                    newest[send.producer] = row.send
-                stored[row.send].append(row.offset)
+    for place in history.places(*INPUTS):
+        newest = {}
+        for row in history.final[place]:
+            send = history.sends[row.send]
+            if (send.stream, send.partition, send.key, send.value) != (*place, row.key, row.value):
+                yield "P5 integrity", f"{send} was read as {row} from {place}"
+            if row.send not in stored and send.outcome == "ok":
+                if newest.get(send.producer, -1) > row.send:
+                    yield "producer order", f"{send} was overtaken"
+                newest[send.producer] = row.send
+            stored[row.send].append(row.offset)
+    timeouts = [send for send in history.sends if send.error == "_MSG_TIMED_OUT"]
+    timeouts = {producer: sorted(s.answered for s in timeouts if s.producer == producer) for producer in {s.producer for s in timeouts}}
     for number, send in enumerate(history.sends):
-        if send.outcome == "ok" and number not in stored:
+        copies = stored.get(number, [])
+        if len(copies) > 1 and not _may_be_renumbered(history, send, copies, timeouts.get(send.producer, [])):
+            yield "idempotence", f"{send} is at offsets {copies}"
+        if send.outcome == "ok" and not copies:
             yield "P2 durability", f"lost: {send}"
-        elif send.outcome == "ok" and send.offset not in (None, *stored[number]):
-            yield "P2 offset", f"{send} is at offset {stored[number]}"
-        elif send.outcome == "failed" and number in stored:
+        elif send.outcome == "ok" and send.offset not in (None, copies[-1]):
+            yield "P2 offset", f"{send} is at offset {copies}"
+        elif send.outcome == "failed" and copies:
             yield "refusal", f"refused, and yet stored: {send}"
+
+
+def _may_be_renumbered(history, send, copies, timeouts):
+    """When one of its records times out, librdkafka sends its other unanswered ones again as new, under a new epoch.
+
+    So each further copy needs a later epoch than the one before it, and a timeout of its own while this record was unanswered.
+    """
+    if send.answered is None:
+        return False
+    batches = history.batches[send.stream, send.partition]
+    batches = [batches[bisect_right(batches, offset, key=lambda batch: batch.offset) - 1] for offset in copies]
+    renumbered = all(a.producer_id == b.producer_id and a.epoch < b.epoch for a, b in pairwise(batches))
+    meanwhile = bisect_right(timeouts, send.answered) - bisect_left(timeouts, send.sent) - (send.error == "_MSG_TIMED_OUT")
+    return renumbered and len(copies) - 1 <= meanwhile
+
+
+def _batches_follow_their_numbering(history):
+    """In a partition, a producer's epoch never falls. Within an epoch its records count up from 0, in the order of sending."""
+    for place in history.places(*INPUTS):
+        rows, last = history.final[place], {}
+        if sum(batch.count for batch in history.batches[place]) != len(rows):
+            yield "P3 permanence", f"the batches of {place} do not hold its {len(rows)} records"
+            continue
+        for batch in history.batches[place]:
+            epoch, sequence, newest = last.get(batch.producer_id, (-1, 0, -1))
+            if batch.epoch > epoch:
+                sequence, newest = 0, -1
+            sends = [newest] + [row.send for row in rows[batch.offset : batch.offset + batch.count]]
+            if batch.epoch < epoch or batch.sequence != sequence or any(a >= b for a, b in pairwise(sends)):
+                yield "numbering", f"{place}: {batch} came where epoch {epoch} was at {sequence}"
+            last[batch.producer_id] = batch.epoch, batch.sequence + batch.count, sends[-1]
+
+
+def _ends_are_fresh(history):
+    """An end offset covers all that had been acknowledged or read when it was asked for, and nothing that is not there."""
+    known = defaultdict(list)
+    for send in history.sends:
+        if send.outcome == "ok" and send.offset is not None:
+            known[send.stream, send.partition].append((send.answered, send.offset + 1))
+    for place, rows in history.live.items():
+        known[place] += [(row.read, row.offset + 1) for row in rows]
+    for moments in known.values():
+        moments.sort()
+        moments[:] = accumulate(moments, lambda before, now: (now[0], max(before[1], now[1])))
+    for asked, place, first, end in history.ends:
+        earlier = bisect_left(known[place], (asked, 0))
+        least = known[place][earlier - 1][1] if earlier else 0
+        if first != 0 or not least <= end <= len(history.final[place]):
+            yield "fresh offsets", f"{place} was said at {asked} to span {first} to {end}, when it had reached {least}"
+
+
+def _deleted_topics_leave_nothing(history):
+    for acknowledged, read in history.lives:
+        if read != acknowledged or [offset for offset, _ in read] != list(range(len(read))):
+            yield "fresh topics", f"a topic that was made again took {acknowledged}, and held {read}"
 
 
 def _tags_share_one_order(history):
@@ -78,9 +139,3 @@ def _group_offsets_last(history):
         least = offset if saved else least
         if fetched is not None and not least <= fetched <= offset:
             yield "group offsets", f"{fetched} was fetched after {least} had been committed"
-
-
-def _may_be_renumbered(history, send):
-    """When one of its records times out, librdkafka sends all the unanswered ones again as new, under a new epoch."""
-    gave_up = (s.answered for s in history.sends if s.producer == send.producer and s.error == "_MSG_TIMED_OUT")
-    return send.answered is not None and any(send.sent <= at <= send.answered for at in gave_up)

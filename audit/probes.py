@@ -1,5 +1,7 @@
-"""Two small clients beside the job: one appends to the raw log, and one commits a group's offset."""
+"""Small clients beside the job: one appends to the raw log, one commits a group's offset, and one asks where partitions end."""
 
+import contextlib
+import itertools
 import json
 import threading
 import time
@@ -7,14 +9,14 @@ import time
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
 from .clients import settings
+from .history import INPUTS
 
 
 class Probes:
     def __init__(self, cluster, history):
         self.cluster, self.history, self.stopping = cluster, history, False
-        self.threads = [threading.Thread(target=probe, daemon=True) for probe in (self._append, self._commit)]
-        for thread in self.threads:
-            thread.start()
+        self.shards = [shard["id"] for shard in cluster.status()["shards"] if shard["id"]]
+        self.threads = [in_background(history, probe) for probe in (self._append, self._commit, self._ask_ends)]
 
     def stop(self):
         self.stopping = True
@@ -25,7 +27,7 @@ class Probes:
 
     def _append(self):
         """Each record goes to two tags at once, through each shard in turn. One tag is read now and then."""
-        shards, appends = [shard["id"] for shard in self.cluster.status()["shards"] if shard["id"]], self.history.appends
+        shards, appends = self.shards, self.history.appends
         while not self.stopping:
             number = len(appends)
             answer = self.cluster.command("log", "append", "--tag", "left,right", "--shard", shards[number % len(shards)], number)
@@ -48,6 +50,31 @@ class Probes:
                 time.sleep(0.2)
             self.history.commits.append((offset, saved, fetched))
         consumer.close()
+
+    def _ask_ends(self):
+        consumer = Consumer(settings(self.cluster.address) | {"group.id": "ends"})
+        places = itertools.cycle(self.history.places(*INPUTS, "charges", "unbilled"))
+        while not self.stopping:
+            asked, place = time.time(), next(places)
+            with contextlib.suppress(KafkaException):
+                if span := consumer.get_watermark_offsets(TopicPartition(*place), timeout=1):
+                    self.history.ends.append((asked, place, *span))
+            time.sleep(0.02)
+        consumer.close()
+
+
+def in_background(history, work):
+    """Starts a thread. If it fails the run does, since it would otherwise pass for having tried less."""
+
+    def guarded():
+        try:
+            work()
+        except Exception as error:
+            history.troubles.append(("progress", f"{work.__name__}: {error!r}"))
+
+    thread = threading.Thread(target=guarded, name=work.__name__, daemon=True)
+    thread.start()
+    return thread
 
 
 def read_tag(cluster, tag):

@@ -1,49 +1,53 @@
 """One run: start billing, send traffic while faults happen, let it settle, and read everything again."""
 
 import json
-import threading
 import time
 
 from . import judge_billing, judge_log
+from .batches import read_batches
+from .changes import Changes
 from .clients import Reader, Writers
 from .history import INPUTS, OUTPUTS
-from .probes import Probes, read_tag
-from .workload import Workload
+from .probes import Probes, in_background, read_tag
+from .workload import Lulls, Workload
 
 PATIENCE_S = 120
 
 
 def verdict(history):
     """Every (promise, what is wrong)."""
-    if not history.final:  # the second reading never happened, and the troubles say why
+    if not history.batches:  # the second reading never happened, and the troubles say why
         return history.troubles
     return [*judge_log.judge(history), *judge_billing.judge(history)]
 
 
-def record(cluster, history, options, make_faults):
-    """Fills the history. Traffic lasts `options.seconds`, and for as long as `make_faults` runs."""
+def record(cluster, history, options, start_job, make_faults):
+    """Fills the history. Traffic lasts `options.seconds`, and for as long as faults or changes are being made."""
     reader = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live)
     writers = Writers(cluster.address, history)
-    workload = Workload(options.seed, history, options.speed, options.seconds)
-    probes, failures = Probes(cluster, history), []
+    workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds)
+    probes, began = Probes(cluster, history), time.time()
 
-    def guarded():
+    def disturb():
+        start_job()
+        faults = in_background(history, make_faults)
         try:
-            make_faults()
-        except Exception as error:  # a run whose faults stopped early must not pass
-            failures.append(error)
+            Changes(cluster, history, options.seed).run(options.changes, lambda: faults.is_alive() or time.time() < began + options.seconds)
+        finally:
+            faults.join()
 
-    faults = threading.Thread(target=guarded, daemon=True)
-    faults.start()
-    began = time.time()
-    while time.time() < began + options.seconds or faults.is_alive():
+    disturbance, reported = in_background(history, disturb), began
+    print("traffic has begun", flush=True)
+    while time.time() < began + options.seconds or disturbance.is_alive():
         for _ in range(min(200, int((time.time() - began) * options.rate) - len(history.sends))):
             for item in workload.step():
                 writers.send(*item)
-        writers.poll()
+        waiting = writers.poll()
+        if options.cluster and time.time() > reported + 5:
+            reported = time.time()
+            print(time.strftime("%T"), f"{len(history.sends)} sent, {waiting} unanswered, {sum(map(len, history.live.values()))} read", flush=True)
         time.sleep(0.002)
-    if failures:
-        raise failures[0]
+    print("traffic has ended", flush=True)
     probes.stop()
     for items in (workload.rest, workload.closing):
         for item in items():
@@ -54,7 +58,10 @@ def record(cluster, history, options, make_faults):
 
 
 def reread(cluster, history):
+    history.final.clear()
+    history.batches = {}
     Reader(cluster.address, history, INPUTS + OUTPUTS, history.final).finish(PATIENCE_S)
+    history.batches = read_batches(cluster.address, {place: len(history.final[place]) for place in history.places(*INPUTS)})
     history.tag_readings += [read_tag(cluster, tag) for tag in ("left", "right")]
 
 

@@ -33,7 +33,7 @@ class Workload:
 
     def __init__(self, seed, history, speed, seconds):
         self.random = random.Random(seed)
-        self.partitions, self.attribution, self.lateness = history.partitions, history.attribution_ms, history.lateness_ms
+        self.widths, self.attribution, self.lateness = history.widths, history.attribution_ms, history.lateness_ms
         self.speed, self.began = speed, time.time()
         self.origin = self.began * 1000 - (0 if speed == 1 else (seconds + 3600) * speed * 1000)
         self.advertisers = ODD_NAMES + [f"advertiser-{n}" for n in range(300)]
@@ -64,7 +64,7 @@ class Workload:
         return self._heartbeats(int(time.time() * 1000) + HOUR_MS * 9 // 10)
 
     def _heartbeats(self, ts):
-        return [(s, p, None, self._encode({"heartbeat": True, "ts": ts})) for s in EVENTS for p in range(self.partitions)]
+        return [(s, p, None, self._encode({"heartbeat": True, "ts": ts})) for s in EVENTS for p in range(self.widths[s])]
 
     def _chance(self, share):
         return self.random.random() < share
@@ -78,10 +78,10 @@ class Workload:
     def _advertiser(self):
         return self.random.choices(self.advertisers, cum_weights=self.weights)[0]
 
-    def _partition(self, key):
+    def _partition(self, stream, key):
         """Uneven: half of all keys go to the first partition, and none to the last."""
         hashed = zlib.crc32(key.encode())
-        return 0 if hashed & 1 else (hashed >> 1) % max(1, self.partitions - 1)
+        return 0 if hashed & 1 else (hashed >> 1) % max(1, self.widths[stream] - 1)
 
     def _ts(self):
         now, pick = self.now(), self.random.choice
@@ -108,7 +108,7 @@ class Workload:
         return value.replace(b'"ts" ', b'"\\u0074\\u0073"') if self._chance(0.1) else value
 
     def _record(self, stream, key, **fields):
-        return stream, self._partition(key), key.encode(), self._encode(fields)
+        return stream, self._partition(stream, key), key.encode(), self._encode(fields)
 
     def _sometime(self, record, share):
         """Now or, with this chance, after a while."""
@@ -150,7 +150,7 @@ class Workload:
             budget = self.random.choice([0, 1, 10**15, total, total + 1, total + 10**6, total + 10**9])
             value = self._encode({"advertiser": advertiser, "budget": budget, "ts": self._ts()})
             by_hand = len(advertiser) % 3 == 0
-            yield "budgets", len(advertiser) % self.partitions if by_hand else None, advertiser.encode(), value
+            yield "budgets", len(advertiser) % self.widths["budgets"] if by_hand else None, advertiser.encode(), value
 
     def _bad(self):
         """A record that is wrong in one way. Were it taken, its time would make everything after it late."""
@@ -176,4 +176,28 @@ class Workload:
             self._encode(fields | spoiled),
             self._encode(beat | (fields if stream == "budgets" and self._chance(0.5) else {})),
         ])
-        yield stream, self._partition(self._id()), pick([None, b"", b"\xff"]), value
+        yield stream, self._partition(stream, self._id()), pick([None, b"", b"\xff"]), value
+
+
+class Lulls(Workload):
+    """The same, but the busiest partition of `clicks`, and then that of `impressions`, is silent for a while and then catches up."""
+
+    TURNS, TURN_S = (None, ("clicks", 0), None, ("impressions", 0)), 5
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.silent, self.withheld = None, []
+
+    def step(self):
+        silent = self.TURNS[int(time.time() - self.began) // self.TURN_S % len(self.TURNS)]
+        if silent != self.silent:
+            yield from self.withheld
+            self.silent, self.withheld = silent, []
+        for record in super().step():
+            if record[:2] == silent:
+                self.withheld.append(record)
+            else:
+                yield record
+
+    def rest(self):
+        return self.withheld + super().rest()

@@ -1,0 +1,84 @@
+"""A proxy before each log node, which can hold back what one process sends to another, and deliver it when the cut heals.
+
+The proxies run in a process of their own, so that the clients do not slow them. A caller is known by which process has its socket.
+"""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+from pathlib import Path
+
+from .cluster import free_ports
+
+
+class Network:
+    def relay(self, first_port, nodes):
+        """Starts the proxies, and returns the port of the first."""
+        while abs((port := free_ports()) - first_port) < 100:
+            pass
+        self.pipe, theirs = multiprocessing.Pipe()
+        multiprocessing.Process(target=lambda: asyncio.run(_Proxies(theirs).serve(port, first_port, nodes)), daemon=True).start()
+        self.pipe.recv()
+        return port
+
+    @contextlib.contextmanager
+    def cut(self, links, pids, reset):
+        """Holds back each (sender, receiver). With `reset`, what was held is lost in the end, and its connections are closed."""
+        self._tell(set(links), pids, False)
+        try:
+            yield
+        finally:
+            self._tell(set(), {}, reset)
+
+    def _tell(self, *order):
+        self.pipe.send(order)
+        self.pipe.recv()
+
+
+class _Proxies:
+    def __init__(self, pipe):
+        self.pipe, self.links, self.pids, self.reset = pipe, set(), {}, False
+        self.callers, self.healed = {}, asyncio.Event()
+
+    async def serve(self, port, first_port, nodes):
+        for n in range(nodes):
+            await asyncio.start_server(lambda *ends, n=n: self._connect(*ends, f"node-{n + 1}", first_port + n), "127.0.0.1", port + n)
+        while True:
+            self.pipe.send(None)
+            self.links, self.pids, self.reset = await asyncio.to_thread(self.pipe.recv)
+            self.callers = {}
+            self.healed.set()
+            self.healed = asyncio.Event()
+
+    def _caller(self, ports):
+        if ports not in self.callers:
+            owners = {}
+            for name, pid in self.pids.items():
+                for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
+                    with contextlib.suppress(OSError):
+                        owners[os.readlink(descriptor)] = name
+            for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
+                fields = line.split()
+                self.callers[int(fields[1][-4:], 16), int(fields[2][-4:], 16)] = owners.get(f"socket:[{fields[9]}]")
+        return self.callers.setdefault(ports, None)
+
+    async def _connect(self, from_caller, to_caller, node, port):
+        ports = to_caller.get_extra_info("peername")[1], to_caller.get_extra_info("sockname")[1]
+        with contextlib.suppress(OSError), contextlib.closing(to_caller):
+            from_node, to_node = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(self._copy(from_caller, to_node, lambda: (self._caller(ports), node)),
+                                 self._copy(from_node, to_caller, lambda: (node, self._caller(ports))))
+
+    async def _copy(self, source, sink, link):
+        with contextlib.suppress(OSError), contextlib.closing(sink):
+            while True:
+                data = await source.read(1 << 18)
+                if self.links and link() in self.links:
+                    await self.healed.wait()
+                    if self.reset:
+                        return
+                if not data:
+                    return
+                sink.write(data)
+                await sink.drain()
