@@ -32,7 +32,7 @@ fn print(status: &Status) -> std::io::Result<()> {
         };
         let state = match (node.up, node.draining) {
             (true, false) => "up",
-            (true, true) => "drained",
+            (true, true) => "draining",
             (false, _) => "DOWN",
         };
         let (rack, address) = (node.rack.clone(), node.address.clone());
