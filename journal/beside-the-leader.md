@@ -40,12 +40,4 @@ machines; and relaying the shuffle so that a ledger hears from a few nodes and n
 The first run on 100 machines said 25.3 ms, with the senders' clocks between 13 ms behind the judge's and 10 ms ahead. Later runs set them
 first. They still drift by up to 2 ms a minute, and every figure here is that uncertain. The run on 12 machines did not have its clocks set.
 
-## What would break first at 20 million events a second
-
-This is reasoning, not measurement.
-
-1. **The top advertiser's ledger.** It has 15% of all clicks, and one `seq` cannot be split: 60,000 charges a second through one task, one
-   shard and one consumer, arriving in as many packets. At 50 µs a packet, that is three cores for a thread that has one.
-2. **The shuffle's mesh.** Every ledger subscribes to every shard: 480 x 1,000 subscriptions, and as many connections to keep alive.
-3. **Closing a window.** 3,500 partitions x 9,000 advertisers is up to 30 million partial rows a minute, wanted within 5 s. It needs a second
-   level of aggregation.
+What would break first at ten times this size is in [a-thousand-machines.md](a-thousand-machines.md).

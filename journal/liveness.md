@@ -37,12 +37,12 @@ up to 100 ms for the report, and `status` itself, which takes 350 ms while a log
 The last timed row is over a second. It was not broken down, but includes an election by timeout and the 600 ms that a new controller
 gives workers to call.
 
-With 1,000 workers on real sockets whose tasks do nothing (`crowd`: ten processes, 4,000 tasks with standbys, 64 shards; one run),
+With 1,000 workers on real sockets whose tasks do nothing (a program since removed, at `c32575b`: ten processes, 4,000 tasks with standbys, 64 shards; one run),
 the controller's thread used 0.07 cores and its whole node 0.38. The job was placed in 580 ms, and the loss of 100 workers settled in 635 ms.
 
 ## What failed
 
-**1,000 real worker processes** (`scale`) has not been shown. It was tried four times, and never had the machine: twice it was
+**1,000 real worker processes** are in [a-thousand-machines.md](a-thousand-machines.md). The first four tries never had the machine: twice it was
 saturated by other work and `up` did not get ready in the time allowed; twice, at the lowest priority and so with about four cores, `up`
 got ready (in 6.7 s, the time it was taken) but the job did not start. In the one of those that was watched, the starved log lost
 its leaders and had not won them back when the run was stopped. Whether that collapse needs starvation is not known.
@@ -50,7 +50,7 @@ its leaders and had not won them back when the run was stopped. Whether that col
 The first of those runs logged 10,383 suspicions of workers that were all alive, and led to three changes:
 
 - **Patience adapts.** A worker heard again within a second of being given up doubles everyone's allowance, up to 4 s. It halves after
-  each ten quiet seconds. Closed connections are acted on as before.
+  each ten quiet seconds. The 40 ms that a closed connection is given grow by as much.
 - **Searching does not poll.** A worker without a controller asked four nodes every 50 ms, which for 1,000 workers would be 80,000 questions
   a second at the nodes that are trying to hold an election. Now each replica of the control shard keeps the beat, and hands it to the
   controller if it becomes that.
