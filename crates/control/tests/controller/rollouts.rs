@@ -115,6 +115,24 @@ fn a_task_that_loses_its_worker_during_a_rollout_goes_only_to_the_new_version() 
 }
 
 #[test]
+fn nor_does_it_go_to_the_old_one_at_whichever_step_of_the_rollout_that_happens() {
+    for steps in 0..20 {
+        let mut world = World::with_job(2, 100, 1);
+        add_workers(&mut world, 1, 2);
+        upgrade(&mut world, release(2)).unwrap();
+        world.run(millis(25 * steps));
+        let lost = world.running(0);
+        world.kill(0);
+        // Between two beats no connection closes, so it may take the worker's silence to tell.
+        for _ in 0..20 {
+            world.run(millis(25));
+            assert!(lost.iter().all(|task| !world.running(1).contains(task)), "at step {steps}");
+        }
+        assert!(lost.iter().all(|task| world.running(2).contains(task)), "at step {steps}");
+    }
+}
+
+#[test]
 fn a_leaving_worker_is_dismissed_once_its_tasks_have_moved_or_if_nobody_could_take_them() {
     let mut world = World::with_job(2, 40, 0);
     world.workers[0].leaving = true;
