@@ -26,7 +26,9 @@ class Changes:
             if made >= len(kinds) and not wanted():
                 return
             time.sleep(self.random.random())
-            if getattr(self, kind)() is not False:
+            with self.cluster.changing:
+                outcome = getattr(self, kind)()
+            if outcome is not False:
                 print(time.strftime("%T"), "  made", kind, flush=True)
                 self.history.changes.append(kind)
 

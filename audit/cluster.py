@@ -7,6 +7,7 @@ import random
 import signal
 import socket
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -43,6 +44,7 @@ def running(pid):
 class Cluster:
     def __init__(self, program, address):
         self.program, self.address = program, address
+        self.changing = threading.Lock()  # `tagline wait` cannot return while changes keep coming
 
     def command(self, *words, **options):
         line = [self.program, *map(str, words), "--cluster", self.address]

@@ -194,7 +194,8 @@ class Faults:
                 self._linger(0.05)
                 self.cluster.signal([name], signal.SIGKILL)
             wait_for(f"{name} to stop", lambda: not running(pid))
-            self.cluster.insist("wait", "--timeout", "30s")
+            with self.cluster.changing:
+                self.cluster.insist("wait", "--timeout", "30s")
 
     def visitors(self):
         """A log node and a worker join. Each is drained while a leader dies, must then hold nothing, and is removed."""

@@ -65,6 +65,11 @@ class Tagline:
 
         return wait_until("the cluster has healed", find)
 
+    def run(self, line):
+        """What one of its commands prints."""
+        command = [self.executable, *line.split(), "--cluster", ",".join(self.addresses)]
+        return subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=PATIENCE_S).stdout
+
     @contextlib.contextmanager
     def without(self, *ids):
         """Kills these nodes, and keeps `up` from restarting them meanwhile."""
