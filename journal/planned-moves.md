@@ -31,7 +31,7 @@ Log nodes at 2,000,000 events/s missed it badly: 389 to 2,949 ms. Three guesses,
 
 | guess | test | result |
 | --- | --- | --- |
-| Handovers fail, and end in elections | The nodes' logs | Wrong. Each of them in that run took about 10 ms or less. |
+| Handovers fail, and end in elections | The nodes' logs | Wrong. In that run one took 120 ms, during the worst stall, and the rest about 10 or less. |
 | Copying a shard at 600 MB/s crowds out the load | A limit of 150 MB/s | No use as it stands. A leader still lost its place, and the run ended before the drain did, so it gave no latencies. |
 | The nodes share one disk, and the load nearly fills it | The same changes with the data in memory | 109, 45 and 139 ms. |
 

@@ -194,7 +194,11 @@ impl Controller {
     pub fn handle_tick(&mut self, now: Duration) {
         let lost = self.liveness.tick(now);
         if !lost.is_empty() {
-            tracing::warn!(workers = ?Vec::from_iter(lost.iter().map(|it| it.0)), "gone silent");
+            let ids = Vec::from_iter(lost.iter().map(|it| it.0));
+            match lost.iter().all(|id| self.words.get(id).is_some_and(|word| word.is_leaving)) {
+                true => tracing::info!(workers = ?ids, "stopped"),
+                false => tracing::warn!(workers = ?ids, "gone silent"),
+            }
             self.words.retain(|id, _| !lost.contains(id));
             self.stir(now);
         }

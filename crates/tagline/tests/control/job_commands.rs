@@ -1,6 +1,6 @@
 use tagline_control::Phase;
 use tagline_control::status::Status;
-use tagline_testbed::cluster::{Layout, LocalCluster, Process};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process};
 
 use crate::rig::{TAGLINE, connect, status_when};
 
@@ -44,4 +44,25 @@ fn a_stopped_job_resumes_as_it_was_and_must_be_removed_to_change() {
     run("job remove billing").unwrap();
     assert!(refusal("job show billing").contains("no job named billing"));
     run("job start billing --param lateness=2s").unwrap();
+}
+
+#[test]
+fn everything_that_lists_can_list_as_json() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    run("job start billing --tasks 6");
+    let lists = "status,job list,job show billing,job state billing,stream list,\
+                 stream describe clicks,log tags,shard list,user list";
+    for list in lists.split(',') {
+        let said = run(&format!("{list} --json"));
+        assert!(serde_json::from_str::<serde_json::Value>(&said).is_ok(), "{list} said {said}");
+    }
+}
+
+#[test]
+fn every_shell_can_complete_the_subcommands() {
+    for shell in ["bash", "zsh", "fish"] {
+        let script = Cli::new(TAGLINE, "").run(&["completions", shell]).unwrap();
+        assert!(script.contains("rollback"), "{shell}");
+    }
 }

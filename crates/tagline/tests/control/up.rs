@@ -21,7 +21,8 @@ impl Up {
         let mut child = Self::command(dir, port).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let up = Self(child, Cli::new(TAGLINE, format!("127.0.0.1:{port}")));
-        assert!(lines.next().unwrap().unwrap().starts_with("ready"));
+        let said = lines.next().unwrap().unwrap();
+        assert!(said.starts_with("ready") && said.ends_with(&format!("http://127.0.0.1:{port}/")));
         up
     }
 }
