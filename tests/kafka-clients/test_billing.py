@@ -1,5 +1,6 @@
 """The billing job as a stranger meets it: topics made and consumers started first, in shapes that nobody planned for."""
 
+import itertools
 import json
 import logging
 import os
@@ -8,7 +9,7 @@ import time
 import unittest
 from collections import defaultdict
 
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, KafkaError, Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness import PATIENCE_S, Tagline, wait_until
@@ -81,4 +82,48 @@ class Billing(unittest.TestCase):
 
     def test_one_task_takes_over_outputs_that_were_spread_over_every_shard(self):
         topics = dict.fromkeys(OUTPUTS, 6) | {"impressions": 5}
-        self.check(topics, "--partitions 3 --tasks 1", {"partitioner": "fnv1a", "compression.type": "snappy"})
+        self.check(topics, "--tasks 1", {"partitioner": "fnv1a", "compression.type": "snappy"})
+
+    def test_a_producer_and_a_group_carry_on_while_their_topics_grow_and_move(self):
+        cluster = Tagline(os.environ["TAGLINE"], "--workers 2")
+        self.addCleanup(cluster.stop)
+        cluster.wait_until_ready()
+        settings = {"bootstrap.servers": cluster.addresses[0], "logger": QUIET}
+        admin = AdminClient(settings)
+        for name in OUTPUTS:
+            admin.create_topics([NewTopic(name, 1)])[name].result()
+        producer, numbers = Producer(settings | {"enable.idempotence": True}), itertools.count()
+        acknowledged, failures, seen = [], set(), []
+
+        def note(error, message):
+            if error:
+                failures.add(error.code())
+            else:
+                acknowledged.append((message.topic(), message.offset(), message.value()))
+
+        def write():
+            for topic in OUTPUTS:
+                producer.produce(topic, str(next(numbers)), partition=0, on_delivery=note)
+            producer.poll(0.001)
+
+        def read_and_commit():
+            consumer = Consumer(settings | {"group.id": "first", "auto.offset.reset": "earliest"})
+            consumer.subscribe(OUTPUTS)
+
+            def read():
+                seen.extend((it.topic(), it.offset(), it.value()) for it in consumer.consume(10_000, 0.05) if not it.error())
+                return len(seen) >= len(acknowledged)
+
+            wait_until("the group has read what was acknowledged", read)
+            consumer.close()
+
+        write()
+        self.assertEqual(producer.flush(PATIENCE_S), 0)
+        read_and_commit()
+        start = subprocess.Popen([cluster.executable, *f"job start billing --partitions 6 --cluster {cluster.addresses[0]}".split()])
+        while start.poll() is None:
+            write()
+        self.assertEqual((start.returncode, producer.flush(PATIENCE_S)), (0, 0))
+        read_and_commit()
+        self.assertEqual(sorted(seen), sorted(acknowledged))
+        self.assertLessEqual(failures, {KafkaError.TOPIC_EXCEPTION})

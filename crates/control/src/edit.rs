@@ -64,9 +64,6 @@ pub enum Edit {
     Drain(u32, bool),
     /// Sets the largest batch that clients may write to the stream of this name.
     LimitBatches(String, Option<u32>),
-    /// Gives the stream of this name, which no job may be using, partitions on these shards. It
-    /// keeps its settings and its readers. No records move, so the asker must know it to be empty.
-    RecastStream(String, Vec<ShardId>),
     /// Has the job of this name go on from its state with another release.
     UpgradeJob(String, Release),
     /// Removes the node or worker with this id, which must hold nothing.
@@ -83,7 +80,7 @@ impl Edit {
         match self {
             Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
             Self::DeleteStream(name) | Self::SetRetention(name, _) => Some(name),
-            Self::LimitBatches(name, _) | Self::RecastStream(name, _) => Some(name),
+            Self::LimitBatches(name, _) => Some(name),
             _ => None,
         }
     }
@@ -92,10 +89,7 @@ impl Edit {
     pub(crate) fn adds(&self) -> bool {
         use Edit::{CreateStream, GrowStream, NameTags, StartJob};
         matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
-            || matches!(
-                self,
-                Self::RecastStream(..) | Self::User(_, UserEdit::Add(..)) | Self::Move(..)
-            )
+            || matches!(self, Self::User(_, UserEdit::Add(..)) | Self::Move(..))
     }
 }
 
@@ -169,7 +163,6 @@ impl Catalog {
             Edit::LimitBatches(name, bytes) => {
                 Stream { max_batch_bytes: *bytes, ..self.known_stream(name)? }.into()
             }
-            Edit::RecastStream(name, homes) => self.recast_stream(name, homes)?,
             Edit::NameTags(names) => return self.name_tags(names),
             Edit::StartJob { plan, input_retention } => {
                 return self.start_job(plan, *input_retention);
@@ -278,20 +271,6 @@ impl Catalog {
         }
         stream.homes.extend(&self.spread(partitions)[stream.homes.len()..]);
         Ok(stream.into())
-    }
-
-    fn recast_stream(&self, name: &str, homes: &[ShardId]) -> Result<Change, Rejection> {
-        let stream = self.known_stream(name)?;
-        check_partitions(homes.len() as u32)?;
-        if let Some((job, _)) = self.users(&stream).next() {
-            Err(Rejection::StreamInUse { stream: name.into(), job: job.plan.name.clone() })
-        } else if self.has_moved(&stream) {
-            Err(Rejection::InvalidMove(format!("stream {name} has been moved, and stays as it is")))
-        } else if let Some(shard) = homes.iter().find(|&it| !self.shards.contains_key(it)) {
-            Err(Rejection::InvalidPartitions(format!("there is no shard {shard}")))
-        } else {
-            Ok(Stream { homes: homes.into(), ..stream }.into())
-        }
     }
 
     fn name_tags(&self, names: &[String]) -> Result<Vec<Change>, Rejection> {

@@ -4,8 +4,9 @@
 //! task that owns it. The first stage's inputs go there too, if they are new.
 //!
 //! Clients often make a job's streams before it starts. Inputs are taken as they are, however wide.
-//! Outputs keep their number of partitions if they can, and are placed afresh if they are empty.
+//! So are outputs, once `fitting` has made them suit the job.
 
+mod fitting;
 mod layout;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,9 +43,6 @@ pub struct JobSpec {
     pub standbys: u32,
     /// Its parameters.
     pub params: Params,
-    /// Those of its [outputs](Definition::outputs) that exist, but are free to be
-    /// [recast](tagline_control::Edit::RecastStream).
-    pub empty_outputs: BTreeSet<String>,
 }
 
 /// Why a job cannot be started as asked.
@@ -78,20 +76,25 @@ fn unfit<T>(reason: String) -> Result<T, PlanError> {
 }
 
 impl Definition {
-    /// The streams that a job of this kind writes.
-    pub fn outputs(&self, params: &Params) -> Result<Vec<String>, PlanError> {
-        Ok(self.build(params)?.sinks.into_iter().map(|(_, stream)| stream).collect())
-    }
-
     /// What to ask of the cluster that has `catalog`, to run a job of this kind.
     ///
     /// A job that exists keeps its numbers of tasks and partitions, unless `spec` gives others.
     pub fn plan(&self, spec: &JobSpec, catalog: &Catalog) -> Result<Plan, PlanError> {
+        self.plan_freely(spec, catalog, |_| false)
+    }
+
+    /// The plan if the outputs that `is_free` picks could have any partitions, on any shards.
+    fn plan_freely(
+        &self,
+        spec: &JobSpec,
+        catalog: &Catalog,
+        is_free: impl Fn(&str) -> bool,
+    ) -> Result<Plan, PlanError> {
         let graph = self.build(&spec.params)?;
         let name = spec.name.as_deref().unwrap_or(self.kind());
         let mut planner = Planner::new(&graph, catalog, name)?;
         let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
-        let partitions = spec.partitions.or(planner.free_outputs(&spec.empty_outputs));
+        let partitions = spec.partitions.or(planner.free_outputs(&is_free));
         let (partitions, counts) = planner.size(partitions, tasks)?;
         planner.check_partitions(partitions)?;
 
@@ -137,7 +140,8 @@ impl Definition {
         let stream = |(&name, (access, known)): (&&str, &(Access, Option<Vec<ShardId>>))| {
             let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
             // A plan names partitions by their first homes.
-            let moved = catalog.stream(name).filter(|it| catalog.has_moved(it));
+            let is_fixed = *access == Access::Read || !is_free(name);
+            let moved = catalog.stream(name).filter(|it| is_fixed && catalog.has_moved(it));
             let homes =
                 moved.map(|it| &it.homes).or(known.as_ref()).cloned().unwrap_or_else(beside_tasks);
             StreamUse { name: name.into(), access: *access, homes }
@@ -200,11 +204,11 @@ impl<'a> Planner<'a> {
         models.find_map(|it| self.homes(it)).map_or(partitions, |it| it.len() as u32)
     }
 
-    /// Forgets where the `empty` outputs are. Gives the partitions that the job has by default.
-    fn free_outputs(&mut self, empty: &BTreeSet<String>) -> Option<u32> {
+    /// Forgets where the free outputs are. Gives the partitions that the job has by default.
+    fn free_outputs(&mut self, is_free: impl Fn(&str) -> bool) -> Option<u32> {
         let widest = self.widest(Access::Write);
-        for (_, output) in self.streams.iter_mut().filter(|(name, _)| empty.contains(**name)) {
-            output.1 = None;
+        for (name, (access, homes)) in &mut self.streams {
+            homes.take_if(|_| *access == Access::Write && is_free(name));
         }
         self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
     }

@@ -1,12 +1,17 @@
 //! Starting a job: plan it, hand the plan to the controller, and wait until its tasks run.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
 use tagline_control::{Admin, Catalog, Edit, Retention};
 
 use crate::{Definition, JobSpec};
+
+/// Half of what the controller allows, which leaves room for other people's moves.
+const EDITS_AT_ONCE: usize = 32;
+const POLL_PAUSE: Duration = Duration::from_millis(10);
 
 /// The arguments of `tagline job start`.
 #[derive(Clone, Debug, clap::Args)]
@@ -56,25 +61,16 @@ impl StartArgs {
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let standbys = standbys.unwrap_or(earlier.standbys);
         let params = earlier.release.params.into_iter().chain(params).collect();
-        let outputs = definition.outputs(&params).context("the job cannot start")?;
-        let empty_outputs = empty(admin, &catalog, outputs).await?;
-        let spec = JobSpec {
-            name: Some(name.clone()),
-            partitions,
-            tasks,
-            standbys,
-            params,
-            empty_outputs,
-        };
+        let spec = JobSpec { name: Some(name.clone()), partitions, tasks, standbys, params };
+        let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
+        let catalog =
+            fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
         let tasks = plan.tasks.len();
         let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
         let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
         let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
         let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
-        for output in plan.streams.iter().filter(|it| spec.empty_outputs.contains(&it.name)) {
-            admin.edit(Edit::RecastStream(output.name.clone(), output.homes.clone())).await?;
-        }
         admin.edit(Edit::StartJob { plan, input_retention }).await?;
         let bar = ProgressBar::new(tasks as u64);
         admin.await_job(&name, *wait, |running| bar.set_position(running as u64)).await?;
@@ -83,23 +79,27 @@ impl StartArgs {
     }
 }
 
-/// Those of `streams` that exist, have never had a record or been moved, and are not used by any job.
-async fn empty(
+/// Grows and moves the job's outputs until they suit it, and gives the catalog in which they do.
+async fn fit_outputs(
     admin: &Admin,
-    catalog: &Catalog,
-    streams: Vec<String>,
-) -> anyhow::Result<BTreeSet<String>> {
-    let mut empty = BTreeSet::new();
-    let existing = streams.iter().filter_map(|name| catalog.stream(name));
-    for stream in existing.filter(|it| catalog.users(it).next().is_none() && !catalog.has_moved(it))
-    {
-        let mut records = 0;
-        for &shard in BTreeSet::from_iter(&stream.homes) {
-            let tags = stream.tags().filter(|tag| tag.anchor() == shard).collect();
-            let partitions = admin.client().describe(shard, tags).await?;
-            records += partitions.iter().map(|it| it.end_offset()).sum::<u64>();
+    definition: Definition,
+    spec: &JobSpec,
+    mut catalog: Catalog,
+) -> anyhow::Result<Catalog> {
+    let mut edited = None;
+    loop {
+        let edits = definition.fitting(spec, &catalog).context("the job cannot start")?;
+        let is_moving = catalog.moves().next().is_some();
+        if edits.is_empty() && !(is_moving && edited.is_some()) {
+            return Ok(catalog);
+        } else if is_moving {
+            // These may be the very moves that are wanted, of this start or of one that was cut short.
+            tokio::time::sleep(POLL_PAUSE).await;
+        } else {
+            for edit in edits.into_iter().take(EDITS_AT_ONCE) {
+                edited = Some(admin.edit(edit).await?);
+            }
         }
-        empty.extend((records == 0).then(|| stream.name.clone()));
+        catalog = admin.catalog_with(edited.unwrap_or(catalog.version)).await?;
     }
-    Ok(empty)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_control::{Access, Catalog, Change, Edit, Movable, Retention, Settings};
 use tagline_log::{NodeId, Placement, ShardId, Topology};
-use tagline_stream::{Data, Definition, Job, JobSpec, Sink, Source};
+use tagline_stream::{Data, Definition, Job, JobSpec, PlanError, Sink, Source};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -83,22 +83,35 @@ fn inputs_that_exist_stay_where_they_are_and_set_the_number_of_partitions() {
     }
 }
 
+/// Makes only the first of the edits each time, like a start that is cut short again and again.
+fn fit(spec: &JobSpec, catalog: &mut Catalog) -> Result<(), PlanError> {
+    while let Some(first) = JOIN.fitting(spec, catalog)?.into_iter().next() {
+        edit(catalog, first);
+        let begun = catalog.moves().next().map(|(number, _)| number);
+        begun.into_iter().for_each(|number| catalog.apply(&Change::MoveEnded(number, true)));
+    }
+    Ok(())
+}
+
 #[test]
-fn a_job_starts_and_resumes_whatever_inputs_and_empty_outputs_clients_have_made() {
+fn a_job_starts_and_resumes_whatever_streams_clients_have_made_and_no_partition_is_replaced() {
     let (numbers, widths) = ([None, Some(1), Some(2), Some(7)], [1, 2, 5]);
+    let tags = |catalog: &Catalog| Vec::from_iter(catalog.stream("far").unwrap().tags());
     for (partitions, tasks) in numbers.into_iter().flat_map(|it| numbers.map(|t| (it, t))) {
         for (input, output) in widths.into_iter().flat_map(|it| widths.map(|o| (it, o))) {
             let mut catalog = cluster(3, &[("b", input), ("near", 1), ("far", output)]);
-            let empty_outputs = ["near".into(), "far".into()].into();
-            let spec = JobSpec { empty_outputs, ..spec(partitions, tasks) };
-            let plan = JOIN.plan(&spec, &catalog).unwrap();
+            let (spec, before) = (spec(partitions, tasks), tags(&catalog));
+            let fitted = fit(&spec, &mut catalog);
+            assert!(tags(&catalog).starts_with(&before));
+            if partitions.is_some_and(|it| it < output) {
+                assert!(fitted.unwrap_err().to_string().contains("is to have only"));
+                continue;
+            }
+            let plan = fitted.and_then(|()| JOIN.plan(&spec, &catalog)).unwrap();
             for it in &plan.streams {
                 let is_input = it.access == Access::Read;
                 let wanted = if is_input { input } else { partitions.unwrap_or(output) };
                 assert_eq!(it.homes.len() as u32, wanted);
-                if !is_input {
-                    edit(&mut catalog, Edit::RecastStream(it.name.clone(), it.homes.clone()));
-                }
             }
             edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
             assert_eq!(JOIN.plan(&JobSpec::default(), &catalog), Ok(plan), "it resumes as it was");

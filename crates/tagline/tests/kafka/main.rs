@@ -6,5 +6,6 @@ mod failover;
 mod fetch;
 mod fuzz;
 mod harness;
+mod outputs;
 mod produce;
 mod wire;
