@@ -15,7 +15,7 @@ from .cluster import Hang, free_ports, running, wait_for
 
 KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controller", "pause_controller", "kill_all", "pause_all",
          "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry",
-         "ruin_manifests", "rolling_restart", "visitors")
+         "ruin_manifests", "rolling_restart", "visitors", "stutter")
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 
 
@@ -183,6 +183,13 @@ class Faults:
                 self._linger(0.4)
                 self.cluster.signal(victims[1:], signal.SIGKILL)
                 self._linger(0.4)
+
+    def stutter(self):
+        """Pauses that are long enough for a node to be missed, and often too short for it to be deposed."""
+        for _ in range(10):
+            with self.cluster.paused(*self.random.sample(self.nodes, self.random.choice([1, len(self.nodes) // 2 + 1]))):
+                self._linger(1)
+            self._linger(0.5)
 
     def rolling_restart(self):
         """Asks each process to stop in turn. Half of the time, one is killed as it hands over."""
