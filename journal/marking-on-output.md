@@ -17,3 +17,16 @@ output already batches as much as the load calls for. It stays the default.
 
 That limit was raced too, at 2,000,000 and 500,000 events/s: p50 18.2 and 7.6 ms with one, 14.8 and 6.7 with two, 17.2 and 7.1 with four.
 One run each cannot tell those apart with any confidence, so it stays at two.
+
+## On separate machines
+
+Where packets are the cost, a timer might have paid. 2,000,000 events/s on 56 machines, at `011589c` with [thrift](thrift.md); three runs
+of 14 s each, in turn.
+
+| marking | p50 ms | p99 ms | proposals a second on a shard | cores busy on a machine |
+| --- | --- | --- | --- | --- |
+| **on output** | 22.1, 16.3, 21.9 | 74, 54, 112 | 810 to 850 | 1.3 |
+| every 10 ms | 26.1, 24.6, 23.8 | 65, 58, 59 | 730 to 750 | 1.2 |
+
+It saves a tenth of the proposals, because most of them are the producers'. The timer's p99 is steadier, and its p50 is always over the
+target. The two slow runs of marking on output are as slow as others in which [the judge's machine stalled](beside-the-leader.md).

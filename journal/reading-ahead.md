@@ -14,5 +14,18 @@ one run each, back to back.
 | 2,000,000 | ordered | 15.7 | 30.2 | 37.6 | 4.52 + 5.82 |
 
 We expected order to cost milliseconds. On loopback, with three busy shards, it costs under one, which is within the noise, and 0.6 to
-0.8 cores. Reading ahead stays, for that and because a sick shard then delays only its own writers. This race has no network in it:
-where a hop takes a millisecond, asking for a frontier should cost more.
+0.8 cores. Reading ahead stays, for that and because a sick shard then delays only its own writers.
+
+## On separate machines
+
+2,000,000 events/s on 56 machines with 56 shards, at `011589c` with [thrift](thrift.md). Three runs of 14 s each, in turn.
+
+| read | p50 ms | p99 ms | TCP segments a second on a machine |
+| --- | --- | --- | --- |
+| **ahead** | 22.1, 16.3, 21.9 | 74, 54, 112 | 21,000 to 22,000 |
+| ordered | 85.0, 85.0, 80.4 | 169, 148, 164 | 40,000 to 41,000 |
+
+Here we had guessed one more round trip, and it is four times the latency. Each of 56 ledgers asks each of 56 shards for a frontier
+whenever it has a slice in hand. That doubles the packets, which fills the machines, and then each ledger waits for the slowest of 56.
+So order costs the square of the shards. It stays the default because it is the one without surprises, but a job on dozens of shards
+should say `ahead` wherever it can.
