@@ -205,7 +205,7 @@ class Faults:
                 self.cluster.insist("wait", "--timeout", "30s")
 
     def visitors(self):
-        """A log node and a worker join. Each is drained while a leader dies, must then hold nothing, and is removed."""
+        """A log node and a worker join. Each is drained while another node dies, must then hold nothing, and is removed."""
         cluster, name, self.next_id = self.cluster, f"visitor-{self.next_id}", self.next_id + 1
         node = ["node", "--id", self.next_id - 1, "--listen", f"127.0.0.1:{free_ports()}", "--join", cluster.address]
         worker = ["worker", "--name", name, "--cluster", cluster.address]

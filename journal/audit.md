@@ -26,15 +26,30 @@ it had found. All runs were on one machine that was very busy with other work, s
 | A restarted replica waits for both peers, until an operator vouches; nodes and workers can be added | Once, by hand, in the second round. |
 | A job's shape is fixed; transactions and compaction are refused; the README's example works | The same. |
 | Retention does not overtake a job | Once, by hand: input outlived a retention of 1 s by 12 s while the job was stopped. |
+| P1 to P6 when a process is cut off | `cut_*`: a leader, one way, one link, a worker, every node. Held bytes arrive late, or are lost with their connection. |
+| A retry is stored once for each epoch, and only a timeout brings a new one | The stored batches' headers: epochs never fall, numbers have no gaps, and each further copy has a later epoch and a timeout of its own. |
+| A batch behind one that failed elsewhere is told to come again | `test_gaps.py`. |
+| A deposed node does not mislead about offsets; queries are fresh | An end offset covers all that was acknowledged or read before the question, and every first offset is 0. |
+| Shards can be added; a move keeps offsets, order, fences and producers' numbers | `--changes`: all the judges, while things move under faults. Each move must end on the shard that was named. |
+| An upgrade and a rollback keep state; one that does not fit is refused | `--changes`, with `pace-above`. Each time, a change of `attribution` is tried too, which the judges would see. |
+| SIGTERM hands over; `wait` returns when the next may stop | `rolling_restart`, half of the time with a kill in the middle of a hand-over. |
+| Processes can join; a drained one holds nothing; a removed one is forgotten | `visitors`, with a node killed during each drain; `drain_worker`. |
+| A node with two damaged manifests recovers, and deletes what it set aside | `ruin_manifests`, half of the time killed again as it starts. |
+| Topics and clients may come before the job, in any widths; outputs grow | `--topics-first`. |
+| `pace-above` changes no outcome, and bounds what a silent partition costs | `--lulls` with `pace-above=0`; `test_limits.py`. |
+| A deleted stream leaves nothing, and frees its tags | `remake_topic`; `test_limits.py` takes one shard through 272,000 partitions, killing all nodes seven times. |
+| All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
 
-**Not checked here:** every figure for speed or recovery time; bounded memory and disk; power loss, failed fsyncs, cut networks and
-wrong clocks; trimming under faults; rebalances; malformed frames and batches; clients other than librdkafka; folders of a newer format;
-security; the job API; that a late row is out by the *next* window, rather than by the end; the raw log's frontiers, causality, fresh
-queries and logged time; commits of over 2 MiB; the 4 GiB limit on a partition's state; that a damaged majority stops its shard.
+**Not checked here:** every figure for speed, size or recovery time; bounded memory and disk, apart from the above; failed fsyncs;
+trimming under faults; groups' rebalances, and the lapse of their offsets; malformed frames and batches, and the limits on their sizes;
+clients other than librdkafka; folders of another format; security; deployment, monitoring and the console; the job API; upgrades to other
+*code*, since billing has one version; that a moved task does not restart; that a late row is out by the *next* window, rather than by the end;
+the raw log's frontiers and causality; commits of over 2 MiB; the 4 GiB limit on a partition's state; that a damaged majority stops its
+shard; that jobs go on without the control shard; placement by rack.
 
-## Runs
+## The first round
 
-`--doctor` makes 20 forgeries of a right history, and the judges catch each. "All" is the 16 default faults. Seeds are in brackets.
+`--doctor` made 20 forgeries of a right history, and the judges caught each. "All" was 16 kinds of fault. Seeds are in brackets.
 
 | cluster and job | faults | acknowledged | result |
 | --- | --- | --- | --- |
@@ -65,7 +80,8 @@ In no run was an acknowledged record lost, or an output wrong for the input that
    first guess was that both batches share a connection, and that fix was not enough: the first may have failed at the former leader.
    See `crates/kafka/src/api/setbacks.rs`.
 2. **The same happens when a record reaches `message.timeout.ms`.** That is the client's own decision, and no broker can tell. It is now
-   in docs/kafka.md. The judge excuses a repeat only if its producer timed a record out between that send and its answer.
+   in docs/kafka.md. The judge excuses a repeat only if its producer timed a record out between that send and its answer,
+   and since the third round asks for more.
 3. **With both manifests damaged, a node does not repair itself.** It refuses to start and says to move its folder away, and `up` exits
    too. That is safe and deliberate, but was not written down; it is now in docs/operations.md. Only when it has damaged both does the
    checker accept that message and do as it says.
@@ -132,3 +148,60 @@ for as long as they were watched, 15 or 30 s, while every shard had a leader.
 | Test clusters claim their ports (`e8d44dc`) | Yes: two could pick the same | Yes: only the set-up changed. The Python suites make no such claim. |
 
 The first four were changed before the checker's first commit, so they were judged from this page and the present code.
+
+## The third round
+
+By a third auditor, on release builds, with librdkafka from confluent-kafka 2.16.1. The machine was very busy. Each run was made once.
+"All" is now 25 kinds of fault, of which `stutter` came after seeds 301 to 304. There are 26 forgeries, and each was caught.
+
+| build | cluster and job | faults | changes | acknowledged | result |
+| --- | --- | --- | --- | --- | --- |
+| `680cbf3` | defaults (301) | all | | 278,643 | **finding 5**: 2 records doubled |
+| | 12 tasks, a standby, lulls (302) | all | all | 306,577 | right |
+| | 5 nodes, topics first, real time (303) | all | all | 343,801 | **finding 5**: 74 doubled |
+| | 4 nodes, healing after 1 s (304) | cuts, kills | moves | 264,198 | **finding 5**: a new epoch, none doubled |
+| | seven runs with the client's trace on (1 to 7) | cuts, pauses | | | **finding 5** in one |
+| | 3 to 5 nodes (311 to 313) | `stutter` | | | right |
+| `adcf461` | 20 tasks, a standby, topics first, lulls (321) | all | all | 313,438 | right |
+| | quota (322) | full and harmed disks, visitors | all | 243,701 | right |
+| | 5 replicas, 100 tasks, attribution 0 (323) | all | all | 353,556 | right |
+| | real time, lateness 0 (324) | harmed disks, kills | moves, upgrades | 704,795 | right |
+
+The second build has no cure for finding 5, and its runs happened not to meet it. In no run was an acknowledged record lost, or an output
+wrong for the input that the log held. `test_commands.py` and `test_limits.py` passed on the first build.
+
+**The excuse for a repeat is narrower.** A further copy must lie in a batch of the same producer with a later epoch. Another record of that
+producer must have timed out while this one was unanswered, once for each further copy. The acknowledgement must name the last copy.
+Three forgeries each break one of the first conditions. To see epochs the checker sends Fetch requests of its own.
+
+### Findings
+
+5. **An idempotent producer's records were stored twice, though none had timed out.** Open.
+   A node that knows no leader for a shard names itself in metadata, which was the [cure for finding 4](stuck-clients.md). The client sends
+   it a batch, and hears `NOT_LEADER`. The next metadata names the true leader again, and the client sends it the *following* batch first.
+   That leader has had the same term all along, and stored the last batch that it saw, so the cure for finding 1 did not apply. It answered
+   `OUT_OF_ORDER_SEQUENCE_NUMBER`, and librdkafka took a new epoch. Two traces of the client show just this, and `test_gaps.py` plays it out.
+   Our first guess was that a short stall of the leader is enough. Three runs of `stutter` did not find it.
+6. **The clients' test of moves could not run.** `9176465` removed a method of the harness that it calls. It is back, and the test passes.
+
+### Tests that were changed by their authors
+
+All changes to tests, the simulator and the testbed since `011589c` were read, whether or not their authors had listed them.
+
+| change | is the new one as strict? |
+| --- | --- |
+| `flip_bytes` no longer moves the folder away | Stricter. The same draws, and no help for the node. |
+| The simulator ruins manifests, and no longer wipes a node that cannot start | Stricter. A fault is added and an excuse is gone. Every seed's schedule has shifted, but the seeds and their number are as before. |
+| The scripted lying fsync no longer wipes | Stricter: every node must start. |
+| `VolatileCache` in place of the random lying fsync | Yes. Both test the durability checker, on the same 300 seeds. We counted 19 seeds that find the new bug and 1 that finds the old, so the old test hung on luck. The new bug is cruder, but the scripted test keeps the old one. |
+| The store's model wipes a store that has lost track | Yes. It takes the place of a refusal to open, and is allowed only after flips, as that was. It does not look at what such a store kept; `damage.rs` does. |
+| `chaos --output-retention` | Stricter. Outputs past their retention used to be skipped. Now one that goes before its second reading fails the run. |
+| `chaos --planned` and `--grow` | Yes: the old schedules are untouched. A process that was sent SIGTERM may end in any way, so a panic while handing over would pass there. This audit looks for those. |
+| A task loses its worker during a rollout (`e30867b`) | **No.** The old one was wrong, since a silent death takes over 150 ms to notice. But the new one kills *before* the rollout. We added a test that kills at each of 20 steps of it, and allows 500 ms. It passes. |
+| The clients' kills and pauses share a body with the test of moves | Yes: the same faults, times and assertions. |
+| The client that only asks for offsets (`9176465`) | Stricter. It passes as it is, and we saw its first case fail with the cure turned off. See also finding 6. |
+| The owner of an output partition comes from the plan | Yes. It trusts the plan a little more, and the verdict on instances is as before. |
+| The largest publish has a serial (`d9199d5`) | Yes. The old one was wrong, since "unknown" is allowed without a serial. The assertions are the same. The oversized publish gained one too, so none is tried without. |
+| A busy shard hardly waits for a follower | New. That it was not changed after failing is its author's word: it has one commit. |
+| Narrow inputs are accepted, and outputs never shrink (`65bc474`) | Yes, for the promise as it now stands. Each case that changed sides is asserted on the other. No fault is involved. |
+| A newer format is 200; the message for two damaged manifests; the testbed's logins; a worst second in `bench recovery` | Yes: no verdict, limit or load moved. |
