@@ -7,8 +7,6 @@ use tagline_log::{NodeId, ShardId};
 
 use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
 
-/// The first byte of every message and of every entry in the catalog's tag.
-const FORMAT: u8 = 1;
 /// A node reads no larger request.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 
@@ -113,10 +111,10 @@ pub struct Sightings {
 
 /// The bytes of a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_extend(message, vec![FORMAT]).expect("a vector takes any message").into()
+    postcard::to_stdvec(message).expect("a vector takes any message").into()
 }
 
 /// The message in these bytes, if they are one.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+    postcard::from_bytes(bytes).ok()
 }

@@ -151,3 +151,15 @@ impl PackedRecord<'_> {
         fits && in_order && rest.0.is_empty()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_packed_alike_until_the_format_rises() {
+        let mut run = Vec::new();
+        Record::new().with(Tag::local(crate::ShardId(1), 2, 3), "x").pack_into(&mut run);
+        assert_eq!(run, b"\x11\0\0\0\x01\x60\0\0\x04\0\0\0\x01\0\0\0\x01\0\0\0x", "raise FORMAT");
+    }
+}

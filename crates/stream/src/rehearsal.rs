@@ -230,6 +230,12 @@ impl Rehearsal {
         tails.map(|tail| tail.total_bytes).sum()
     }
 
+    /// All that is in the log now, tag by tag: records, changelogs and shuffled events. A test can
+    /// pin these bytes, to learn when a change alters what the job stores.
+    pub fn stored(&self) -> impl Iterator<Item = &Slice> {
+        self.log.values().flat_map(|tail| &tail.slices)
+    }
+
     fn tag(&self, stream: &str, partition: u32) -> Tag {
         let tag = self.wiring.job.tag(stream, partition);
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))

@@ -1,7 +1,7 @@
 //! The wire format: a versioned preamble, then checksummed frames of messages.
 //!
 //! ```text
-//! connection = "\xffTGL", version: u32, frame*
+//! connection = "\xffTGL", format: u32, frame*
 //! frame      = length: u32, crc32c: u32, message+
 //! ```
 //!
@@ -18,10 +18,10 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Semaphore;
 
 use super::traffic::{RECEIVED, SENT};
+use crate::FORMAT;
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
-const VERSION: u32 = 1;
 
 const HEADER_BYTES: usize = 8;
 /// A frame takes no more messages once it is this large.
@@ -43,8 +43,10 @@ pub enum WireError {
     /// It does not begin with our preamble.
     #[error("the other side does not speak Tagline's protocol")]
     Magic,
-    /// It speaks another version.
-    #[error("the other side speaks protocol version {0}, and this program version {VERSION}")]
+    /// It has another [`FORMAT`].
+    #[error(
+        "the other side is a build of Tagline with format {0}, and this one has format {FORMAT}"
+    )]
     Version(u32),
     /// A frame is over the limit.
     #[error("a frame of {0} bytes is over the limit")]
@@ -70,7 +72,7 @@ pub enum WireError {
 }
 
 pub(super) fn preamble() -> Vec<u8> {
-    [MAGIC, VERSION.to_le_bytes()].concat()
+    [MAGIC, FORMAT.to_le_bytes()].concat()
 }
 
 /// Packs messages into frames.
@@ -140,7 +142,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         }
         self.fill(4, &mut None).await?;
         match self.buffer.get_u32_le() {
-            VERSION => Ok(()),
+            FORMAT => Ok(()),
             other => Err(WireError::Version(other)),
         }
     }

@@ -103,7 +103,10 @@ impl Peers {
                 Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
                 Err(
                     error @ (ConnectError::Refused(..)
-                    | ConnectError::Unreachable(_, WireError::Handshake(_))),
+                    | ConnectError::Unreachable(
+                        _,
+                        WireError::Handshake(_) | WireError::Version(_),
+                    )),
                 ) => {
                     tracing::warn!(%error, "cannot reach a peer");
                     tokio::time::sleep(25 * REDIAL_TIME).await;

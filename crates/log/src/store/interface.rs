@@ -205,7 +205,9 @@ pub enum OpenError {
     },
     /// A release with another format wrote it.
     #[error(
-        "{folder} is in format {version}, which this program cannot read; use the release that wrote it"
+        "{folder} was written by another build of Tagline, in format {version}, and this one reads \
+         format {}. The folder is unchanged; use the build that wrote it",
+        crate::FORMAT
     )]
     OtherFormat {
         /// The folder.

@@ -4,6 +4,8 @@
 //! copy = "TAGLINE\0", checksum: u32, format: u32, length: u32, body, padding
 //! ```
 //!
+//! `format` speaks for the whole folder, and every later one must keep the first four fields.
+//!
 //! The copies are overwritten one after the other, and nothing relies on a new manifest until both
 //! are synced. So it survives a torn write, and damage to either copy, and saving it on a full disk
 //! needs no new room.
@@ -22,11 +24,9 @@ use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
 use super::stream::Boundary;
 use super::table::Table;
 use super::{Disk, FileName, Identity};
-use crate::{ShardId, Stamp, Tag};
+use crate::{FORMAT, ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
-/// The version of every file in the folder. Later ones must keep the manifest's first four fields.
-const FORMAT: u32 = 2;
 /// A copy is padded to a multiple of this many pages, so that it seldom has to grow.
 const PADDING_PAGES: usize = 16;
 
@@ -122,10 +122,9 @@ impl Manifest {
         if checksum(covered.get(..8 + len)?) != sum {
             return None;
         }
-        match format {
-            FORMAT => postcard::from_bytes(&rest[..len]).ok().map(Copy::Valid),
-            other => Some(Copy::OtherFormat(other)),
-        }
+        // The checksum rules out damage, so what does not decode was written by another build.
+        let manifest = (format == FORMAT).then(|| postcard::from_bytes(&rest[..len]).ok());
+        Some(manifest.flatten().map_or(Copy::OtherFormat(format), Copy::Valid))
     }
 
     /// Writes both copies, and returns their length. `weaker` names the copy to write first: the

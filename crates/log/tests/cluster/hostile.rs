@@ -19,10 +19,14 @@ fn message(message: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).unwrap()
 }
 
+fn preamble() -> Vec<u8> {
+    [*b"\xffTGL", tagline_log::FORMAT.to_le_bytes()].concat()
+}
+
 /// A client's greeting to node 1, followed by `rest`.
 fn greeted(rest: &[u8]) -> Vec<u8> {
     let hello = message(&(Some(("test", NodeId(1))), None::<()>, None::<()>));
-    [b"\xffTGL\x01\0\0\0", &frame(&hello)[..], rest].concat()
+    [&preamble()[..], &frame(&hello)[..], rest].concat()
 }
 
 fn append(after: Stamp, run: &'static [u8]) -> Request {
@@ -47,7 +51,7 @@ async fn an_attackers_greeting_gets_it_served() {
     let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
     socket.write_all(&greeted(&frame(&message(&Request::Ping)))).await.unwrap();
     let (welcome, pong) = (frame(&[0]), frame(&message(&protocol::Response::Pong)));
-    let expected = [b"\xffTGL\x01\0\0\0", &welcome[..], &pong].concat();
+    let expected = [&preamble()[..], &welcome[..], &pong].concat();
     let mut answer = vec![0; expected.len()];
     socket.read_exact(&mut answer).await.unwrap();
     assert_eq!(answer, expected);
@@ -60,8 +64,9 @@ async fn a_bad_frame_closes_its_connection() {
     *flipped.last_mut().unwrap() ^= 1;
     let attacks = [
         ("wrong magic", b"\xffXYZ\x01\0\0\0".to_vec()),
+        ("older version", b"\xffTGL\x01\0\0\0".to_vec()),
         ("newer version", b"\xffTGL\x63\0\0\0".to_vec()),
-        ("huge greeting", b"\xffTGL\x01\0\0\0\0\0\0\x01\0\0\0\0".to_vec()),
+        ("huge greeting", [&preamble()[..], b"\0\0\0\x01\0\0\0\0"].concat()),
         ("huge frame", greeted(&[0xff; 8])),
         ("empty frame", greeted(&frame(b""))),
         ("flipped bit", greeted(&flipped)),
@@ -204,8 +209,7 @@ async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let huge = gossip(&Topology { nodes, ..Topology::default() });
     let newer = Topology { version: 2, ..cluster.topology.clone() };
     let hello = (Some(("test", NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
-    let bytes =
-        [b"\xffTGL\x01\0\0\0", &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
+    let bytes = [&preamble()[..], &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
 
     let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();
     socket.write_all(&bytes).await.unwrap();

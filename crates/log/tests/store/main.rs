@@ -2,6 +2,7 @@
 
 mod damage;
 mod files;
+mod format;
 mod model;
 mod reading;
 mod rig;

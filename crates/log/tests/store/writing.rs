@@ -134,14 +134,3 @@ fn the_folder_of_another_node_or_cluster_is_refused() {
         assert!(matches!(error, Some(OpenError::Foreign { owner, .. }) if owner == identity()));
     }
 }
-
-#[test]
-fn a_folder_of_a_newer_format_is_refused() {
-    let disk = MemoryDisk::new(0);
-    let format_and_length = [200, 0, 0, 0, 0, 0, 0, 0];
-    let checksum = crc_fast::crc32_iscsi(&format_and_length).to_le_bytes();
-    let manifest = [&b"TAGLINE\0"[..], &checksum, &format_and_length].concat();
-    disk.write(FileName::Manifest(0), 0, &manifest).unwrap();
-    let error = Store::open(Arc::new(disk), &identity(), StoreConfig::tiny()).err();
-    assert!(matches!(error, Some(OpenError::OtherFormat { version: 200, .. })));
-}
