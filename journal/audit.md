@@ -92,8 +92,8 @@ In no run was an acknowledged record lost, or an output wrong for the input that
    likely cause of one run's two-minute wait. A new client works. Giving doubted nodes 50 ms to answer did not cure it.
    The second round, below, has more.
 
-Where docs/billing.md is silent, the job takes white space around the object and a repeated field, and rejects `1.0`, `1e3`, `-0`
-and a byte order mark.
+Where docs/billing.md is silent, the job takes white space around the object and a repeated field, and rejects `1.0`, `1e3`
+and a byte order mark. It rejected `-0` too, until a review: that is an integer, and in range.
 
 Mistakes of the checker's own: of two identical clicks it assumed that the first was the charged one, and so saw a late row as one that
 had come in time; and with an hour of lateness in real time, no heartbeat could close its windows.

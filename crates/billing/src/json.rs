@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use serde::de::{DeserializeSeed, Deserializer, MapAccess, Visitor};
+use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use tagline_stream::Message;
 
@@ -55,22 +55,20 @@ impl<'a> Field<'a> {
 
     #[inline]
     pub fn number(self, max: u64) -> Result<u64, String> {
-        let number = self.text()?.parse().ok().filter(|&number| number <= max);
+        // Signed, because `-0` is an integer in range.
+        let number = self.text()?.parse::<i64>().ok().and_then(|it| u64::try_from(it).ok());
+        let number = number.filter(|&number| number <= max);
         number.ok_or_else(|| format!("{} is not an integer from 0 to {max}", self.name))
     }
 
     #[inline]
     pub fn id(self) -> Result<Id, String> {
-        let text = self.text()?;
-        let id = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-            Some(plain) if !plain.contains('\\') => Id::from(plain).ok(),
-            _ => serde_json::from_str(text).ok(),
-        };
-        let id = id.filter(|id: &Id| !id.is_empty());
+        let id = short_string(self.text()?).filter(|id| !id.is_empty());
         id.ok_or_else(|| format!("{} is not a string of 1 to 64 bytes", self.name))
     }
 }
 
+/// Notes the values of the fields that are wanted.
 struct Object<'f, 'a>(&'f mut [Field<'a>]);
 
 impl<'a> Visitor<'a> for Object<'_, 'a> {
@@ -81,35 +79,21 @@ impl<'a> Visitor<'a> for Object<'_, 'a> {
     }
 
     fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<(), M::Error> {
-        while let Some(wanted) = map.next_key_seed(Name(self.0))? {
-            let value: &RawValue = map.next_value()?;
-            if let Some(at) = wanted {
-                self.0[at].text = Some(value.get());
+        while let Some((name, value)) = map.next_entry::<&RawValue, &RawValue>()? {
+            let Some(name) = short_string(name.get()) else { continue };
+            if let Some(field) = self.0.iter_mut().find(|field| *field.name == *name) {
+                field.text = Some(value.get());
             }
         }
         Ok(())
     }
 }
 
-/// Finds a name among the fields that are wanted.
-struct Name<'f, 'a>(&'f [Field<'a>]);
-
-impl<'a> DeserializeSeed<'a> for Name<'_, 'a> {
-    type Value = Option<usize>;
-
-    fn deserialize<D: Deserializer<'a>>(self, parser: D) -> Result<Self::Value, D::Error> {
-        parser.deserialize_str(self)
-    }
-}
-
-impl Visitor<'_> for Name<'_, '_> {
-    type Value = Option<usize>;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a name")
-    }
-
-    fn visit_str<E>(self, name: &str) -> Result<Self::Value, E> {
-        Ok(self.0.iter().position(|field| field.name == name))
+/// The string that sound JSON text stands for, if it is one of at most 64 bytes.
+#[inline]
+fn short_string(text: &str) -> Option<Id> {
+    match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(plain) if !plain.contains('\\') => Id::from(plain).ok(),
+        _ => serde_json::from_str(text).ok(),
     }
 }

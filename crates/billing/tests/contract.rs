@@ -234,6 +234,7 @@ fn bad_input_gives_one_reject_each_and_moves_no_watermark() {
     let fields = [
         r#""cpc":1000000001"#,
         r#""cpc":-1"#,
+        r#""cpc":-0.0"#,
         r#""cpc":1.0"#,
         r#""cpc":1e3"#,
         r#""cpc":"1""#,
@@ -245,6 +246,9 @@ fn bad_input_gives_one_reject_each_and_moves_no_watermark() {
         r#""advertiser":"\ud800""#,
         r#""other":"\x""#,
         r#""other":[1,]"#,
+        r#""\x":1"#,
+        "\"a\tb\":1",
+        "1:1",
         &format!(r#""advertiser":"{}\u00e9""#, "a".repeat(63)),
     ];
     let mut bad: Vec<Vec<u8>> = fields.map(|it| with(it).into_bytes()).into();
@@ -280,6 +284,23 @@ fn odd_but_sound_json_is_understood() {
     job.click("c", &"i".repeat(64), 5);
     let charge = &job.0.take::<Value>("charges")[0];
     assert_eq!((&charge["advertiser"], &charge["amount"]), (&json!("a\"é"), &json!(1_000_000_000)));
+    assert!(job.rows("rejects", &[]).is_empty());
+}
+
+#[test]
+fn minus_zero_is_zero() {
+    let mut job = Exchange::new();
+    job.raw("impressions", br#"{"impression_id":"i","advertiser":"a","cpc":-0,"ts":-0}"#);
+    job.click("c", "i", 0);
+    assert_eq!(job.rows("charges", &["amount", "ts"]), ["0 0"]);
+}
+
+#[test]
+fn an_unknown_field_is_ignored_whatever_its_name() {
+    let (mut job, long) = (Exchange::new(), "\\u0078".repeat(100));
+    for name in ["", "\\ud800", "ts\\u0000", &long] {
+        job.raw("clicks", format!(r#"{{"heartbeat":true,"ts":0,"{name}":-1}}"#).as_bytes());
+    }
     assert!(job.rows("rejects", &[]).is_empty());
 }
 
