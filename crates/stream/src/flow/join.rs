@@ -20,6 +20,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         within: RangeInclusive<Time>,
     ) -> Stream<(L, R)> {
         let (least, most) = (*within.start(), *within.end());
+        let interval = (format!("join {name:?}"), format!("within {within:?} ms"));
+        self.stream.graph.borrow_mut().constants.push(interval);
         let width = most.saturating_sub(least).max(0) / BUCKETS_PER_INTERVAL + 1;
         self.connect(right).process(|state| IntervalJoin {
             lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },

@@ -103,9 +103,9 @@ impl<K: Key> State<K> {
     /// A queue for each key, whose items stay until they are taken.
     pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
         let queues = Queues::new();
-        self.keep::<K, V>("queues", name, queues.items.store(), queues.view());
+        self.keep::<Q, V>("queues", name, queues.items.store(), queues.view());
         let (name, spans) = (format!("{name} spans"), &queues.spans);
-        self.keep::<K, ()>("queues", &name, spans.store(), spans.view());
+        self.keep::<Q, ()>("queues", &name, spans.store(), spans.view());
         queues
     }
 

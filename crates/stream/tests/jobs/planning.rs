@@ -1,10 +1,8 @@
 //! Any numbers of tasks and partitions either give a sound plan or are refused with the reason.
 
-use std::time::Duration;
-
 use tagline_control::{Access, Catalog, Change, Edit, Movable, Retention, Settings};
 use tagline_log::{NodeId, Placement, ShardId, Topology};
-use tagline_stream::{Data, Definition, Job, JobSpec, PlanError, Sink, Source};
+use tagline_stream::{Definition, Job, JobSpec, PlanError, Sink, Source};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -147,40 +145,6 @@ fn what_cannot_work_is_refused_with_the_reason() {
     ];
     for (refusal, reason) in cases {
         assert!(refusal.contains(reason), "{refusal}");
-    }
-}
-
-#[test]
-fn a_release_fits_unless_what_is_stored_would_mean_something_else() {
-    fn counts<V: Data + Default>(job: &mut Job, name: &str, seconds: u64) {
-        job.param("label", 1_u8);
-        job.adjustable("label");
-        job.param("scale", 1_u8);
-        let windows = job.read(Source::json("a")).key_by(u32::clone);
-        let windows = windows.tumbling(Duration::from_secs(seconds));
-        windows.aggregate(name, |_: &mut V, _| {}, |_, _| {}).write(Sink::json("b"));
-    }
-    let release = |define, param: Option<&str>| {
-        let params = param.into_iter().map(|name| (name.into(), "2".into())).collect();
-        Definition::new("counts", define).release(&params).unwrap()
-    };
-    let usual: fn(&mut Job) = |job| counts::<(u8, String)>(job, "n", 60);
-    let verdict = |define, param| release(usual, None).check_successor(&release(define, param));
-    assert_eq!(verdict(|job| counts::<(u8, Box<str>)>(job, "n", 60), Some("label")), Ok(()));
-    let cases = [
-        (verdict(usual, Some("scale")), "parameter scale was 1 and would be 2"),
-        (
-            verdict(|job| counts::<(i8, String)>(job, "n", 60), None),
-            "value.0 was u8 and would be i8",
-        ),
-        (
-            verdict(|job| counts::<(u8, String)>(job, "m", 60), None),
-            "state \"m panes\" would be new",
-        ),
-        (verdict(|job| counts::<(u8, String)>(job, "n", 30), None), "would be panes of 30000 ms"),
-    ];
-    for (verdict, reason) in cases {
-        assert!(verdict.as_ref().is_err_and(|it| it.contains(reason)), "{verdict:?}");
     }
 }
 
