@@ -9,8 +9,12 @@ partition was silent its task grew without bound, and at 4 GiB it panicked, agai
 - **Spill to disk.** The log is the only storage, and the unread input is already in it.
 - **Leave the side that leads in the log, once the state is large.** Chosen. Only this one was built.
 
-The side that lags is always read, so there is no deadlock. The other waits only while its watermark is a minute beyond everything
-that has come from its partner. By then every click that was read has its outcome, and the lagging side is what holds windows open.
+The side that lags is always read, so there is no deadlock. The other waits only while its watermark is a minute beyond any partner
+of what has been read. By then no waiting event that is on time has an outcome due, and the lagging side is what holds windows open.
+
+At first the minute counted from the other side's latest event, both ways. That was wrong for clicks, which match impressions of up to
+`attribution` earlier. When `impressions` fell silent, charging stopped after a minute, with nine minutes of impressions still held, and
+so did cutoffs. The tests had compared only final results. `billing/tests/pacing.rs` compares with an unpaced job after every burst.
 
 The hard part was the cursor. A feed has one, and a skipped slice would lie behind it after a restart. So the waiting partition gets a
 feed of its own, and the task's state says so. It never goes back, because a job that joins on event time is right in any order.

@@ -31,7 +31,7 @@ pub const BILLING: Definition = Definition::new("billing", billing);
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn billing(job: &mut Job) {
-    let attribution = millis(job.duration("attribution", 10 * MINUTE));
+    let attribution = job.duration("attribution", 10 * MINUTE);
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let pace_above = job.param("pace-above", ByteSize::mib(64));
     job.adjustable("lateness");
@@ -46,13 +46,13 @@ fn billing(job: &mut Job) {
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1 and 2: every click has exactly one outcome.
-    job.pace(["impressions", "clicks"], pace_above.as_u64());
+    job.pace(["impressions", "clicks"], attribution, pace_above.as_u64());
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id)
         .already_partitioned()
         .connect(clicks.key_by(|click| click.impression_id).already_partitioned())
-        .process(|state| Join::new(state, attribution))
+        .process(|state| Join::new(state, millis(attribution)))
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id));
 

@@ -120,6 +120,8 @@ pub(crate) struct Inlet {
 /// Two streams of which neither may run far ahead: see [`Job::pace`](crate::Job::pace).
 pub(crate) struct Pairing {
     pub inlets: [usize; 2],
+    /// How long after an event of the first its last partner in the second may be.
+    pub reach: Time,
     pub state_bytes: u64,
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::graph::{Graph, Outlet, Pairing};
 use crate::time::Clock;
-use crate::{Params, PlanError, Reject, Source, Stream};
+use crate::{Params, PlanError, Reject, Source, Stream, millis};
 
 /// A job while it is being defined.
 ///
@@ -103,16 +103,17 @@ impl Job {
     }
 
     /// Bounds the state that waits for event time in a join of two streams that the job has read.
+    /// An event of the first has its partners in the second, no earlier and at most `reach` later.
     ///
     /// While a partition's state is over `state_bytes`, and one stream's watermark there is over a
-    /// minute beyond all that has come from the other, the one that leads is left in the log. So a
-    /// silent partition costs disk instead of memory. The one that lags is always read. A stream
-    /// that has once waited keeps its own order, but no longer the log's order with other streams.
-    pub fn pace(&mut self, streams: [&str; 2], state_bytes: u64) {
+    /// minute beyond any partner of what has come from the other, the one that leads is left in the
+    /// log. So a silent partition costs disk instead of memory. The one that lags is always read. A
+    /// stream that has once waited keeps its own order, but no longer the log's order with others.
+    pub fn pace(&mut self, streams: [&str; 2], reach: Duration, state_bytes: u64) {
         let mut graph = self.graph.borrow_mut();
         let inlet = |stream| graph.inlets.iter().position(|it| it.stream == stream);
         let inlets = streams.map(|it| inlet(it).expect("a stream is read before it is paced"));
-        graph.pairings.push(Pairing { inlets, state_bytes });
+        graph.pairings.push(Pairing { inlets, reach: millis(reach), state_bytes });
     }
 
     /// Names the job's tasks: first those that read its sources, then those after each shuffle.

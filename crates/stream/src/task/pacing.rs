@@ -19,14 +19,16 @@ impl Task {
     pub(super) fn must_wait(&self, tag: Tag) -> bool {
         let Input::Source { lane, inlet } = self.inputs.roles[&tag].1 else { return false };
         let graph = &self.lanes[lane].graph;
-        let leads = |other: usize| {
+        let leads = |other: usize, reach: Time| {
             let other = &graph.inlets[other];
             let latest = other.clock.get().saturating_add(other.lateness);
-            graph.inlets[inlet].clock.get() > latest.saturating_add(LEEWAY_MS)
+            graph.inlets[inlet].clock.get() > latest.saturating_add(reach).saturating_add(LEEWAY_MS)
         };
         let state_bytes = || graph.stores.iter().map(|it| it.2.borrow().live_bytes()).sum::<u64>();
         graph.pairings.iter().any(|pairing| {
-            let is_ahead = pairing.inlets.contains(&inlet) && pairing.inlets.into_iter().any(leads);
+            let [first, second] = pairing.inlets;
+            let is_ahead = inlet == first && leads(second, 0)
+                || inlet == second && leads(first, pairing.reach);
             is_ahead && state_bytes() > pairing.state_bytes
         })
     }
