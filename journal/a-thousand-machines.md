@@ -60,7 +60,7 @@ when it had an election to hold. Now the pause grows to 300 ms, for each shard b
 
 ## What failed
 
-**A starved cluster does not work.** 1,000 workers were tried four times on the shared machine, where they got 8 to 13 cores, at load averages of 75 to 345.
+**A starved cluster does not work.** 1,000 workers were tried five times on the shared machine, where they got 8 to 13 cores, at load averages of 75 to 345.
 
 | with | job started | a tenth replaced | needless takeovers | verdict |
 | --- | --- | --- | --- | --- |
@@ -68,13 +68,14 @@ when it had an election to hold. Now the pause grows to 300 ms, for each shard b
 | the first three fixes | 6.9 s, on the few workers that the controller could hear | | | **failed**: consumers found partitions without a leader for 30 s, and the oracle gave up on their outputs |
 | all of them | 1.4 s | **11.3 s** | 3,381 | right |
 | all of them | **not in two minutes**: the control shard had no leader for 86 s | | | |
+| all, and the longer wait below | 1.2 s | 1.4 s | 7,710 | right, but charges waited up to 78 s |
 
-We guessed that retries fed the overload, and the last run shows that they were not all of it. With 250 workers and their log on one core, the workers' idle
+We guessed that retries fed the overload, and the last two runs show that they were not all of it. With 250 workers and their log on one core, the workers' idle
 wakes took 0.9 of it, before the job was started and after. A log thread gets no larger share than any one of those 500 threads. That cannot happen
-on separate machines, and we left it.
+on separate machines, and we left it. Whether overload also feeds itself, as a node with 5,791 connections suggests, is not known.
 
 The needless takeovers showed one more flaw. Workers hang up on a controller's node that is slow, and each was then given up after 40 ms, however patient false
-alarms had made the controller. That wait now grows with its patience (`a07cc8e`). What that saves was not measured.
+alarms had made the controller. That wait now grows with its patience (`a07cc8e`). The last run shows that it is no cure.
 
 ## What would break first at 20 million events a second
 

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use crate::cluster::{Node, Role, Status};
@@ -130,6 +130,7 @@ fn scrape(address: &str) -> Result<String> {
     let request = format!("GET /metrics HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
     connection.write_all(request.as_bytes())?;
     connection.read_to_string(&mut page)?;
+    ensure!(page.starts_with("HTTP/1.1 200"), "it answered {:?}", page.lines().next());
     Ok(page)
 }
 
