@@ -5,6 +5,9 @@
 pub struct Tuning {
     /// How many Raft entries a leader has uncommitted before it lets operations gather.
     pub proposals_in_flight: usize,
+    /// Behind two entries, a third waits until it is within this of the size of all that are
+    /// uncommitted. Beside so many bytes it would save little time, and each costs every replica.
+    pub proposal_slack_bytes: usize,
     /// An entry takes no more operations once it is this large.
     pub proposal_bytes: usize,
     /// For each shard, the most that may wait to be proposed, that may wait for the disk, and that
@@ -20,6 +23,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             proposals_in_flight: 8,
+            proposal_slack_bytes: 32 << 10,
             proposal_bytes: 2 << 20,
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
@@ -33,6 +37,7 @@ impl Tuning {
     pub fn tiny() -> Self {
         Self {
             proposals_in_flight: 2,
+            proposal_slack_bytes: 1 << 10,
             proposal_bytes: 2 << 10,
             backlog_bytes: 32 << 10,
             page_bytes: 4 << 10,

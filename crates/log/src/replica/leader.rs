@@ -34,6 +34,7 @@ pub(super) struct Leadership {
 struct InFlight {
     index: u64,
     floor: Stamp,
+    bytes: usize,
     /// One for each command.
     askers: Vec<Asker>,
     queries: Vec<(Asker, Query)>,
@@ -55,6 +56,13 @@ impl Leadership {
 
     pub fn is_quiet(&self) -> bool {
         self.in_flight.is_empty()
+    }
+
+    fn has_room(&self, tuning: &Tuning) -> bool {
+        let (count, bytes) = (self.in_flight.len(), self.in_flight.iter().map(|it| it.bytes).sum());
+        let is_worthwhile =
+            self.queued_bytes + tuning.proposal_slack_bytes >= tuning.proposal_bytes.min(bytes);
+        count < tuning.proposals_in_flight && (count < 2 || is_worthwhile)
     }
 
     fn has_work(&self) -> bool {
@@ -81,7 +89,7 @@ impl Replica {
         self.follow_role(cx);
         let Some(leadership) = &mut self.leadership else { return };
         while leadership.has_work()
-            && leadership.in_flight.len() < cx.tuning.proposals_in_flight
+            && leadership.has_room(&cx.tuning)
             && leadership.steering.heir.is_none()
             && self.raft.raft.lead_transferee.is_none()
         {
@@ -110,7 +118,7 @@ impl Replica {
             postcard::to_io(&proposal, &mut data).expect("a proposal can be serialized");
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
-            leadership.in_flight.push_back(InFlight { index, floor, askers, queries });
+            leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
         }
     }
 
