@@ -11,6 +11,7 @@ mod chunk;
 mod expiring;
 mod index;
 mod queues;
+mod references;
 mod slots;
 mod table;
 mod view;
@@ -23,6 +24,7 @@ pub(crate) use changelog::Changelog;
 pub(crate) use expiring::Arena;
 pub use expiring::Expiring;
 pub use queues::Queues;
+pub(crate) use references::References;
 pub use table::Table;
 pub(crate) use view::{Shown, View, Viewer};
 

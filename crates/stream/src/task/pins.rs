@@ -98,10 +98,11 @@ impl Task {
     fn pins(&mut self) -> Pins {
         let (stages, number) = self.wiring.locate(self.id.index);
         let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
-        let mut pins = Pins::default();
+        let (mut pins, referred) = (Pins::default(), self.referred());
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let stamp = cursors[&feed].on(shard);
+            let needed = referred.iter().filter(|it| it.0 == tag).map(|it| it.1);
+            let stamp = needed.fold(cursors[&feed].on(shard), Stamp::min);
             let own = (shard, self.id.holder(), tag, stamp);
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.
