@@ -1,9 +1,7 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{
-    Decoded, Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers,
-};
+use tagline_stream::{Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
 
@@ -65,11 +63,7 @@ impl Join {
     pub fn new(state: &mut State<Id>, attribution: Time) -> Self {
         Self {
             attribution,
-            held: state.expiring_from("impressions", "impressions", move |message| {
-                let Decoded::Event(it, ts) = Impression::decode(message).ok()? else { return None };
-                let held = Held { advertiser: pack(&it.advertiser), cpc: it.cpc, charged: false };
-                Some((pack(&it.impression_id), held, ts.saturating_add(attribution)))
-            }),
+            held: state.expiring("impressions"),
             waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
         }
@@ -87,11 +81,9 @@ impl Join {
         let matching = out.time().max(self.deadlines.watermark())..=expiry;
         self.waiting
             .retain(id, |it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
+        self.held.insert(&key, &held, expiry);
         if held.charged {
-            self.held.insert(&key, &held, expiry);
             self.release(id, out);
-        } else {
-            self.held.refer(&key, &held, expiry);
         }
     }
 

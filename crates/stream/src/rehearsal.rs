@@ -209,9 +209,6 @@ impl Rehearsal {
             let mut changelog =
                 self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
             changelog.try_for_each(|slice| task.replay(slice))?;
-            for (tag, ..) in task.referred() {
-                self.log[&tag].slices.iter().try_for_each(|slice| task.replay(slice))?;
-            }
             task.resume(1, None)?;
             let mut reader = Reader { task, feeds: Vec::new() };
             reader.subscribe();

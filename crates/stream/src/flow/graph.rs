@@ -13,7 +13,7 @@ use tagline_log::Tag;
 
 use super::anatomy::{Anatomy, anatomy};
 use crate::encoding::Misfit;
-use crate::state::{Arena, SharedStore, View};
+use crate::state::{SharedStore, View};
 use crate::task::Outbox;
 use crate::time::Clock;
 use crate::{Data, Message, Params, Time};
@@ -156,8 +156,6 @@ pub(crate) struct Graph {
     pub stores: Vec<(usize, String, SharedStore)>,
     /// How to show each store, with its stage and name.
     pub views: Vec<(usize, String, View)>,
-    /// Stores that refer to the records of an inlet.
-    pub referrers: Vec<Rc<RefCell<Arena>>>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
     pub pairings: Vec<Pairing>,
@@ -189,14 +187,6 @@ impl Graph {
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push((stage, name.into(), store));
         self.views.push((stage, name.into(), view));
-    }
-
-    /// The store that refers to this inlet's records.
-    pub fn referrer(&self, inlet: usize) -> Option<Rc<RefCell<Arena>>> {
-        let stream = &self.inlets[inlet].stream;
-        let refers =
-            |arena: &Arena| arena.references.as_ref().is_some_and(|it| it.stream == *stream);
-        self.referrers.iter().find(|it| refers(&it.borrow())).cloned()
     }
 
     pub fn stages(&self) -> usize {

@@ -4,10 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
-use crate::encoding::put;
-use crate::state::{Agenda, Arena, References, SharedStore, View};
+use crate::state::{Agenda, Arena, SharedStore, View};
 use crate::time::Clock;
-use crate::{Data, Expiring, Key, Keyed, Message, Queues, Stream, Table, Time};
+use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
 
 /// The fuel that freeing one chunk of expiring state takes.
 const CHUNK_FUEL: usize = 256;
@@ -117,27 +116,6 @@ impl<K: Key> State<K> {
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
         Expiring::new(arena)
-    }
-
-    /// As [`State::expiring`], for entries that `derive` can make again from the records of `stream`.
-    /// See [`Expiring::refer`]. The process must come before any shuffle.
-    pub fn expiring_from<Q: Data, V: Data>(
-        &mut self,
-        name: &str,
-        stream: &str,
-        derive: impl Fn(&Message<'_>) -> Option<(Q, V, Time)> + 'static,
-    ) -> Expiring<Q, V> {
-        let map = self.expiring(name);
-        let arena = self.arenas.last().expect("just made");
-        let encode = move |message: &Message<'_>, key: &mut Vec<u8>, value: &mut Vec<u8>| {
-            let entry = derive(message)?;
-            put(key, &entry.0);
-            put(value, &entry.1);
-            Some(entry.2)
-        };
-        arena.borrow_mut().references = Some(References::new(stream.into(), Box::new(encode)));
-        self.graph.borrow_mut().referrers.push(arena.clone());
-        map
     }
 
     /// Timers that follow the watermark of all the process's input.

@@ -23,9 +23,9 @@ use serde::Serialize;
 
 use super::chunk::{CHUNK_BYTES, Chunk, Entry, OFFSET_BITS, entry_at, handle, key_at};
 use super::index::{WideIndex, hash};
-use super::{References, Store, View};
+use super::{Store, View};
 use crate::encoding::{Misfit, put, recall, take};
-use crate::{Data, Message, Time};
+use crate::{Data, Time};
 
 /// The place of a chunk of which nothing is logged yet.
 const UNLOGGED: u64 = u64::MAX;
@@ -80,18 +80,6 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry });
     }
 
-    /// As [`Expiring::insert`], for the very entry that the current record makes by the rule given
-    /// to [`State::expiring_from`](crate::State::expiring_from). Only the record's offset is logged,
-    /// so the key must not later be removed or made to expire sooner.
-    pub fn refer(&mut self, key: &K, value: &V, expiry: Time) {
-        self.encode_key(key);
-        self.value.clear();
-        put(&mut self.value, value);
-        let arena = &mut *self.arena.borrow_mut();
-        arena.references.as_mut().expect("the map was made with a stream").note(expiry);
-        arena.insert(Entry { key: &self.key, value: &self.value, expiry }, UNLOGGED);
-    }
-
     /// Removes the key before its time.
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
@@ -124,7 +112,6 @@ pub(crate) struct Arena {
     /// A replay must learn the watermark before the changelog of a dropped chunk is trimmed.
     has_dropped: bool,
     live_bytes: u64,
-    pub references: Option<References>,
 }
 
 impl Arena {
@@ -141,7 +128,6 @@ impl Arena {
             delta_base: 0,
             has_dropped: false,
             live_bytes: 0,
-            references: None,
         }
     }
 
@@ -149,30 +135,6 @@ impl Arena {
     pub fn expire(&mut self, watermark: Time) -> bool {
         self.watermark = self.watermark.max(watermark);
         self.next_review().map(|chunk| self.retire(chunk)).is_some()
-    }
-
-    /// Restores the entry that a record made, unless the changelog had a later one for its key.
-    pub fn revisit(&mut self, message: &Message<'_>, [key, value]: &mut [Vec<u8>; 2]) {
-        key.clear();
-        value.clear();
-        let references = self.references.as_ref().filter(|it| it.covers(message.offset));
-        let Some(expiry) = references.and_then(|it| (it.derive)(message, key, value)) else {
-            return;
-        };
-        let known = self.find(hash(key), key).map(|it| entry_at(&self.chunks, it).expiry);
-        if known.is_none_or(|known| known < expiry) {
-            self.insert(Entry { key, value, expiry }, UNLOGGED);
-        }
-    }
-
-    fn oldest_chunk(&mut self) -> Option<u64> {
-        loop {
-            let &(place, id) = self.ages.front()?;
-            if self.is_current(id) {
-                return Some(place).filter(|&place| place != UNLOGGED);
-            }
-            self.ages.pop_front();
-        }
     }
 
     #[inline]
@@ -295,13 +257,11 @@ impl Arena {
 
 impl Store for Arena {
     fn pending_bytes(&self) -> usize {
-        let referred = self.references.as_ref().map_or(0, References::pending_bytes);
-        self.delta.len() + referred + usize::from(self.has_dropped)
+        self.delta.len() + usize::from(self.has_dropped)
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
         put(out, &self.watermark);
-        self.references.iter_mut().for_each(|it| it.write_delta(place, self.watermark, out));
         out.append(&mut self.delta);
         self.delta.shrink_to(CHUNK_BYTES / 4);
         (self.has_dropped, self.delta_base) = (false, 0);
@@ -311,9 +271,6 @@ impl Store for Arena {
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
         self.watermark = take(&mut delta)?;
-        self.references
-            .iter_mut()
-            .try_for_each(|it| it.apply(place, self.watermark, &mut delta))?;
         let mut base = 0;
         while !delta.is_empty() {
             let entry = Entry::take(&mut delta, base)?;
@@ -347,16 +304,18 @@ impl Store for Arena {
     }
 
     fn oldest(&mut self) -> Option<u64> {
-        let referred = self.references.as_ref().and_then(References::oldest);
-        self.oldest_chunk().into_iter().chain(referred).min()
+        loop {
+            let &(place, id) = self.ages.front()?;
+            if self.is_current(id) {
+                return Some(place).filter(|&place| place != UNLOGGED);
+            }
+            self.ages.pop_front();
+        }
     }
 
     fn renew_oldest(&mut self) -> usize {
         let before = self.delta.len();
-        if self.oldest() != self.oldest_chunk() {
-            // A reference is not renewed: it goes when its entries expire.
-            return usize::MAX;
-        } else if self.oldest().is_some() {
+        if self.oldest().is_some() {
             self.retire(self.ages[0].1.number);
         }
         self.delta.len() - before

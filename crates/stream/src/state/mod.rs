@@ -11,7 +11,6 @@ mod chunk;
 mod expiring;
 mod index;
 mod queues;
-mod references;
 mod slots;
 mod table;
 mod view;
@@ -24,7 +23,6 @@ pub(crate) use changelog::Changelog;
 pub(crate) use expiring::Arena;
 pub use expiring::Expiring;
 pub use queues::Queues;
-pub(crate) use references::References;
 pub use table::Table;
 pub(crate) use view::{Shown, View, Viewer};
 

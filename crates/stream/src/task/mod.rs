@@ -184,9 +184,6 @@ impl Task {
 
     /// Applies the next slice of the task's changelog.
     pub fn replay(&mut self, slice: &Slice) -> Result<(), Fault> {
-        if slice.tag != self.changelog() {
-            return self.revisit(slice);
-        }
         Ok(self.markers.replay(slice, &mut self.changelog)?)
     }
 

@@ -98,11 +98,10 @@ impl Task {
     fn pins(&mut self) -> Pins {
         let (stages, number) = self.wiring.locate(self.id.index);
         let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
-        let (mut pins, referred) = (Pins::default(), self.referred());
+        let mut pins = Pins::default();
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let needed = referred.iter().filter(|it| it.0 == tag).map(|it| it.1);
-            let stamp = needed.fold(cursors[&feed].on(shard), Stamp::min);
+            let stamp = cursors[&feed].on(shard);
             let own = (shard, self.id.holder(), tag, stamp);
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.

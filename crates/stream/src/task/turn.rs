@@ -1,16 +1,13 @@
 //! A turn: a fraction of a millisecond of one task's work, after which others get theirs.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_batch::{Batch, Record, Unpacker};
-use tagline_log::{Slice, Stamp, Tag};
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::Slice;
 
 use super::inputs::{Input, Reached};
 use super::{Fault, Origin, Task};
 use crate::flow::Feed;
-use crate::state::Arena;
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -61,36 +58,6 @@ impl Task {
         None
     }
 
-    /// The input that its state refers to: each tag, after one stamp and through another.
-    pub fn referred(&self) -> Vec<(Tag, Stamp, Stamp)> {
-        let span = |&tag| {
-            let (after, through) = self.referrer(tag)?.borrow().references.as_ref()?.span()?;
-            Some((tag, after, through))
-        };
-        self.inputs.roles.keys().filter_map(span).collect()
-    }
-
-    fn referrer(&self, tag: Tag) -> Option<Rc<RefCell<Arena>>> {
-        let Input::Source { lane, inlet } = self.inputs.roles[&tag].1 else { return None };
-        self.lanes[lane].graph.referrer(inlet)
-    }
-
-    /// Restores the entries that refer to a slice of input. This follows the changelog's replay.
-    pub(super) fn revisit(&mut self, slice: &Slice) -> Result<(), Fault> {
-        let arena = self.referrer(slice.tag).expect("only referred input is replayed");
-        let (partition, logged) = (slice.tag.index(), slice.mark.logged_ms as Time);
-        let (mut unpacker, mut scratch) = (Unpacker::new(), Default::default());
-        for (offset, record) in
-            (slice.mark.offset..).zip(unpacker.records(Batch::parse(&slice.data)?)?)
-        {
-            let Record { key, value, .. } = record?;
-            arena
-                .borrow_mut()
-                .revisit(&Message { key, value, partition, offset, logged }, &mut scratch);
-        }
-        Ok(())
-    }
-
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
         match (self.is_blocked(), self.has_work()) {
@@ -136,7 +103,6 @@ impl Task {
         *origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
-                let referrer = lane.graph.referrer(inlet);
                 let inlet = &mut lane.graph.inlets[inlet];
                 let (partition, logged) = (tag.index(), mark.logged_ms as Time);
                 let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
@@ -148,13 +114,6 @@ impl Task {
                     *origin = Some(Origin { tag, shard, offset });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
-                    if let Some(arena) = &referrer {
-                        arena
-                            .borrow_mut()
-                            .references
-                            .iter_mut()
-                            .for_each(|it| it.current = (mark.stamp, offset));
-                    }
                     (inlet.push)(step, &Message { key, value, partition, offset, logged });
                     offset += 1;
                 }

@@ -28,18 +28,6 @@ impl Replay {
         Self { tag, read: None, queue: VecDeque::new(), applied: None, has_ended: false }
     }
 
-    /// A replay of the input that the restored state refers to.
-    pub fn of_input(link: &mut Link<'_>, (tag, after, through): (Tag, Stamp, Stamp)) -> Self {
-        let applied = Some(Position { stamp: after, shard: tag.anchor() });
-        let mut replay = Self { applied, ..Self::new(tag) };
-        replay.read(link, Some(through), Source::Follower);
-        replay
-    }
-
-    pub fn tag(&self) -> Tag {
-        self.tag
-    }
-
     pub fn applied(&self) -> Option<Position> {
         self.applied
     }

@@ -272,14 +272,6 @@ impl Runner {
                     return Err(Fault::Lost(task.changelog()));
                 }
                 replay.close(link);
-                let done = Some(replay.tag()).filter(|&tag| tag != task.changelog());
-                if let Some(input) =
-                    task.referred().into_iter().filter(|it| Some(it.0) > done).min()
-                {
-                    *last = Some(Position { stamp: input.2, shard: input.0.anchor() });
-                    *replay = Replay::of_input(link, input);
-                    return Ok(());
-                }
                 task.resume(self.report.instance, self.suspect)?;
                 task.count(now, &mut self.report);
                 let mut live = Live::open(link, task);
