@@ -36,6 +36,12 @@ sense. The test mangles thousands of entries between three nodes, and fails with
 - **Idle connections** to a machine that had vanished were kept for ever. TCP keepalive now ends them after 40 s.
 - **Holds and guests** are limited to 2,000,000 on a shard, and holds to 20,000 on a tag. Raising a hold is always allowed.
 
+## A full table of producers forgot those that were still retrying
+
+At 200,000 pairs of producer and partition, a shard forgot the idler half, however lately they had written. A retry from one of them was
+then stored again. This was found by reading, not in a run. Now only those silent for 15 minutes go, and newcomers wait for room.
+A move still takes along only the 20,000 that wrote last, since its handover is one message. Carrying more needs a handover in parts.
+
 ## Outlines grow with the log
 
 This is left as it is. By arithmetic, not measurement: a table covers 64 MiB, and its outline takes about 300 bytes and 56 more for each 256 blocks.

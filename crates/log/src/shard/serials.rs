@@ -9,8 +9,12 @@ use crate::{Mark, Published, Refusal, Serial, Stamp, Tag};
 
 /// How many of a source's slices can still be recognised when they come again.
 const REMEMBERED: usize = 5;
-/// At this many pairs of tag and source, the idler half is forgotten.
-const MAX_SOURCES: usize = 200_000;
+/// At this many pairs of tag and source, the idle ones are forgotten. If none is, new ones wait.
+pub(super) const MAX_SOURCES: usize = 200_000;
+/// A forgotten source's retry would be stored again, so this is well above how long clients retry.
+pub(super) const IDLE_MS: u64 = 15 * 60_000;
+/// Looking for idle sources is a walk over all of them.
+const SWEEP_PAUSE_MS: u64 = 1000;
 /// A move takes along this many, so that it fits in a message. The idlest are forgotten.
 const MAX_MOVED_SOURCES: usize = 20_000;
 
@@ -19,6 +23,7 @@ pub(super) struct Serials {
     sources: FxHashMap<(Tag, u64), Source>,
     /// No source above this was ever forgotten, so one that is unknown must start from zero.
     highest_forgotten: Option<u64>,
+    next_sweep_ms: u64,
 }
 
 /// The sources of the tags in a move.
@@ -75,10 +80,18 @@ impl Serials {
         if serial.first == expected { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) }
     }
 
-    pub fn record(&mut self, tag: Tag, serial: Serial, mark: &Mark) {
-        if self.sources.len() >= MAX_SOURCES {
-            self.forget_idle();
+    /// Makes sure that a slice of this source can be [recorded](Self::record).
+    pub fn make_room(&mut self, tag: Tag, serial: Serial, now_ms: u64) -> Result<(), Refusal> {
+        if self.sources.len() < MAX_SOURCES || self.sources.contains_key(&(tag, serial.source)) {
+            return Ok(());
+        } else if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS);
+            self.forget_idle(now_ms);
         }
+        (self.sources.len() < MAX_SOURCES).then_some(()).ok_or(Refusal::Busy)
+    }
+
+    pub fn record(&mut self, tag: Tag, serial: Serial, mark: &Mark) {
         let source = self.sources.entry((tag, serial.source)).or_default();
         if source.epoch != serial.epoch {
             source.recent.clear();
@@ -105,12 +118,9 @@ impl Serials {
         self.highest_forgotten = self.highest_forgotten.max(moved.highest_forgotten);
     }
 
-    fn forget_idle(&mut self) {
-        let mut idle: Vec<_> = self.sources.iter().map(|(&key, it)| (it.last_stamp, key)).collect();
-        idle.sort_unstable();
-        for &(_, key @ (_, source)) in &idle[..MAX_SOURCES / 2] {
-            self.sources.remove(&key);
-            self.highest_forgotten = self.highest_forgotten.max(Some(source));
-        }
+    fn forget_idle(&mut self, now_ms: u64) {
+        let is_idle = |it: &Remembered| now_ms.saturating_sub(it.at.logged_ms) >= IDLE_MS;
+        let idle = self.sources.extract_if(|_, source| source.recent.iter().all(is_idle));
+        self.highest_forgotten = idle.map(|(key, _)| key.1).max().max(self.highest_forgotten);
     }
 }

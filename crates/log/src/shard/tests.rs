@@ -57,7 +57,11 @@ impl Shard {
     }
 
     fn publish(&mut self, epoch: u16, first: u32, count: u32) -> Result<u64, Refusal> {
-        let serial = Some(Serial { source: 1, epoch, first });
+        self.publish_as(Serial { source: 1, epoch, first }, count)
+    }
+
+    fn publish_as(&mut self, serial: Serial, count: u32) -> Result<u64, Refusal> {
+        let serial = Some(serial);
         match self.run(Command::Publish(vec![Item {
             tag: LOCAL,
             count,
@@ -233,4 +237,19 @@ fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
     assert_eq!(shard.run(hold(0, 0..1, 2)), Ok(Answer::Done));
     shard.run(Command::Release(vec![(HolderId(0), LOCAL)])).unwrap();
     assert!(shard.run(admit()).is_ok());
+}
+
+#[test]
+fn a_crowd_of_new_sources_waits_rather_than_push_out_one_that_may_still_retry() {
+    let (mut shard, full) = (Shard::new(), serials::MAX_SOURCES as u64);
+    let of = |source, first| Serial { source, epoch: 0, first };
+    (0..full).for_each(|source| assert_eq!(shard.publish_as(of(source, 0), 1), Ok(source)));
+    shard.propose(Proposal { time_ms: serials::IDLE_MS / 2, ..empty() });
+    assert_eq!(shard.publish_as(of(full, 0), 1), Err(Refusal::Busy));
+    assert_eq!(shard.publish_as(of(0, 0), 1), Ok(0), "the idlest is still known");
+    assert_eq!(shard.publish_as(of(1, 1), 1), Ok(full), "those that are known go on");
+
+    shard.propose(Proposal { time_ms: serials::IDLE_MS, ..empty() });
+    assert_eq!(shard.publish_as(of(full, 0), 1), Ok(full + 1));
+    assert_eq!(shard.publish_as(of(1, 1), 1), Ok(full));
 }
