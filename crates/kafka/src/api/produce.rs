@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -65,6 +66,7 @@ pub async fn start(
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let wants_answer = request.acks != 0;
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
+    let is_librdkafka = caller.is_librdkafka.load(Ordering::Relaxed);
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 
@@ -83,7 +85,7 @@ pub async fn start(
             Some(from_last) => from_last.await.unwrap_or_default(),
             None => Setbacks::default(),
         };
-        setbacks.amend(&mut response, &leading.borrow(), moves);
+        setbacks.amend(&mut response, &leading.borrow(), moves, is_librdkafka);
         _ = to_next.send(setbacks);
         if wants_answer {
             return Ok(Some(response));
