@@ -20,7 +20,9 @@ def text(x, y, words, anchor="middle", colour="#24292f"):
 
 
 def scale(ticks, start, end):
-    """Logarithmic, from the first tick to the last."""
+    """From the first tick to the last: logarithmic, unless the first is zero."""
+    if ticks[0] == 0:
+        return lambda value: start + (end - start) * value / ticks[-1]
     return lambda value: start + (end - start) * log(value / ticks[0]) / log(ticks[-1] / ticks[0])
 
 
@@ -44,7 +46,7 @@ def draw(name, title, x_name, x_ticks, y_ticks, series):
     (BENCH.parent / "docs/plots" / name).write_text("\n".join([*parts, "</svg>\n"]))
 
 
-def main():
+def draw_rates():
     for figure in ("p50", "p99"):
         series = {}
         for row in rows("rates.csv") + rows("peers.csv"):
@@ -53,5 +55,23 @@ def main():
         draw(f"{figure}.svg", f"billing: {figure} of charges, ms", "events a second", x_ticks, y_ticks, series)
 
 
+def draw_scaling():
+    series = {}
+    for row in rows("scaling.csv"):
+        series.setdefault(f"{row['machines']} machines", []).append((int(row["rate"]), float(row["p50"])))
+    x_ticks = [500_000, 1_000_000, 2_000_000, 3_000_000]
+    series["target"] = [(x_ticks[0], 20), (x_ticks[-1], 20)]
+    draw("scaling.svg", "billing on machines of 2 cores: p50 of charges, ms", "events a second", x_ticks, [0, 10, 20, 30, 40], series)
+
+
+def draw_failure():
+    seconds = rows("failure.csv")
+    series = {it: [(int(row["second"]), float(row[it])) for row in seconds] for it in ("p50", "p99", "longest")}
+    title = "2,000,000 events/s, with a rack's workers and a log node killed at 40 s: charges, ms"
+    draw("failure.svg", title, "seconds", range(0, 80, 10), [10, 20, 50, 150, 500, 1000], series)
+
+
 if __name__ == "__main__":
-    main()
+    draw_rates()
+    draw_scaling()
+    draw_failure()
