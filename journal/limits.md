@@ -40,7 +40,9 @@ sense. The test mangles thousands of entries between three nodes, and fails with
 
 At 200,000 pairs of producer and partition, a shard forgot the idler half, however lately they had written. A retry from one of them was
 then stored again. This was found by reading, not in a run. Now only those silent for 15 minutes go, and newcomers wait for room.
-A move still takes along only the 20,000 that wrote last, since its handover is one message. Carrying more needs a handover in parts.
+A move had the same fault: its handover is one message, so it took along only the 20,000 that wrote last. Now it takes all that are not
+idle, and with over 50,000 the seal says "busy", and the move waits. To refuse for good would be unsafe, since a deposed controller's seal
+could succeed after its successor had given the move up. A handover in parts would end the wait, and was not built.
 
 ## Outlines grow with the log
 

@@ -160,9 +160,11 @@ impl ShardState {
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
         self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
 
-        let stamp = self.next_stamp();
         tags.sort_unstable();
         tags.dedup();
+        let serials = self.serials.pack(&tags, self.logged_ms)?;
+
+        let stamp = self.next_stamp();
         for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
             effects(Effect::Moved(Moved { tag, to, stamp }));
         }
@@ -173,7 +175,7 @@ impl ShardState {
             stamp,
             logged_ms: self.logged_ms,
             writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
-            serials: self.serials.pack(&tags),
+            serials,
             tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
         })
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Published, Refusal, Serial, Stamp, Tag};
+use crate::{Mark, Published, Refusal, Serial, Tag};
 
 /// How many of a source's slices can still be recognised when they come again.
 const REMEMBERED: usize = 5;
@@ -15,8 +15,8 @@ pub(super) const MAX_SOURCES: usize = 200_000;
 pub(super) const IDLE_MS: u64 = 15 * 60_000;
 /// Looking for idle sources is a walk over all of them.
 const SWEEP_PAUSE_MS: u64 = 1000;
-/// A move takes along this many, so that it fits in a message. The idlest are forgotten.
-const MAX_MOVED_SOURCES: usize = 20_000;
+/// A move must fit in a message, so it waits while more of its sources than this are not idle.
+pub(super) const MAX_MOVED_SOURCES: usize = 50_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Serials {
@@ -42,9 +42,14 @@ impl MovedSerials {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Source {
     epoch: u16,
-    last_stamp: Stamp,
     /// Never empty.
     recent: VecDeque<Remembered>,
+}
+
+impl Source {
+    fn is_idle(&self, now_ms: u64) -> bool {
+        self.recent.iter().all(|it| now_ms.saturating_sub(it.at.logged_ms) >= IDLE_MS)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,19 +103,23 @@ impl Serials {
         } else if source.recent.len() == REMEMBERED {
             source.recent.pop_front();
         }
-        (source.epoch, source.last_stamp) = (serial.epoch, mark.stamp);
+        source.epoch = serial.epoch;
         let at = Published { offset: mark.offset, logged_ms: mark.logged_ms };
         source.recent.push_back(Remembered { first: serial.first, count: mark.count, at });
     }
 
-    /// `tags` is in order.
-    pub fn pack(&self, tags: &[Tag]) -> MovedSerials {
+    /// All that must go with `tags`, which are in order. Once they are sealed this only shrinks.
+    pub fn pack(&self, tags: &[Tag], now_ms: u64) -> Result<MovedSerials, Refusal> {
         let moving = self.sources.iter().filter(|(key, _)| tags.binary_search(&key.0).is_ok());
-        let mut sources: Vec<_> = moving.map(|(&key, source)| (key, source.clone())).collect();
-        sources.sort_unstable_by_key(|(key, source)| (source.last_stamp, *key));
-        let idle = sources.drain(..sources.len().saturating_sub(MAX_MOVED_SOURCES));
-        let highest_forgotten = idle.map(|(key, _)| key.1).max().max(self.highest_forgotten);
-        MovedSerials { sources, highest_forgotten }
+        let (idle, mut busy): (Vec<_>, Vec<_>) = moving.partition(|(_, it)| it.is_idle(now_ms));
+        if busy.len() > MAX_MOVED_SOURCES {
+            return Err(Refusal::Busy);
+        }
+        busy.sort_unstable_by_key(|&(key, _)| key);
+        Ok(MovedSerials {
+            sources: busy.into_iter().map(|(&key, source)| (key, source.clone())).collect(),
+            highest_forgotten: idle.iter().map(|(key, _)| key.1).max().max(self.highest_forgotten),
+        })
     }
 
     pub fn unpack(&mut self, moved: MovedSerials, has_arrived: impl Fn(Tag) -> bool) {
@@ -119,8 +128,7 @@ impl Serials {
     }
 
     fn forget_idle(&mut self, now_ms: u64) {
-        let is_idle = |it: &Remembered| now_ms.saturating_sub(it.at.logged_ms) >= IDLE_MS;
-        let idle = self.sources.extract_if(|_, source| source.recent.iter().all(is_idle));
+        let idle = self.sources.extract_if(|_, source| source.is_idle(now_ms));
         self.highest_forgotten = idle.map(|(key, _)| key.1).max().max(self.highest_forgotten);
     }
 }

@@ -1,7 +1,7 @@
 //! The rules of a shard, one by one.
 
 use super::*;
-use crate::{Fence, HolderId, Record, Serial, WriterId};
+use crate::{Fence, HolderId, Move, Record, Serial, WriterId};
 
 const HERE: ShardId = ShardId(1);
 const LOCAL: Tag = Tag::local(HERE, 100, 0);
@@ -252,4 +252,20 @@ fn a_crowd_of_new_sources_waits_rather_than_push_out_one_that_may_still_retry() 
     shard.propose(Proposal { time_ms: serials::IDLE_MS, ..empty() });
     assert_eq!(shard.publish_as(of(full, 0), 1), Ok(full + 1));
     assert_eq!(shard.publish_as(of(1, 1), 1), Ok(full));
+}
+
+#[test]
+fn a_move_waits_rather_than_leave_behind_a_source_that_may_still_retry() {
+    let (mut shard, most) = (Shard::new(), serials::MAX_MOVED_SOURCES as u64);
+    let first_of = |source| Serial { source, epoch: 0, first: 0 };
+    shard.publish_as(first_of(0), 1).unwrap();
+    shard.propose(Proposal { time_ms: serials::IDLE_MS / 2, ..empty() });
+    (1..=most).for_each(|source| assert_eq!(shard.publish_as(first_of(source), 1), Ok(source)));
+    let what = Move { from: HERE, to: ShardId(9), writers: Vec::new(), tags: vec![LOCAL] };
+    assert_eq!(shard.run(Command::Seal(what.clone())), Err(Refusal::Busy));
+    assert_eq!(shard.publish_as(first_of(0), 1), Ok(0), "nothing was sealed");
+
+    shard.propose(Proposal { time_ms: serials::IDLE_MS, ..empty() });
+    let Ok(Answer::Sealed(handover)) = shard.run(Command::Seal(what)) else { panic!() };
+    assert_eq!(handover.len() as u64, 1 + most);
 }
