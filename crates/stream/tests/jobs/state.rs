@@ -120,6 +120,15 @@ fn any_mix_of_changes_survives_crashes() {
 }
 
 #[test]
+fn expiries_at_both_ends_of_time_survive_crashes() {
+    check(&mut rehearse(stores, 1, 1), 30_000, |rng, time| {
+        let expiries = [Time::MIN, Time::MIN + 1, -1, time + 500, Time::MAX - 1, Time::MAX];
+        let expiring = Set((text(time, 40), expiries[rng.random_range(0..expiries.len())]));
+        Swap { key: rng.random_range(0..3_000), table: Keep, expiring, time }
+    });
+}
+
+#[test]
 fn overwritten_state_replays_about_twice_its_size_though_most_keys_are_never_touched_again() {
     let longest = check(&mut rehearse(stores, 1, 1), 100_000, |rng, time| {
         let key = if time < 5_000 { time as u32 } else { rng.random_range(0..500) };
