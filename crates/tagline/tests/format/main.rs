@@ -18,7 +18,7 @@ use tagline_stream::{JobSpec, Rehearsal};
 /// The crates that store things, or send them to other processes.
 const CRATES: [&str; 4] = ["control", "kafka", "log", "stream"];
 /// Its types are only ever printed.
-const EXEMPT: &str = "control/src/status.rs";
+const EXEMPT: &str = "control/src/status/mod.rs";
 
 fn spell(code: &impl ToTokens) -> String {
     code.to_token_stream().to_string().replace(' ', "")

@@ -1,15 +1,14 @@
-//! A cluster's state now, as `tagline status --json` prints it.
+//! Putting a [`Status`] together from what each node says for itself.
 //!
-//! It is put together from what each node says for itself, so it needs no controller, and a node
-//! that does not answer promptly is simply reported as down.
+//! So it needs no controller, and a node that does not answer promptly is simply reported as down.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use serde::Serialize;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId};
 
+use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus};
 use crate::protocol::Sightings;
 use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
@@ -17,146 +16,6 @@ use crate::{
 
 /// How long a node has to answer.
 const PATIENCE: Duration = Duration::from_millis(800);
-
-/// The whole picture.
-#[derive(Clone, Debug, Serialize)]
-pub struct Status {
-    /// The cluster's name.
-    pub cluster: String,
-    /// The node that acts as the controller.
-    pub controller: Option<NodeId>,
-    /// Whether it may yet move tasks or replicas, although nothing more happens.
-    pub is_placing: bool,
-    /// Log nodes, then workers.
-    pub nodes: Vec<NodeStatus>,
-    /// The control shard, then the data shards.
-    pub shards: Vec<ShardStatus>,
-    /// Jobs, running or stopped.
-    pub jobs: Vec<JobStatus>,
-    /// The tasks of the running jobs.
-    pub tasks: Vec<TaskStatus>,
-    /// What needs a person's attention, and what to do about it.
-    pub warnings: Vec<String>,
-}
-
-/// What a process is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// It holds replicas of shards.
-    Log,
-    /// It runs tasks.
-    Worker,
-}
-
-/// One process.
-#[derive(Clone, Debug, Serialize)]
-pub struct NodeStatus {
-    /// Unique among log nodes and workers together.
-    pub id: u32,
-    /// What it is for.
-    pub role: Role,
-    /// Its process id on its own machine, or 0 if it never said.
-    pub pid: u32,
-    /// Where it is.
-    pub address: String,
-    /// Its rack.
-    pub rack: String,
-    /// Its folder.
-    pub dir: String,
-    /// Whether it answered just now or, for a worker, was heard within the last second.
-    pub up: bool,
-    /// Whether it is to hold nothing.
-    pub draining: bool,
-    /// The jobs that a worker can run.
-    pub codes: Vec<String>,
-    /// What a log node's files take.
-    pub disk_bytes: u64,
-    /// What a log node has written since it started.
-    pub written_bytes: u64,
-    /// Whether a log node refuses producers for lack of disk space.
-    pub disk_full: bool,
-}
-
-/// One shard.
-#[derive(Clone, Debug, Serialize)]
-pub struct ShardStatus {
-    /// The shard.
-    pub id: ShardId,
-    /// The node that says it leads.
-    pub leader: Option<NodeId>,
-    /// Its voters.
-    pub replicas: Vec<NodeId>,
-    /// The voters that answered, and have all that they may ever have acknowledged.
-    pub in_sync: Vec<NodeId>,
-    /// The nodes that it should be on, its preferred leader first.
-    pub wanted: Vec<NodeId>,
-    /// The highest Raft term that a replica reported.
-    pub term: u64,
-    /// The records that it has saved in its life.
-    pub records: u64,
-    /// The bytes in those records.
-    pub bytes: u64,
-    /// The appends and fences that it refused because their sender had been replaced.
-    pub fenced_appends: u64,
-}
-
-/// One job.
-#[derive(Clone, Debug, Serialize)]
-pub struct JobStatus {
-    /// Its name.
-    pub name: String,
-    /// Its code.
-    pub kind: String,
-    /// The version of that code.
-    pub version: u32,
-    /// How many releases it has had: an upgrade or a rollback makes one more.
-    pub revision: u32,
-    /// The version that a rollback would return to.
-    pub previous_version: Option<u32>,
-    /// Why its rollout has halted, if it has.
-    pub rollout_failure: Option<String>,
-    /// Whether it should be running.
-    pub running: bool,
-    /// Its parameters.
-    pub params: BTreeMap<String, String>,
-    /// How many tasks it has.
-    pub tasks: usize,
-    /// How many of them are processing input.
-    pub tasks_running: usize,
-    /// How many of those run its present revision.
-    pub tasks_current: usize,
-    /// How many standbys each should have.
-    pub standbys: u32,
-    /// The sum of its tasks' lags.
-    pub lag: u64,
-    /// The least watermark of its input partitions, if they all have one.
-    pub watermark_ms: Option<i64>,
-    /// What its windows wait for: that partition, or a task that is not running.
-    pub held_by: Option<String>,
-}
-
-/// One task.
-#[derive(Clone, Debug, Serialize)]
-pub struct TaskStatus {
-    /// Its job's name.
-    pub job: String,
-    /// Its name.
-    pub name: String,
-    /// Its home.
-    pub shard: ShardId,
-    /// The partitions that it has, of the streams that its stage reads or writes.
-    pub partitions: Vec<u32>,
-    /// The worker that should run it.
-    pub worker: Option<WorkerId>,
-    /// What that worker says. All zeros, and `waiting`, if it has said nothing lately.
-    #[serde(flatten)]
-    pub report: TaskReport,
-    /// The workers that should follow its state.
-    pub standbys: Vec<WorkerId>,
-    /// Those of them that have caught up.
-    pub standbys_ready: Vec<WorkerId>,
-}
 
 /// What the nodes said.
 struct Survey {

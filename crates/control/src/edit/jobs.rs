@@ -1,0 +1,149 @@
+//! The rules for starting, resuming, upgrading and removing jobs.
+
+use std::collections::BTreeSet;
+
+use tagline_log::{ShardId, Tag};
+
+use super::{Rejection, check_name, check_partitions};
+use crate::{Access, Catalog, Change, Job, JobId, Plan, Release, Retention, Stream, StreamUse};
+
+const MAX_TASKS: usize = 20_000;
+const MAX_JOB_SPACES: u32 = 4096;
+const MAX_STANDBYS: u32 = 4;
+
+impl Catalog {
+    pub(super) fn start_job(
+        &self,
+        plan: &Plan,
+        inputs: Option<Retention>,
+    ) -> Result<Vec<Change>, Rejection> {
+        self.check_plan(plan)?;
+        let earlier = self.job(&plan.name);
+        if let Some(job) = earlier {
+            self.check_resumable(job, plan).map_err(|reason| {
+                let name = &plan.name;
+                Rejection::InvalidPlan(format!(
+                    "{reason}; `tagline job remove {name}` discards its state, to start afresh"
+                ))
+            })?;
+        }
+        let id = earlier.map_or(self.next_job(), |job| job.id);
+        let mut next_space = self.next_space();
+        let mut changes = Vec::new();
+        let mut stream_spaces = Vec::new();
+        for used in &plan.streams {
+            let mut stream = self.fit_stream(id, used, next_space)?;
+            if let (Access::Read, Some(retention)) = (used.access, inputs) {
+                stream.retention = retention;
+            }
+            next_space = next_space.max(stream.space + 1);
+            stream_spaces.push(stream.space);
+            changes.push(stream.into());
+        }
+        if earlier.is_none() {
+            self.check_homes(plan)?;
+        }
+        let first_space = earlier.map_or(next_space, |job| job.first_space);
+        if first_space > Tag::MAX_SPACE - plan.spaces {
+            return Err(Rejection::Full);
+        }
+        let (revision, previous) =
+            earlier.map_or((1, None), |it| (it.revision, it.previous.clone()));
+        let plan = plan.clone();
+        let job = Job { id, plan, stream_spaces, first_space, running: true, revision, previous };
+        changes.push(job.into());
+        Ok(changes)
+    }
+
+    pub(super) fn upgrade_job(&self, name: &str, release: &Release) -> Result<Job, Rejection> {
+        let mut job = self.known_job(name)?;
+        job.plan.release.check_successor(release).map_err(Rejection::Misfit)?;
+        if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
+            return Err(Rejection::NoWorker(release.code.to_string()));
+        } else if job.plan.release != *release {
+            job.previous = Some(std::mem::replace(&mut job.plan.release, release.clone()));
+            job.revision += 1;
+        }
+        Ok(job)
+    }
+
+    pub(super) fn remove_job(&self, id: JobId) -> Vec<Change> {
+        let outputs = self.streams.values().filter(|stream| stream.owner == Some(id));
+        let freed = outputs.map(|stream| Stream { owner: None, ..Stream::clone(stream) }.into());
+        freed.chain([Change::JobGone(id)]).collect()
+    }
+
+    pub(super) fn known_job(&self, name: &str) -> Result<Job, Rejection> {
+        self.job(name).map(|job| Job::clone(job)).ok_or_else(|| Rejection::UnknownJob(name.into()))
+    }
+
+    fn check_plan(&self, plan: &Plan) -> Result<(), Rejection> {
+        check_name(&plan.name)?;
+        for used in &plan.streams {
+            check_name(&used.name)?;
+            check_partitions(used.homes.len() as u32)?;
+        }
+        let streams: BTreeSet<_> = plan.streams.iter().map(|used| &used.name).collect();
+        let tasks: BTreeSet<_> = plan.tasks.iter().map(|task| &task.name).collect();
+        let homes = plan.streams.iter().flat_map(|used| &used.homes);
+        let mut homes = homes.chain(plan.tasks.iter().map(|task| &task.home));
+        let unknown: Option<&ShardId> = homes.find(|&home| !self.shards.contains_key(home));
+        let reason = if !(1..=MAX_TASKS).contains(&plan.tasks.len()) {
+            format!("it needs between 1 and {MAX_TASKS} tasks")
+        } else if tasks.len() < plan.tasks.len() {
+            "two of its tasks have the same name".into()
+        } else if streams.len() < plan.streams.len() {
+            "it lists a stream twice".into()
+        } else if plan.spaces > MAX_JOB_SPACES {
+            format!("it asks for more than {MAX_JOB_SPACES} spaces")
+        } else if plan.standbys > MAX_STANDBYS {
+            format!("a task can have at most {MAX_STANDBYS} standbys")
+        } else if let Some(shard) = unknown {
+            format!("there is no shard {shard}")
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::InvalidPlan(reason))
+    }
+
+    /// A job's state and cursors only make sense under the plan and streams that produced them.
+    fn check_resumable(&self, job: &Job, plan: &Plan) -> Result<(), String> {
+        if job.plan.release != plan.release {
+            let Release { code, params, .. } = &job.plan.release;
+            return Err(format!(
+                "it exists as {code} with the parameters {params:?}, which `job upgrade` changes"
+            ));
+        }
+        if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
+            return Err(format!("it exists in another shape, of {} tasks", job.plan.tasks.len()));
+        }
+        let mut uses = plan.streams.iter().zip(&job.stream_spaces);
+        match uses.find(|&(_, &space)| self.stream_in(space).is_none()) {
+            Some((used, _)) => Err(format!("its stream {} was deleted", used.name)),
+            None => Ok(()),
+        }
+    }
+
+    /// The stream as it will be once job `id` uses it. A new one gets `space`.
+    fn fit_stream(&self, id: JobId, used: &StreamUse, space: u32) -> Result<Stream, Rejection> {
+        let (name, homes) = (used.name.clone(), used.homes.clone());
+        let (owner, retention) = match used.access {
+            Access::Read => (None, Retention::JOB_INPUT),
+            Access::Write => (Some(id), Retention::DEFAULT),
+        };
+        let Some(stream) = self.stream(&name) else {
+            return Ok(Stream { owner, ..Stream::new(&name, space, homes, retention) });
+        };
+        let rival = stream.owner.filter(|&it| it != id).and_then(|it| self.jobs.get(&it));
+        let reason = if stream.homes.len() != homes.len() {
+            format!("stream {name} has {} partitions, not {}", stream.homes.len(), homes.len())
+        } else if stream.homes != homes {
+            format!("the partitions of stream {name} are on other shards than it needs")
+        } else if let (Some(_), Some(rival)) = (owner, rival) {
+            format!("stream {name} is written by job {}", rival.plan.name)
+        } else {
+            return Ok(Stream { owner: stream.owner.or(owner), ..Stream::clone(stream) });
+        };
+        Err(Rejection::InvalidPlan(reason))
+    }
+}

@@ -1,0 +1,51 @@
+//! The rules for adding, draining and forgetting nodes and workers.
+
+use std::sync::Arc;
+
+use tagline_log::NodeId;
+
+use super::Rejection;
+use crate::{Catalog, Change, Node, WorkerId};
+
+impl Catalog {
+    pub(super) fn add_node(&self, id: NodeId, node: &Node) -> Result<Change, Rejection> {
+        let mut others = self.nodes.iter();
+        let clash = others.find(|&(&other, it)| (other == id) != (it.address == node.address));
+        let reason = if !(1..WorkerId::FIRST.0).contains(&id.0) {
+            format!("a node's id must be between 1 and {}", WorkerId::FIRST.0 - 1)
+        } else if let Some((other, it)) = clash {
+            format!("node {other} is at {}; a new node needs its own id and address", it.address)
+        } else {
+            return Ok(Change::Node(id, Arc::new(node.clone())));
+        };
+        Err(Rejection::InvalidNode(reason))
+    }
+
+    pub(super) fn drain(&self, id: u32, drain: bool) -> Result<Change, Rejection> {
+        let is_node = self.nodes.contains_key(&NodeId(id));
+        let others = self.nodes.keys().filter(|it| it.0 != id && !self.draining.contains(&it.0));
+        let needed = self.shards.values().map(|place| place.replicas.len()).max().unwrap_or(0);
+        if !is_node && !self.workers.contains_key(&WorkerId(id)) {
+            Err(Rejection::InvalidNode(format!("there is no node or worker {id}")))
+        } else if is_node && drain && others.count() < needed {
+            let reason =
+                format!("each shard needs {needed} nodes; add one before draining node {id}");
+            Err(Rejection::InvalidNode(reason))
+        } else {
+            Ok(Change::Draining(id, drain))
+        }
+    }
+
+    pub(super) fn forget(&self, id: u32) -> Result<Change, Rejection> {
+        let reason = if self.burden(id) > 0 {
+            format!("{id} still holds replicas or tasks; `tagline drain {id}` moves them")
+        } else if self.nodes.contains_key(&NodeId(id)) {
+            return Ok(Change::NodeGone(NodeId(id)));
+        } else if self.workers.contains_key(&WorkerId(id)) {
+            return Ok(Change::WorkerGone(WorkerId(id)));
+        } else {
+            format!("there is no node or worker {id}")
+        };
+        Err(Rejection::InvalidNode(reason))
+    }
+}

@@ -1,0 +1,68 @@
+//! The rules for creating and changing streams, and for naming tags of the raw log.
+
+use std::collections::BTreeSet;
+
+use tagline_log::Tag;
+
+use super::{Rejection, check_name, check_partitions};
+use crate::{Catalog, Change, NAMED_SPACE, Retention, Stream};
+
+impl Catalog {
+    pub(super) fn create_stream(
+        &self,
+        name: &str,
+        partitions: Option<u32>,
+        retention: Retention,
+    ) -> Result<Change, Rejection> {
+        let partitions = partitions.unwrap_or(self.settings.default_partitions);
+        check_name(name)?;
+        if self.stream(name).is_some() {
+            return Err(Rejection::StreamExists(name.into()));
+        }
+        check_partitions(partitions)?;
+        // Wide streams line up with each other. Narrow ones take turns, or all would share a shard.
+        let (shards, space) = (self.data_shards(), self.next_space());
+        let turn = if (partitions as usize) < shards.len() { space as usize } else { 0 };
+        let homes = (0..partitions as usize).map(|i| shards[(turn + i) % shards.len()]).collect();
+        Ok(Stream::new(name, space, homes, retention).into())
+    }
+
+    pub(super) fn grow_stream(&self, name: &str, partitions: u32) -> Result<Change, Rejection> {
+        let mut stream = self.idle_stream(name)?;
+        check_partitions(partitions)?;
+        if partitions <= stream.partitions() {
+            return Err(Rejection::InvalidPartitions(format!(
+                "stream {name} has {} partitions, and they can only be added to",
+                stream.partitions()
+            )));
+        }
+        stream.homes.extend(&self.spread(partitions)[stream.homes.len()..]);
+        Ok(stream.into())
+    }
+
+    pub(super) fn name_tags(&self, names: &[String]) -> Result<Vec<Change>, Rejection> {
+        names.iter().try_for_each(|name| check_name(name))?;
+        let new: BTreeSet<_> = names.iter().filter(|&name| !self.tags.contains_key(name)).collect();
+        if self.tags.len() + new.len() > Tag::MAX_INDEX as usize {
+            return Err(Rejection::Full);
+        }
+        let shards = self.data_shards();
+        let tag =
+            |index: usize| Tag::shared(shards[index % shards.len()], NAMED_SPACE, index as u32);
+        let named = new.into_iter().zip(self.tags.len()..);
+        Ok(named.map(|(name, index)| Change::Tag(name.clone(), tag(index))).collect())
+    }
+
+    pub(super) fn known_stream(&self, name: &str) -> Result<Stream, Rejection> {
+        let stream = self.stream(name).ok_or_else(|| Rejection::UnknownStream(name.into()))?;
+        Ok(Stream::clone(stream))
+    }
+
+    pub(super) fn idle_stream(&self, name: &str) -> Result<Stream, Rejection> {
+        let stream = self.known_stream(name)?;
+        if let Some((job, _)) = self.users(&stream).find(|(job, _)| job.running) {
+            return Err(Rejection::StreamInUse { stream: name.into(), job: job.plan.name.clone() });
+        }
+        Ok(stream)
+    }
+}
