@@ -28,11 +28,24 @@ proxies of 400 KB/s. With the reports switched off, it had not been saved after 
 
 Without TLS anyone can speak as a peer, and can always damage a shard that way. But an entry that failed to decode was committed first and crashed
 the replica afterwards, again at every start. Now every replica checks each command as it applies it (`vetting.rs`), and passes over what makes no
-sense. The test mangles thousands of entries between three nodes, and fails without the check. Forged votes, acknowledgements and snapshots are not covered.
+sense. The test mangles thousands of entries between three nodes, and fails without the check.
+
+A second test changes numbers in any letter: votes, acknowledgements, polls and snapshots. It failed at once, when a replica with the highest possible
+term campaigned. Terms and indexes now have a limit, and a snapshot's state is checked before it is taken. A longer run then found an append that named
+an entry of term zero, which to Raft matches any index that it lacks. A forger can still stop a shard, or make its replicas disagree.
+
+## Retiring under faults
+
+`simulate deletion` is `simulate log` with more tags, which each shard retires in its own time while they are written and read. It is a subject of its
+own so that the seeds of `log` stay what they were. One seed in the first 1,500 failed (352): a read skipped a slice. The anchor had forgotten the tag's
+guests along with the tag, and the reader's cursor was above the retirement, so nothing looked trimmed. An old home forgets where a tag went in the same
+way. Remembering would undo the point of retiring, so a subscription that names a retired tag now fails as trimmed, wherever it starts.
 
 ## The rest
 
 - **A call over the limits** made the node hang up, and the session sent it again for ever. The session now runs the same check first, and refuses.
+- **A read or a move over the limits** did the same. A read now fails if it has over 800,000 tags, or would give a node over a million from one client.
+  A move of over 100,000 writers, tags and holds is refused before the seal, since one that did not fit in a message could never be adopted.
 - **Idle connections** to a machine that had vanished were kept for ever. TCP keepalive now ends them after 40 s.
 - **Holds and guests** are limited to 2,000,000 on a shard, and holds to 20,000 on a tag. Raising a hold is always allowed.
 

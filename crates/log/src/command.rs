@@ -66,7 +66,7 @@ pub enum Command<B = Bytes> {
     /// The third, on the new home. Gives [`Answer::Done`].
     Adopt(Box<Handover>),
     /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them. They
-    /// read as trimmed and cannot be written. Gives [`Answer::Done`].
+    /// cannot be written, and a read of one fails as trimmed. Gives [`Answer::Done`].
     Retire(Spaces),
 }
 

@@ -12,6 +12,8 @@ use crate::{
 
 /// The most that a subscription may have on its way or unread, in [`Slice::weight`].
 pub const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// The most tags that one connection may be subscribed to, counting each subscription's.
+pub const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
 
 /// Names a request or a subscription. A client never uses one twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub enum End {
     Trimmed(Tag),
     /// The client is a visitor, and its pass does not allow this.
     Forbidden,
+    /// With it, the connection would have more than [`MAX_SUBSCRIBED_TAGS`].
+    TooManyTags,
 }
 
 /// A question to one node rather than to a shard.

@@ -15,6 +15,8 @@ pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
 pub const MAX_OPERATION_BYTES: usize = 2 * MAX_RECORD_BYTES - (256 << 10);
 /// Nothing can drag a shard's stamps beyond this, so it never runs out of them.
 pub(crate) const LAST_STAMP: Stamp = Stamp(1 << 63);
+/// No honest count comes near this, and a dishonest one must not overflow.
+pub(crate) const MAX_COUNT: u64 = 1 << 60;
 
 /// What is wrong with a request that no correct client sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -22,7 +24,7 @@ pub enum Violation {
     /// A run's bytes are not records, or an item is empty of items.
     #[error("a record is malformed")]
     Malformed,
-    /// See the limits on one operation and on one connection.
+    /// See the limit on one operation.
     #[error("a request names too many tags; split it")]
     TooManyTags,
     /// It is over [`MAX_OPERATION_BYTES`].

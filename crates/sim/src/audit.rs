@@ -29,7 +29,7 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     let written = |history: &crate::History| -> BTreeSet<Tag> {
         history.records.iter().flat_map(|it| &it.slices).map(|&(tag, ..)| tag).collect()
     };
-    let names = Vec::from_iter(written(&history.borrow()));
+    let mut names = Vec::from_iter(written(&history.borrow()));
     let tags = describe(world, history, user, &names)?;
     // A replica that has yet to apply a trim would start a read that it cannot finish.
     expect(world, "every replica to apply what its leader has", |world| {
@@ -39,6 +39,7 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
             all.len() == 1
         })
     })?;
+    names.retain(|&tag| !history.borrow().retirements().any(|(spaces, _)| spaces.has(tag)));
     let readers = 0..world.shape().replicas as usize;
     let reads: Vec<_> = readers.map(|nth| read_replicas(world, history, nth, &names)).collect();
     let served = expect(world, "every replica to serve every tag", |_| {

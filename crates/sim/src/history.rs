@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tagline_log::{
-    Answer, Batch, Cursor, Failure, Fence, Operation, Position, Published, ReadError, ReadSpec,
-    Refusal, ShardId, Slice, Stamp, Start, Tag, TagInfo, WriterSpec,
+    Answer, Batch, Command, Cursor, Failure, Fence, Operation, Position, Published, ReadError,
+    ReadSpec, Refusal, ShardId, Slice, Spaces, Stamp, Start, Tag, TagInfo, WriterSpec,
 };
 
 /// One history, written by every [`User`](crate::User) of a world.
@@ -110,6 +110,16 @@ pub(crate) struct Audit {
     pub tags: BTreeMap<(Tag, ShardId), TagInfo>,
     /// Between them, they have read everything from every replica.
     pub reads: Vec<ReadId>,
+}
+
+impl History {
+    /// The calls that retire spaces.
+    pub(crate) fn retirements(&self) -> impl Iterator<Item = (&Spaces, &Call)> {
+        self.calls.iter().filter_map(|call| match &call.operation {
+            Operation::Command(Command::Retire(spaces)) => Some((spaces, call)),
+            _ => None,
+        })
+    }
 }
 
 impl RecordId {

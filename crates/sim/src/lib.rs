@@ -19,6 +19,7 @@ mod history;
 mod nemesis;
 mod operator;
 mod porter;
+mod reaper;
 mod sabotage;
 mod tasks;
 mod trace;

@@ -5,10 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tagline_log::ShardId;
+use tagline_log::{Refusal, ShardId};
 
 use crate::audit::expect;
+use crate::history::Instance;
 use crate::nemesis::Nemesis;
+use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
@@ -21,6 +23,8 @@ pub enum Subject {
     /// The log, with clients that use all of it.
     #[default]
     Log,
+    /// The same, with more tags, which are retired while they are in use.
+    Deletion,
     /// A stream job on the log.
     Job,
     /// The same, while shards are added and its tasks and partitions are moved.
@@ -69,7 +73,8 @@ impl Trial {
 
         let history = SharedHistory::default();
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
-            Subject::Log => play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
+            Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Job => tasks::play(&mut world, false),
             Subject::Growth => tasks::play(&mut world, true),
         }));
@@ -91,8 +96,10 @@ impl Trial {
     }
 }
 
-fn play(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
-    let launch = |world: &mut World| world.launch(|it, seed| Workload::new(history, it, seed));
+fn play(world: &mut World, history: &SharedHistory, is_deleting: bool) -> Result<(), Breach> {
+    let launch =
+        |world: &mut World| world.launch(|it, seed| Workload::new(history, it, seed, is_deleting));
+    let mut reaper = is_deleting.then(|| Reaper::new(world, history));
     let mut nemesis = Nemesis::new(world);
     history.borrow_mut().clocks_were_wild = nemesis.bad_clock.is_none();
     let mut clients: Vec<_> = (0..world.rng.random_range(2..=4)).map(|_| launch(world)).collect();
@@ -100,6 +107,7 @@ fn play(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     let end = ms(world.rng.random_range(2000..6000));
     while world.now() < end {
         nemesis.torment(world);
+        reaper.iter_mut().for_each(|reaper| reaper.meddle(world));
         if world.rng.random_bool(0.003) {
             world.kill(clients.remove(0));
             clients.push(launch(world));
@@ -107,6 +115,7 @@ fn play(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     }
     clients.iter().for_each(|&client| world.client(client).wind_down());
     nemesis.calm_down(world)?;
+    reaper.map_or(Ok(()), |reaper| reaper.finish(world))?;
     expect(world, "every append and call to be answered", |world| {
         clients.iter().all(|&client| world.client(client).user.is_settled())
     })?;
@@ -133,11 +142,13 @@ fn tally(world: &mut World, history: &History) {
         coverage.add("shards: zombies refused", counters.zombies_refused);
     }
     let told = |is_it: fn(Fate) -> bool| history.records.iter().filter(move |it| is_it(it.fate));
+    let is_cut = |it: &&Instance| matches!(it.ended, Some(Refusal::Retired(_)));
     let counts = [
         ("clients: records saved", told(|it| !matches!(it, Fate::Unknown | Fate::Refused)).count()),
         ("clients: records refused", told(|it| it == Fate::Refused).count()),
         ("clients: records in doubt", told(|it| it == Fate::Unknown).count()),
         ("clients: slices read", history.reads.iter().map(|it| it.slices().count()).sum()),
+        ("clients: writers ended by a deletion", history.instances.iter().filter(is_cut).count()),
         ("clients: reads trimmed", history.reads.iter().filter_map(|it| it.failure).count()),
     ];
     counts

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tagline_log::{
     self as log, Answer, Command, Cursor, Event, Failure, Item, Operation, Position, ReadKey,
-    ReadSpec, Record, Serial, Session, ShardId, Stamp, Start, Tag, Topology, WriterKey, WriterSpec,
+    ReadSpec, Record, Refusal, Serial, Session, ShardId, Stamp, Start, Tag, Topology, WriterKey,
+    WriterSpec,
 };
 
 use crate::history::{Call, Instance, Read, Sent};
@@ -220,6 +221,7 @@ impl User {
             };
             match outcome {
                 Ok(at) => self.settle(record, Fate::Published(at)),
+                Err(Failure::Refused(Refusal::Retired(_))) => self.settle(record, Fate::Refused),
                 Err(_) if item.serial.is_some() => self.retries.push((record, item)),
                 Err(Failure::Refused(_)) => self.settle(record, Fate::Refused),
                 Err(Failure::Unknown) => self.settle(record, Fate::Unknown),

@@ -15,7 +15,7 @@ use tagline_log::{
 };
 
 use crate::world::EPOCH;
-use crate::{Outline, Program, RecordId, SharedHistory, User, ms};
+use crate::{Outline, Program, RecordId, SharedHistory, User, ms, reaper};
 
 const SPACE: u32 = 100;
 const LOCAL_TAGS: u32 = 3;
@@ -55,10 +55,12 @@ pub(crate) struct Workload {
     /// For each tag, the next serial and the records published so far.
     serials: BTreeMap<Tag, (u32, Vec<RecordId>)>,
     holds: Vec<(ShardId, HolderId, Tag)>,
+    /// If it uses short-lived spaces too: how late it hears of each new one.
+    lag: Option<Duration>,
 }
 
 impl Workload {
-    pub fn new(history: &SharedHistory, topology: Topology, seed: u64) -> Self {
+    pub fn new(history: &SharedHistory, topology: Topology, seed: u64, is_deleting: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let rates = HABITS.map(|(_, rate)| rate * [0.0, 0.3, 1.0, 1.0][rng.random_range(0..4)]);
         let mut workload = Self {
@@ -71,6 +73,7 @@ impl Workload {
             source: seed,
             serials: BTreeMap::new(),
             holds: Vec::new(),
+            lag: is_deleting.then(|| ms(rng.random_range(0..300))),
             rng,
         };
         workload.open_writer();
@@ -113,7 +116,7 @@ impl Workload {
             self.now >= ms(900) * turn
         };
         let mut tags: Vec<_> = self.shared_tags().filter(is_in_use).collect();
-        tags.extend(local_tags(home));
+        tags.extend(self.local_tags(home));
         for _ in 0..self.few(6) {
             let count = self.few(4);
             let tags: Vec<_> = tags.sample(&mut self.rng, count).copied().collect();
@@ -232,27 +235,36 @@ impl Workload {
     /// A shard, and a tag that it may have slices of.
     fn place(&mut self) -> (ShardId, Tag) {
         let shard = self.shard();
-        let tag = self.shared_tags().chain(local_tags(shard)).choose(&mut self.rng);
+        let tag = self.shared_tags().chain(self.local_tags(shard)).choose(&mut self.rng);
         (shard, tag.expect("there are tags"))
     }
 
     fn some_local(&mut self) -> Vec<Tag> {
         let (shard, count) = (self.shard(), self.few(3));
-        local_tags(shard).sample(&mut self.rng, count)
+        self.local_tags(shard).sample(&mut self.rng, count)
     }
 
     fn tags(&self) -> Vec<Tag> {
-        self.shared_tags().chain((0..self.shards).map(ShardId).flat_map(local_tags)).collect()
+        let local = (0..self.shards).flat_map(|shard| self.local_tags(ShardId(shard)));
+        self.shared_tags().chain(local).collect()
     }
 
     fn shared_tags(&self) -> impl Iterator<Item = Tag> + use<> {
         let shards = self.shards;
-        (0..SHARED_TAGS).map(move |nth| Tag::shared(ShardId(nth as u16 % shards), SPACE, nth))
+        let tag = move |(space, nth)| Tag::shared(ShardId(nth as u16 % shards), space, nth);
+        self.names(SHARED_TAGS).map(tag)
     }
-}
 
-fn local_tags(shard: ShardId) -> impl Iterator<Item = Tag> {
-    (0..LOCAL_TAGS).map(move |index| Tag::local(shard, SPACE, index))
+    fn local_tags(&self, shard: ShardId) -> impl Iterator<Item = Tag> + use<> {
+        self.names(LOCAL_TAGS).map(move |(space, index)| Tag::local(shard, space, index))
+    }
+
+    /// The spaces and indices of so many lasting tags, and of two short-lived ones if it uses such.
+    fn names(&self, lasting: u32) -> impl Iterator<Item = (u32, u32)> + use<> {
+        let brief = self.lag.map(|lag| reaper::space_at(self.now.saturating_sub(lag)));
+        let brief = brief.into_iter().flat_map(|space| [(space, 0), (space, 1)]);
+        (0..lasting).map(|index| (SPACE, index)).chain(brief)
+    }
 }
 
 impl Program for Workload {

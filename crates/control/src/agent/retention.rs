@@ -2,8 +2,8 @@
 //!
 //! Streams are trimmed by age and size, but never past what a job still needs: the log clamps each
 //! trim to the tag's holds, and an input that its job has not yet held is left alone. What belonged
-//! to a deleted stream or a removed job is retired, so that a shard forgets its tags. A catalog that is out of date misses
-//! deletions, and never invents one.
+//! to a deleted stream or a removed job is retired, so that a shard forgets its tags. A catalog
+//! that is out of date misses deletions, and never invents one.
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
 
@@ -173,7 +173,9 @@ impl Round<'_> {
         let share = retention.stream_bytes.map(|bytes| {
             let here = stream.tags().filter(|&tag| self.catalog.home(tag) == self.shard).count();
             let residents = partitions.iter().filter(|it| self.is_resident(it.info));
-            let sizes = residents.map(|it| it.info.total_bytes - it.floor.bytes_before);
+            // If another leader has trimmed meanwhile, a floor can lie beyond the listing.
+            let size = |it: &Partition| it.info.total_bytes.saturating_sub(it.floor.bytes_before);
+            let sizes = residents.map(size);
             level(sizes.collect(), (bytes / homes.len() as u64).saturating_mul(here as u64))
         });
         share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)

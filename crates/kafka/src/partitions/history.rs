@@ -102,5 +102,9 @@ async fn scan<T>(
         Ok(None)
     };
     let read = tokio::time::timeout(PATIENCE, reading).await.map_err(|_| NotLeaderOrFollower)?;
-    read.map_err(|_: ReadError| OffsetOutOfRange)
+    read.map_err(|error| match error {
+        ReadError::Trimmed(_) => OffsetOutOfRange,
+        // A consumer that was told the same would skip what is still there.
+        ReadError::Forbidden | ReadError::TooManyTags => NotLeaderOrFollower,
+    })
 }

@@ -40,7 +40,8 @@ impl Session {
     /// Takes a move through its three steps, however far an earlier attempt came. Until one has
     /// got to the end, its writers and producers may have to wait. Ends with [`Event::Answered`].
     pub fn relocate(&mut self, what: Move) -> CallId {
-        self.start_call(what.to, Command::Expect(what).into(), Purpose::Move)
+        let (to, expect) = (what.to, Command::Expect(what).into());
+        self.refuse_invalid(&expect).unwrap_or_else(|| self.start_call(to, expect, Purpose::Move))
     }
 
     /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.

@@ -10,6 +10,9 @@ use super::trails::Trails;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
 use crate::{Cursor, NodeId, ShardId, Slice, Stamp, Tag};
 
+/// A subscription must fit in one request, and takes at most 20 bytes for each tag.
+const MAX_READ_TAGS: usize = 800_000;
+
 /// What to read, and how.
 #[derive(Clone, Debug)]
 pub struct ReadSpec {
@@ -90,6 +93,10 @@ pub enum ReadError {
     /// The client is a visitor, and its pass does not allow this.
     #[error("this login has no right to read that")]
     Forbidden,
+    /// It has over 800,000 tags, or a node has over a million from this client, counting each
+    /// read's once for each of its shards.
+    #[error("too many tags are being read at once; read fewer, or use more clients")]
+    TooManyTags,
 }
 
 pub(super) struct Merge {
@@ -129,9 +136,9 @@ impl Merge {
         let anchors: Vec<_> = spec.tags.iter().map(|tag| tag.anchor()).collect();
         let mut merge = Self {
             trails: Trails::new(&spec),
+            failure: (spec.tags.len() > MAX_READ_TAGS).then_some(ReadError::TooManyTags),
             spec,
             inlets: BTreeMap::new(),
-            failure: None,
             announced: false,
             barrier: Stamp::ZERO,
             given: Stamp::ZERO,

@@ -72,17 +72,16 @@ impl Session {
 
     pub(super) fn handle_end(&mut self, read: ReadKey, shard: ShardId, node: NodeId, end: End) {
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
+        let mut fail = |error| {
+            merge.failure = Some(error);
+            false
+        };
         let at_once = match end {
             End::Moved(_) if merge.spec.source == Source::Follower => false,
             End::Moved(hint) => self.router.redirect(shard, node, hint),
-            End::Trimmed(tag) => {
-                merge.failure = Some(ReadError::Trimmed(tag));
-                false
-            }
-            End::Forbidden => {
-                merge.failure = Some(ReadError::Forbidden);
-                false
-            }
+            End::Trimmed(tag) => fail(ReadError::Trimmed(tag)),
+            End::Forbidden => fail(ReadError::Forbidden),
+            End::TooManyTags => fail(ReadError::TooManyTags),
         };
         self.resubscribe(read, shard, at_once);
         self.review(read);

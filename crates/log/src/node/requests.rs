@@ -1,11 +1,11 @@
 //! Clients' requests: checked here, so that nothing further in has to doubt them.
 
 use super::{Asker, ConnectionId, Node, Output};
-use crate::protocol::{End, Inquiry, Reply, Request, RequestId, Response, Subscription};
+use crate::protocol::{
+    End, Inquiry, MAX_SUBSCRIBED_TAGS, Reply, Request, RequestId, Response, Subscription,
+};
 use crate::{Refusal, ShardId, Stamp, Violation};
 
-/// The most tags that one connection may be subscribed to, counting each subscription's.
-const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
 const STEP_DOWN_TICKS: u64 = 100;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.
 const HORIZON_NS: u64 = 100 * 365 * 86_400 * 1_000_000_000;
@@ -108,7 +108,8 @@ impl Node {
             return Err(Violation::BadSubscription);
         }
         if connection.subscribed_tags + wish.tags.len() > MAX_SUBSCRIBED_TAGS {
-            return Err(Violation::TooManyTags);
+            self.context.respond(asker.connection, Response::Ended(asker.id, End::TooManyTags));
+            return Ok(());
         }
         connection.subscribed_tags += wish.tags.len();
         connection.subscriptions.insert(asker.id, (wish.shard, wish.tags.len()));

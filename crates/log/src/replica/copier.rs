@@ -113,6 +113,9 @@ impl Replica {
         checkpoint: Checkpoint,
         cx: &mut Context,
     ) {
+        if !(1..=term).contains(&checkpoint.end.term) {
+            return;
+        }
         // After a power cut, nobody may have applied as much as the last leader offered.
         let is_out_of_reach = |it: &Offer| it.term < term && it.checkpoint.end > checkpoint.end;
         if self.copier.offer.as_ref().is_some_and(is_out_of_reach) {
@@ -123,7 +126,8 @@ impl Replica {
             (offer.term, offer.leader) = (offer.term, offer.leader).max((term, leader));
             return;
         }
-        let Ok(state) = postcard::from_bytes::<ShardState>(&checkpoint.state) else { return };
+        let state = postcard::from_bytes::<ShardState>(&checkpoint.state).ok();
+        let Some(state) = state.filter(|it| it.is_sound(self.shard)) else { return };
         tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
         let mut lacking: Vec<_> = (state.tags.extents())
             .map(|(tag, trimmed, last)| {

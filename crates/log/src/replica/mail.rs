@@ -13,6 +13,7 @@ impl Replica {
             self.forget_progress(from);
         }
         match letter.message {
+            _ if !letter.message.is_in_range() => {}
             Message::Poll { round, least_term } => self.answer_poll(from, round, least_term, cx),
             Message::Introduce => {}
             _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),

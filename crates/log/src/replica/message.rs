@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::Members;
 use crate::store::{Checkpoint, Entry, LogEnd};
+use crate::vetting::MAX_COUNT;
 use crate::{NodeId, Slice, Spaces, Stamp, Tag};
 
 /// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
@@ -61,6 +62,20 @@ pub(crate) enum Message {
     },
     /// From a follower that cannot answer heartbeats, because they are behind a long message.
     Receiving,
+}
+
+impl Message {
+    /// Whether its terms and indexes leave room to count on from.
+    pub fn is_in_range(&self) -> bool {
+        let highest = match self {
+            Self::Raft(it) => [it.term, it.index, it.commit, it.reject_hint].into_iter().max(),
+            Self::Snapshot { term, checkpoint } => Some(checkpoint.end.index.max(*term)),
+            Self::Poll { least_term, .. } => Some(*least_term),
+            Self::Report { report, .. } => Some(report.term),
+            _ => None,
+        };
+        highest < Some(MAX_COUNT)
+    }
 }
 
 /// A replica's answer to a poll.
@@ -137,8 +152,13 @@ impl RaftMessage {
         if self.term == 0 || !is_in_order || !indexes.eq(1..=self.entries.len() as u64) {
             return None;
         }
+        // To Raft, an entry that it lacks has term zero, so it would commit beyond its log.
+        let msg_type = *KINDS.get(usize::from(self.kind))?;
+        if msg_type == MessageType::MsgAppend && self.log_term == 0 && self.index > 0 {
+            return None;
+        }
         Some(eraftpb::Message {
-            msg_type: *KINDS.get(usize::from(self.kind))?,
+            msg_type,
             from: from.0.into(),
             to: to.0.into(),
             term: self.term,
@@ -163,4 +183,19 @@ pub(super) fn to_stored(entry: &eraftpb::Entry) -> Entry {
 pub(super) fn from_stored(Entry { term, index, kind, data }: Entry) -> eraftpb::Entry {
     let entry_type = if kind == 0 { EntryType::EntryNormal } else { EntryType::EntryConfChange };
     eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_append_may_follow_no_entry_only_at_the_start_of_the_log() {
+        let is_taken = |index| {
+            let msg_type = MessageType::MsgAppend;
+            let append = eraftpb::Message { msg_type, term: 1, index, ..Default::default() };
+            RaftMessage::pack(append).unwrap().unpack(NodeId(1), NodeId(2)).is_some()
+        };
+        assert!(is_taken(0) && !is_taken(193));
+    }
 }

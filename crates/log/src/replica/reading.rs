@@ -19,10 +19,14 @@ impl Replica {
     pub fn subscribe(&mut self, asker: Asker, wish: Subscription, cx: &mut Context) {
         let can_serve =
             if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
-        if can_serve && self.is_caught_up() {
-            self.feed.subscribe(asker, wish, &self.state);
-        } else {
+        let retired = self.state.tags.retired();
+        if !can_serve || !self.is_caught_up() {
             cx.end_subscription(asker, End::Moved(self.leader()));
+        } else if let Some(&(tag, _)) = wish.tags.iter().find(|it| retired.has(it.0)) {
+            // Its guests and its next home are forgotten, and the reader would miss what they have.
+            cx.end_subscription(asker, End::Trimmed(tag));
+        } else {
+            self.feed.subscribe(asker, wish, &self.state);
         }
     }
 

@@ -1,5 +1,7 @@
 //! Who is in a shard's Raft group.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -30,6 +32,12 @@ impl Members {
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// Whether Raft would take it for a group.
+    pub fn is_sound(&self) -> bool {
+        let distinct = BTreeSet::from_iter(self.all().filter(|node| node.0 != 0));
+        !self.voters.is_empty() && distinct.len() == self.all().count()
     }
 
     pub fn apply(&mut self, change: Change, topology_version: u64) {

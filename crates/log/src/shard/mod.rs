@@ -21,7 +21,7 @@ pub(crate) use tags::Tags;
 use writers::Writers;
 
 use crate::record::PackedRun;
-use crate::vetting::LAST_STAMP;
+use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
     Answer, Append, Command, Counters, Item, Mark, Moved, NodeId, Position, Published, Refusal,
     ShardId, Spaces, Stamp, Tag,
@@ -78,6 +78,14 @@ impl ShardState {
             serials: Serials::default(),
             counters: Counters::default(),
         }
+    }
+
+    /// Whether a replica of `shard` can go on from it. A snapshot may not have come from a leader.
+    pub fn is_sound(&self, shard: ShardId) -> bool {
+        self.shard == shard
+            && self.last_stamp.max(self.ceiling) <= LAST_STAMP.plus(MAX_COUNT)
+            && self.members.is_sound()
+            && self.tags.is_sound(self.last_stamp)
     }
 
     /// Before the first entry of each term: keeps the promises of earlier leaders.

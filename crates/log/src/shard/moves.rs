@@ -16,11 +16,10 @@ use super::writers::Writer;
 use super::{Effect, ShardState};
 use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
-/// No honest count comes near this, and a dishonest one must not overflow.
-pub(super) const MAX_COUNT: u64 = 1 << 60;
-
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
+/// So many writers, tags and holds fit in one message, with room for holds that come after the seal.
+const MAX_MOVED: usize = 100_000;
 
 /// All that a shard knew of the writers and tags that it has sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +158,12 @@ impl ShardState {
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
         self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
+        // What is sealed and cannot be adopted would wait for ever. A repeat is never refused.
+        let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
+        let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
+        if writers.len() + size > MAX_MOVED {
+            return Err(Refusal::TooManyTags);
+        }
 
         tags.sort_unstable();
         tags.dedup();

@@ -3,7 +3,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::moves::{MAX_COUNT, Register};
+use super::moves::Register;
+use crate::vetting::MAX_COUNT;
 use crate::{HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
 
 /// Keeps a shard's state small enough to be sent in one message.
@@ -40,6 +41,12 @@ struct TagState {
     arrival: (Stamp, u64),
 }
 
+impl TagState {
+    fn ties(&self) -> usize {
+        self.holds.len() + self.guests.len()
+    }
+}
+
 /// What a tag takes along to its next home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MovedTag {
@@ -55,6 +62,16 @@ impl MovedTag {
 }
 
 impl Tags {
+    /// Whether a shard that has stamped up to `last_stamp` could have come to this.
+    pub(super) fn is_sound(&self, last_stamp: Stamp) -> bool {
+        let is_sound = |it: &TagState| {
+            [it.trimmed, it.last.stamp, last_stamp].is_sorted()
+                && it.last.offset.max(it.total_bytes) < MAX_COUNT
+        };
+        self.states.values().all(is_sound)
+            && self.ties == self.states.values().map(TagState::ties).sum::<usize>()
+    }
+
     pub fn last_stamp(&self, tag: Tag) -> Stamp {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.last.stamp)
     }
@@ -73,6 +90,10 @@ impl Tags {
 
     pub fn guests(&self, tag: Tag) -> &[ShardId] {
         self.states.get(&tag).map_or(&[], |state| &state.guests)
+    }
+
+    pub(super) fn holds(&self, tag: Tag) -> &[(HolderId, Stamp)] {
+        self.states.get(&tag).map_or(&[], |state| &state.holds)
     }
 
     pub fn moved(&self, tag: Tag) -> Option<Moved> {
@@ -124,7 +145,7 @@ impl Tags {
         &self,
         holds: &[(HolderId, Tag, Stamp)],
     ) -> Result<(), Refusal> {
-        let of = |tag| self.states.get(&tag).map_or(&[][..], |state| &state.holds);
+        let of = |tag| self.holds(tag);
         let new =
             holds.iter().filter(|it| of(it.1).binary_search_by_key(&it.0, |it| it.0).is_err());
         let mut tags: Vec<Tag> = new.map(|it| it.1).collect();
@@ -214,7 +235,7 @@ impl Tags {
             (self.retired, self.retired_through) = (retired, stamp);
         }
         let forgotten = self.states.extract_if(|&tag, _| spaces.has(tag));
-        self.ties -= forgotten.map(|(_, it)| it.holds.len() + it.guests.len()).sum::<usize>();
+        self.ties -= forgotten.map(|(_, it)| it.ties()).sum::<usize>();
         self.stays.forget(|&tag| spaces.has(tag));
         Ok(())
     }

@@ -6,8 +6,9 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::moves::{MAX_COUNT, Register, Stay};
+use super::moves::{Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
+use crate::vetting::MAX_COUNT;
 use crate::{Append, Counters, Fence, Position, Refusal, Stamp, WriterId};
 
 /// Beyond this many writers, the idler half of those without a claim is forgotten.

@@ -1,5 +1,5 @@
-//! Entries that no leader wrote. They can make replicas disagree, but must never crash one: an entry
-//! is applied again at every start, so the node would not come back.
+//! Entries that no leader wrote, and letters that no peer sent. They can make replicas disagree, but
+//! must never crash one: what was stored is read again at every start, so it would not come back.
 
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ fn commands(number: u64) -> Vec<Command> {
 }
 
 /// Changes a few bytes of an envelope's last entry, or its kind, and says whether it did.
-fn forge(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
+fn forge_entry(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
     let (mut bytes, floor) =
         (postcard::to_stdvec(envelope).unwrap(), postcard::to_stdvec(&WALL_NS));
     let floor = floor.unwrap();
@@ -47,24 +47,44 @@ fn forge(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
     postcard::from_bytes(&bytes).map(|forged| *envelope = forged).is_ok()
 }
 
-#[test]
-fn no_forged_entry_crashes_a_replica_or_keeps_it_from_starting() {
+/// Changes a number or two in any envelope, and says whether it did.
+fn forge_letter(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
+    let mut bytes = postcard::to_stdvec(envelope).unwrap();
+    for _ in 0..rng.random_range(1..3) {
+        // Half the time it is near the start, where terms and indexes are.
+        let end = if rng.random() { bytes.len() } else { bytes.len().min(48) };
+        let at = rng.random_range(0..end);
+        let near = u64::from(bytes[at]);
+        let numbers = [0, 1, near + 1, near.saturating_sub(1), 100, 1 << 32, 1 << 59, u64::MAX];
+        let number = numbers[rng.random_range(0..numbers.len())];
+        bytes.splice(at..=at, postcard::to_stdvec(&number).unwrap());
+    }
+    postcard::from_bytes(&bytes).map(|forged| *envelope = forged).is_ok()
+}
+
+/// Runs three nodes under load for each seed, and starts them again. `deliver` is given the tick,
+/// the addressee and each envelope, and says whether that arrives.
+fn run(
+    seeds: u64,
+    ticks: u32,
+    tuning: Tuning,
+    mut deliver: impl FnMut(u32, NodeId, &mut Envelope, &mut SmallRng) -> bool,
+) {
     let ids = [1, 2, 3].map(NodeId);
     let (nodes, shards) =
         (ids.map(|id| (id, String::new())), [(SHARD, Placement::new(ids.into()))]);
     let topology = Topology { version: 1, nodes: nodes.into(), shards: shards.into() };
-    let mut forgeries = 0;
-    for seed in 0..100 {
+    for seed in 0..seeds {
         let (mut rng, disks) = (SmallRng::seed_from_u64(seed), ids.map(|_| MemoryDisk::new(seed)));
         let now = |tick: u32| Now { monotonic: TICK * tick, wall_ns: WALL_NS };
         let open = |at: usize| {
             let identity = Identity { cluster: "test".into(), node: ids[at] };
             let (topology, store) = (Some(topology.clone()), StoreConfig::tiny());
-            let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
+            let config = NodeConfig { identity, topology, store, tuning: tuning.clone() };
             Node::open(Arc::new(disks[at].clone()), config, seed * 3 + at as u64, now(0)).unwrap()
         };
         let mut nodes = [0, 1, 2].map(open);
-        for (tick, at) in (0..150).flat_map(|tick| [(tick, 0), (tick, 1), (tick, 2)]) {
+        for (tick, at) in (0..ticks).flat_map(|tick| [(tick, 0), (tick, 1), (tick, 2)]) {
             nodes[at].set_time(now(tick));
             nodes[at].handle_tick();
             for command in
@@ -78,8 +98,10 @@ fn no_forged_entry_crashes_a_replica_or_keeps_it_from_starting() {
                 match output {
                     Output::Job(job) => nodes[at].handle_done(job.run()),
                     Output::Send { to, mut envelope, .. } => {
-                        forgeries += u32::from(forge(&mut envelope, &mut rng));
-                        nodes[to.0 as usize - 1].handle_envelope(ids[at], envelope);
+                        let arrives = deliver(tick, to, &mut envelope, &mut rng);
+                        if arrives {
+                            nodes[to.0 as usize - 1].handle_envelope(ids[at], envelope);
+                        }
                     }
                     _ => {}
                 }
@@ -88,5 +110,30 @@ fn no_forged_entry_crashes_a_replica_or_keeps_it_from_starting() {
         }
         [0, 1, 2].map(open).iter_mut().for_each(Node::flush);
     }
+}
+
+#[test]
+fn no_forged_entry_crashes_a_replica_or_keeps_it_from_starting() {
+    let mut forgeries = 0;
+    run(100, 150, Tuning::default(), |_, _, envelope, rng| {
+        forgeries += u32::from(forge_entry(envelope, rng));
+        true
+    });
     assert!(forgeries > 5000, "only {forgeries} entries were forged");
+}
+
+#[test]
+fn no_forged_vote_acknowledgement_or_snapshot_does_either() {
+    let (mut forgeries, mut snapshots) = (0, 0);
+    let tuning = Tuning { backlog_bytes: 8 << 10, ..Tuning::default() };
+    run(200, 400, tuning, |tick, to, envelope, rng| {
+        let is_snapshot = format!("{envelope:?}").contains("Snapshot");
+        if rng.random_ratio(1, if is_snapshot { 2 } else { 30 }) && forge_letter(envelope, rng) {
+            (forgeries, snapshots) = (forgeries + 1, snapshots + u32::from(is_snapshot));
+        }
+        // Each node in turn hears nothing for a while, which leads to elections and snapshots.
+        let is_deaf = tick / 100 == to.0 && tick % 100 < 60;
+        !is_deaf && (1..=3).contains(&to.0)
+    });
+    assert!(forgeries > 2000 && snapshots > 30, "only {forgeries} and {snapshots} were forged");
 }

@@ -239,3 +239,15 @@ async fn a_call_that_no_node_would_take_is_refused_and_not_sent_for_ever() {
     }
     cluster.client.call(SHARDS[0], publish(MAX_OPERATION_BYTES - 100)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_read_of_too_many_tags_is_refused_and_the_clients_other_reads_go_on() {
+    let cluster = Cluster::start().await;
+    let mut modest = cluster.client.reader(ReadSpec::new([TAG]));
+    let tags = (0..1_000_001).map(|index| Tag::local(SHARDS[0], 300, index));
+    let mut greedy = cluster.client.reader(ReadSpec::new(tags));
+    assert_eq!(greedy.next().await, Err(ReadError::TooManyTags));
+
+    save(&cluster.writer(1, SHARDS[0]).await, Record::new().with(TAG, "x")).await.unwrap();
+    read(&mut modest, 1).await;
+}

@@ -1,6 +1,8 @@
-//! Whatever was acknowledged, or read by anyone, is on every replica in the end, unless trimmed.
+//! Whatever was acknowledged, or read by anyone, is on every replica in the end, unless trimmed
+//! or retired.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::evidence::{lane, record_of};
 use super::{Evidence, Verdict, require};
@@ -20,6 +22,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
                 let (lane, info) = ((tag, sent.home), &audit.tags[&(tag, sent.home)]);
                 let is_due = match (evidence.positions.get(&id), sent.fate) {
                     (Some(position), _) => position.stamp > info.trimmed,
+                    (None, _) if evidence.may_be_retired_by(lane, Duration::MAX) => false,
                     (None, Fate::Published(at)) => {
                         at.offset >= first_offsets.get(&lane).copied().unwrap_or(info.end_offset())
                     }

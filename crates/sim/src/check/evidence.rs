@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tagline_log::{Command, Mark, Operation, Position, ShardId, Slice, Stamp, Tag};
+use tagline_log::{Command, Mark, Operation, Position, ShardId, Slice, Spaces, Stamp, Tag};
 
-use crate::history::Read;
+use crate::history::{Call, Read};
 use crate::{Fate, History, ReadId, RecordId};
 
 /// One tag on one shard.
@@ -21,6 +21,7 @@ pub(super) struct Evidence<'a> {
     pub marks: BTreeMap<Lane, BTreeMap<Stamp, Mark>>,
     /// Every trim that was asked for, and when.
     trims: BTreeMap<Lane, Vec<(Duration, Stamp)>>,
+    retirements: Vec<(&'a Spaces, &'a Call)>,
 }
 
 /// A slice that a read went past without being given it.
@@ -33,7 +34,8 @@ pub(super) struct Skip {
 impl<'a> Evidence<'a> {
     pub fn gather(history: &'a History) -> Self {
         let (positions, lanes, marks, trims) = Default::default();
-        let mut it = Self { history, positions, lanes, marks, trims };
+        let retirements = history.retirements().collect();
+        let mut it = Self { history, positions, lanes, marks, trims, retirements };
         for (id, sent) in history.records.iter().enumerate() {
             if let Fate::Saved(position) = sent.fate {
                 it.positions.insert(RecordId(id), position);
@@ -58,8 +60,21 @@ impl<'a> Evidence<'a> {
         it
     }
 
+    /// The calls that retire `tag`, on any shard.
+    pub fn retirements(&self, tag: Tag) -> impl Iterator<Item = &'a Call> {
+        self.retirements.iter().filter(move |it| it.0.has(tag)).map(|it| it.1)
+    }
+
+    /// Whether the lane's shard had been asked to retire it by `time`.
+    pub fn may_be_retired_by(&self, (tag, shard): Lane, time: Duration) -> bool {
+        self.retirements(tag).any(|call| call.shard == shard && call.asked <= time)
+    }
+
     /// The most that can have been trimmed by `time`.
     pub fn trimmable_by(&self, lane: Lane, time: Duration) -> Stamp {
+        if self.may_be_retired_by(lane, time) {
+            return Stamp::MAX;
+        }
         let trims = self.trims.get(&lane).into_iter().flatten();
         trims.filter(|&&(asked, _)| asked <= time).map(|&(_, it)| it).max().unwrap_or_default()
     }

@@ -25,6 +25,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             _ => {}
         }
     }
+    reports.retain(|&(lane, _, at)| !evidence.may_be_retired_by(lane, at));
     for (lane, trimmed, at) in reports {
         let asked = evidence.trimmable_by(lane, at);
         require!(trimmed <= asked, "{lane:?} is trimmed to {trimmed}, not just to {asked}");

@@ -45,7 +45,8 @@ struct Question<'a> {
 impl Question<'_> {
     fn ends_at(&self, last: Option<Mark>) -> Verdict {
         self.agrees(last)?;
-        let due = self.due().next_back();
+        let is_forgotten = last.is_none() && self.evidence.may_be_retired_by(self.lane, self.at);
+        let due = self.due().next_back().filter(|_| !is_forgotten);
         require!(last.map(|it| it.stamp) >= due, "{:?} ends at {last:?}, not {due:?}", self.lane);
         Ok(())
     }

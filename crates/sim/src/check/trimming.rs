@@ -1,9 +1,11 @@
 //! A read that a trim overtakes fails rather than skips, and no other read fails.
+//! A retired tag takes no more records, and any read of it may fail.
 
 use tagline_log::ReadError;
 
 use super::evidence::Skip;
 use super::{Evidence, Verdict, require};
+use crate::{Fate, RecordId};
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for Skip { read, lane, stamp } in evidence.skips() {
@@ -14,9 +16,19 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let homes = evidence.history.records.iter().map(|sent| sent.home);
         let is_overtaken = |shard| evidence.trimmable((tag, shard)) > read.cursor.on(shard);
         require!(
-            homes.into_iter().any(is_overtaken),
+            homes.into_iter().any(is_overtaken) || evidence.retirements(tag).next().is_some(),
             "{id:?} failed, but no trim of {tag} passed it"
         );
+    }
+    for (id, sent) in (0..).map(RecordId).zip(&evidence.history.records) {
+        let is_stored =
+            evidence.positions.contains_key(&id) || matches!(sent.fate, Fate::Published(_));
+        for &(tag, ..) in sent.slices.iter().filter(|_| is_stored) {
+            let at_home = evidence.retirements(tag).filter(|call| call.shard == sent.home);
+            let mut answers = at_home.filter_map(|call| call.answer.as_ref());
+            let was_retired = answers.any(|(at, result)| result.is_ok() && *at < sent.sent);
+            require!(!was_retired, "{id:?} was stored in {tag}, which had been retired");
+        }
     }
     Ok(())
 }

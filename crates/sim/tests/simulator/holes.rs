@@ -183,3 +183,34 @@ fn a_leader_whose_clock_is_an_hour_off_logs_the_time_of_its_peers() {
         stage.finish();
     }
 }
+
+#[test]
+fn the_read_that_takes_a_client_over_a_nodes_limit_of_tags_is_refused() {
+    let mut stage = Stage::group(1);
+    let (writer, reader) = (stage.writer(HOME), stage.user());
+    let [first, second] = [100, 101].map(|space| {
+        let tags = (0..500_001).map(|index| Tag::local(HOME, space, index));
+        stage.client(reader).read(ReadSpec::new(tags))
+    });
+    let saved = stage.save(writer, ORDERS);
+    stage.wait_for("the record", |it| it.seen(first) == [saved]);
+    assert_eq!(stage.history.borrow()[second].failure, Some(ReadError::TooManyTags));
+}
+
+/// Found by seed 352 of `simulate deletion`.
+#[test]
+fn a_read_fails_rather_than_miss_the_guests_that_a_retired_tags_anchor_has_forgotten() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);
+    let (shared, guest) = (Tag::shared(HOME, 101, 0), stage.writer(ShardId(1)));
+    stage.save(guest, shared);
+    let reaper = stage.user();
+    stage.client(reaper).call(HOME, Command::Retire(vec![90..91, 101..102].into()));
+    stage.wait_for("the anchor to retire it", |it| it.client(reaper).is_settled());
+    stage.run_for(ms(100));
+    let [seen, missed] = [(); 2].map(|()| stage.save(guest, shared));
+
+    let (from, through) = (Start::After(Cursor::after(seen)), Some(missed.stamp));
+    let read = stage.read(ReadSpec { from, through, ..ReadSpec::new([shared]) });
+    stage.run_for(ms(1000));
+    assert_eq!(stage.history.borrow()[read].failure, Some(ReadError::Trimmed(shared)));
+}

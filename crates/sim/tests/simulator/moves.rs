@@ -2,7 +2,7 @@
 
 use tagline_log::{
     Answer, Command, Failure, HolderId, Item, Move, Order, Placement, Position, ReadError,
-    ReadSpec, Refusal, Serial, ShardId, Stamp, Tag, WriterId, WriterSpec,
+    ReadSpec, Refusal, Serial, ShardId, Stamp, Tag, Violation, WriterId, WriterSpec,
 };
 use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
 
@@ -245,4 +245,34 @@ fn a_move_can_be_finished_although_one_of_its_tags_was_retired_after_the_seal() 
 
     assert_eq!(stage.carry(hop(SECOND, THIRD)), Ok(Answer::Done));
     assert_eq!(stage.save(clerk, ORDERS).shard, THIRD);
+}
+
+#[test]
+fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed() {
+    let mut stage = three_shards();
+    let clerk = stage.clerk(1);
+    let tags = |count| Vec::from_iter((0..count).map(|index| Tag::local(HOME, 100, index)));
+    let of = |tags| Move { from: HOME, to: SECOND, writers: vec![CLERK], tags };
+    let refusal = Refusal::Invalid(Violation::TooManyTags);
+    assert_eq!(stage.carry(of(tags(100_000))), Err(refusal.into()));
+
+    for tag in tags(6) {
+        let holds = (0..20_000).map(|holder| (HolderId(holder), tag, Stamp::ZERO));
+        stage.command(HOME, Command::Hold(holds.collect()));
+    }
+    assert_eq!(stage.carry(of(tags(6))), Err(Refusal::TooManyTags.into()));
+    assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
+}
+
+#[test]
+fn a_read_fails_rather_than_miss_the_new_home_of_a_tag_that_the_old_one_has_retired() {
+    let mut stage = three_shards();
+    let clerk = stage.clerk(1);
+    stage.relocate(HOME, SECOND);
+    stage.command(HOME, Command::Retire(vec![90..91, 100..101].into()));
+    stage.save(clerk, ORDERS);
+
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(1000));
+    assert_eq!(stage.history.borrow()[read].failure, Some(ReadError::Trimmed(ORDERS)));
 }

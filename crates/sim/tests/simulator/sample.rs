@@ -48,6 +48,12 @@ fn the_log_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
 }
 
 #[test]
+fn the_log_keeps_every_promise_while_tags_that_are_in_use_are_retired() {
+    let branches = ["ended by a deletion", "reads trimmed", "catching up from a snapshot"];
+    passes_and_reaches(Subject::Deletion, 25, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }

@@ -21,7 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_control::TaskId;
-use tagline_log::{Cursor, ShardId, Slice, Tag};
+use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
 use commit::Cadence;
 use inputs::{Input, Inputs};
@@ -54,6 +54,17 @@ pub(crate) enum Fault {
     Lost(Tag),
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),
+    #[error(transparent)]
+    Read(ReadError),
+}
+
+impl From<ReadError> for Fault {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Trimmed(tag) => Self::Lost(tag),
+            other => Self::Read(other),
+        }
+    }
 }
 
 /// One input record.

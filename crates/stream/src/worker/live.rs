@@ -72,12 +72,11 @@ impl Live {
                 Ok(batch) => batch.into_iter().for_each(|it| task.offer(reading.feed, it.slices)),
                 // One cursor covers many tags, and some may have been trimmed before the job
                 // started. The task skips what it has had, and notices a real gap by its offsets.
-                Err(_) if reading.is_resumed => {
+                Err(ReadError::Trimmed(_)) if reading.is_resumed => {
                     link.close_read(reading.read);
                     *reading = subscribe(link, task, reading.feed, false);
                 }
-                Err(ReadError::Trimmed(tag)) => return Err(Fault::Lost(tag)),
-                Err(ReadError::Forbidden) => unreachable!("a worker is a member"),
+                Err(error) => return Err(error.into()),
             }
         }
         Ok(())

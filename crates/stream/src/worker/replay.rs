@@ -69,7 +69,7 @@ impl Replay {
 
     fn refill(&mut self, link: &mut Link<'_>) -> Result<bool, Fault> {
         if let (true, Some(read)) = (self.queue.is_empty(), self.read)
-            && let Some(batch) = link.session.take(read).map_err(|_| Fault::Lost(self.tag))?
+            && let Some(batch) = link.session.take(read)?
         {
             (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
         }
