@@ -26,14 +26,33 @@ packets saved. Its price is that losing a machine takes a leader and its tasks a
 Before these runs, peers were changed from two one-way connections to one two-way connection, so that TCP's acknowledgements ride on Raft's.
 That was not measured by itself.
 
-## Why 20 ms is still missed
+Raced again on 55 machines at `d9199d5`, in runs of 14 s, p50 was 16.1 and 17.7 ms beside the leader, and 22.4, 23.3 and 30.2 apart.
 
-At the same load on each machine, p50 was 17.2 ms on 12 machines, 18.7 on 25, and 24.6 on 100. The path is no longer; the machines are
-busier (73% at the median), and their round trips were slower then, 4 to 5 ms at the median between drivers under load. The likely reason is
-that with more shards less shares a packet: each charge travels alone to its ledger, and each ledger's worker keeps a connection to every shard.
+## Why 20 ms was missed on 100 machines
 
-Not yet tried: pushing from followers, which can know of a commit half a round trip before a reader of the leader does; fewer shards than
-machines; and relaying the shuffle so that a ledger hears from a few nodes and not from all.
+At the same load on each machine, p50 was 17.2 ms on 12 machines, 18.7 on 25, and 24.6 on 100. We blamed the shuffle: with more shards,
+less shares a packet. We also suspected watermarks, until we saw that they are sent once a minute.
+
+Then we timed the parts, on 56 machines at the full 2,000,000 events/s. These are medians over the machines, in a calm stretch.
+
+| | ms |
+| --- | --- |
+| from a click's stamp to the stamp of the join's marker | 2.7 |
+| from there to the stamp of the ledger's marker | 3.6 |
+| that marker's commit | 1.9 |
+| the rest: the producer's linger of 2 ms, two hops, the consumer's next fetch, and that medians do not add | 7 |
+
+The first three are the same on 10 machines as on 56, so the shuffle was not to blame, at least up to that size. The *same code* that had
+missed gave 17.0 and 17.5 ms. Three things differed, and none is in the product.
+
+- **The judge's machine.** All charges are read there, at 55,000 TCP segments a second. When its host took 2 of its 8 cores away, a ping
+  to it went from 1.7 to 3.5 ms, and p50 from 15 to 19, while the parts above hardly moved. When the host took 4, p50 was 30.
+- **The senders.** There had been four, with round trips of 4 to 5 ms. Now there were eight.
+- **The disk.** The earlier runs had their data on a loop device, which is what lets us cut a machine's power. That costs about 2 ms:
+  19.1 and 20.4.
+
+Since then [thrift](thrift.md) has won a millisecond, and [followers](pushing-from-followers.md) have lost. We expect 100 machines to meet
+the target, but that is a guess until it is run. Not tried: fewer shards than machines, and relaying the shuffle.
 
 ## A wrong figure
 
