@@ -166,9 +166,16 @@ By a third auditor, on release builds, with librdkafka from confluent-kafka 2.16
 | | quota (322) | full and harmed disks, visitors | all | 243,701 | right |
 | | 5 replicas, 100 tasks, attribution 0 (323) | all | all | 353,556 | right |
 | | real time, lateness 0 (324) | harmed disks, kills | moves, upgrades | 704,795 | right |
+| | given by address (331) | all paused for 45 s, all killed | all | 267,132 | right |
+| `03e154c` | 303 and 304 again, after the cure | as before | as before | 356,553 and 291,465 | right |
+| | 301 again | all | | | **finding 7**: it hung |
+| | 3 to 5 nodes (341 to 343) | cuts, flurries | | 288,176 to 298,321 | right |
+| | the same, with producers that hide that they are librdkafka (351 to 353) | cuts, flurries | | 290,845 to 304,781 | none doubled without a timeout; **finding 7** in 352 |
+| | 12 tasks, a standby, lulls (344) | all | all | 327,003 | right |
+| | eight short runs with 12 s of patience (361 to 368) | `cut_one_way` | | | **finding 7** in 364 |
 
 The second build has no cure for finding 5, and its runs happened not to meet it. In no run was an acknowledged record lost, or an output
-wrong for the input that the log held. `test_commands.py` and `test_limits.py` passed on the first build.
+that was read wrong for the input that the log held. In 352 and 364 rows were missing because a client had stuck. `test_commands.py` and `test_limits.py` passed on the first build.
 
 **The excuse for a repeat is narrower.** A further copy must lie in a batch of the same producer with a later epoch. Another record of that
 producer must have timed out while this one was unanswered, once for each further copy. The acknowledgement must name the last copy.
@@ -176,13 +183,17 @@ Three forgeries each break one of the first conditions. To see epochs the checke
 
 ### Findings
 
-5. **An idempotent producer's records were stored twice, though none had timed out.** Open.
+5. **An idempotent producer's records were stored twice, though none had timed out.** Fixed in `03e154c`.
    A node that knows no leader for a shard names itself in metadata, which was the [cure for finding 4](stuck-clients.md). The client sends
    it a batch, and hears `NOT_LEADER`. The next metadata names the true leader again, and the client sends it the *following* batch first.
    That leader has had the same term all along, and stored the last batch that it saw, so the cure for finding 1 did not apply. It answered
    `OUT_OF_ORDER_SEQUENCE_NUMBER`, and librdkafka took a new epoch. Two traces of the client show just this, and `test_gaps.py` plays it out.
    Our first guess was that a short stall of the leader is enough. Three runs of `stutter` did not find it.
 6. **The clients' test of moves could not run.** `9176465` removed a method of the harness that it calls. It is back, and the test passes.
+7. **A client can stay stuck after a one-way cut has healed. Open.** In 352 a reading consumer got nothing more, for 120 s, from any partition
+   of one shard, whose leader had not changed. In 364 a producer got no answer for one partition for 24 s. The cluster was well,
+   and a new consumer read everything. During such cuts a client is told of another leader every few milliseconds, as stand-ins and the true
+   one take turns. Our guess is that this loses a partition inside librdkafka.
 
 ### Tests that were changed by their authors
 
@@ -202,6 +213,8 @@ All changes to tests, the simulator and the testbed since `011589c` were read, w
 | The client that only asks for offsets (`9176465`) | Stricter. It passes as it is, and we saw its first case fail with the cure turned off. See also finding 6. |
 | The owner of an output partition comes from the plan | Yes. It trusts the plan a little more, and the verdict on instances is as before. |
 | The largest publish has a serial (`d9199d5`) | Yes. The old one was wrong, since "unknown" is allowed without a serial. The assertions are the same. The oversized publish gained one too, so none is tried without. |
+| `test_gaps.py` says that it is librdkafka, and allows 100 excuses in place of 5 | **Changed by its own author after the cure, and yet to be checked by another.** It had asked of every client what kafka.md promises only to librdkafka, which alone is sent to stand-ins. It still fails on the build before the cure. |
+| The format number in greetings and folders (`be41f2f`) | Yes: the same attacks with the new preamble, and one more. The refusal of another format has moved to `format.rs`. |
 | A busy shard hardly waits for a follower | New. That it was not changed after failing is its author's word: it has one commit. |
 | Narrow inputs are accepted, and outputs never shrink (`65bc474`) | Yes, for the promise as it now stands. Each case that changed sides is asserted on the other. No fault is involved. |
 | A newer format is 200; the message for two damaged manifests; the testbed's logins; a worst second in `bench recovery` | Yes: no verdict, limit or load moved. |
