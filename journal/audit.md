@@ -168,14 +168,15 @@ By a third auditor, on release builds, with librdkafka from confluent-kafka 2.16
 | | real time, lateness 0 (324) | harmed disks, kills | moves, upgrades | 704,795 | right |
 | | given by address (331) | all paused for 45 s, all killed | all | 267,132 | right |
 | `03e154c` | 303 and 304 again, after the cure | as before | as before | 356,553 and 291,465 | right |
-| | 301 again | all | | | **finding 7**: it hung |
+| | 301 again | all | | 307,291 | **finding 7** |
 | | 3 to 5 nodes (341 to 343) | cuts, flurries | | 288,176 to 298,321 | right |
 | | the same, with producers that hide that they are librdkafka (351 to 353) | cuts, flurries | | 290,845 to 304,781 | none doubled without a timeout; **finding 7** in 352 |
 | | 12 tasks, a standby, lulls (344) | all | all | 327,003 | right |
 | | eight short runs with 12 s of patience (361 to 368) | `cut_one_way` | | | **finding 7** in 364 |
+| | twelve more, with the clients' traces on (370 to 381) | `cut_one_way` | | | right |
 
 The second build has no cure for finding 5, and its runs happened not to meet it. In no run was an acknowledged record lost, or an output
-that was read wrong for the input that the log held. In 352 and 364 rows were missing because a client had stuck. `test_commands.py` and `test_limits.py` passed on the first build.
+that was read wrong for the input that the log held. In 352, 364 and the second 301, rows were missing because a client had stuck. `test_commands.py` and `test_limits.py` passed on the first build.
 
 **The excuse for a repeat is narrower.** A further copy must lie in a batch of the same producer with a later epoch. Another record of that
 producer must have timed out while this one was unanswered, once for each further copy. The acknowledgement must name the last copy.
@@ -191,9 +192,11 @@ Three forgeries each break one of the first conditions. To see epochs the checke
    Our first guess was that a short stall of the leader is enough. Three runs of `stutter` did not find it.
 6. **The clients' test of moves could not run.** `9176465` removed a method of the harness that it calls. It is back, and the test passes.
 7. **A client can stay stuck after a one-way cut has healed. Open.** In 352 a reading consumer got nothing more, for 120 s, from any partition
-   of one shard, whose leader had not changed. In 364 a producer got no answer for one partition for 24 s. The cluster was well,
+   of one shard, whose leader had not changed. In 364 a producer got no answer for one partition for 24 s. In 301 one got none
+   for a shard's partitions for four minutes, though its requests time out after 1.5 s, and they were stored once the nodes restarted. The cluster was well,
    and a new consumer read everything. During such cuts a client is told of another leader every few milliseconds, as stand-ins and the true
-   one take turns. Our guess is that this loses a partition inside librdkafka.
+   one take turns. Our guess is that this loses a partition inside librdkafka. No run with traces on the stuck client has met it.
+   The other verdicts of those runs follow from it. That of integrity in 301 is only that an unanswered record's partition was not known.
 
 ### Tests that were changed by their authors
 
