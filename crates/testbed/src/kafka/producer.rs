@@ -374,18 +374,7 @@ impl Link {
     }
 }
 
-/// The partition that the Java client would choose for `key`: by its 32-bit MurmurHash2.
+/// The partition that the Java client would choose for `key`.
 pub(crate) fn partition_of(key: &[u8], partitions: u32) -> u32 {
-    const M: u32 = 0x5bd1_e995;
-    let (words, tail) = key.as_chunks();
-    let mut hash = words.iter().fold(0x9747_b28c ^ key.len() as u32, |hash, &word| {
-        let k = u32::from_le_bytes(word).wrapping_mul(M);
-        hash.wrapping_mul(M) ^ (k ^ k >> 24).wrapping_mul(M)
-    });
-    if !tail.is_empty() {
-        let word = tail.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte));
-        hash = (hash ^ word).wrapping_mul(M);
-    }
-    hash = (hash ^ hash >> 13).wrapping_mul(M);
-    ((hash ^ hash >> 15) & 0x7fff_ffff) % partitions
+    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
 }
