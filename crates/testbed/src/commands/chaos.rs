@@ -2,13 +2,13 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::{self, available_parallelism};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 
-use super::setup::{Setup, fresh_seed, group};
+use super::setup::{Setup, cores, fresh_seed, group};
 use crate::chaos::{Schedule, Stage, Step};
 use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess};
@@ -82,9 +82,8 @@ impl Chaos {
         } else if self.planned {
             schedule = Schedule::planned(seed, duration, &layout);
         }
-        let cores = available_parallelism().map_or(2, |cores| cores.get() as u64);
         let load = Load {
-            rate: self.rate.unwrap_or((2_500 * cores).min(20_000)),
+            rate: self.rate.unwrap_or((2_500 * cores()).min(20_000)),
             duration,
             seed,
             attribution: Duration::from_secs(15),

@@ -3,13 +3,12 @@
 
 use std::fmt::Write;
 use std::path::Path;
-use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 
-use super::setup::{Setup, fresh_seed, progress, watch};
+use super::setup::{Setup, cores, fresh_seed, progress, watch};
 use crate::cluster::{Cli, LocalCluster, Role, Status};
 use crate::load::{Load, Mess};
 use crate::trial::{Plan, Trial, thousands};
@@ -34,9 +33,8 @@ type Crash = fn(&Status) -> Result<String>;
 impl Demo {
     /// Runs the demo, on the terminal if there is one and otherwise as a line for each second.
     pub fn run(self, tagline: &Path) -> Result<bool> {
-        let cores = available_parallelism().map_or(2, |cores| cores.get() as u64);
         let load = Load {
-            rate: self.rate.unwrap_or((5_000 * cores).min(100_000)),
+            rate: self.rate.unwrap_or((5_000 * cores()).min(100_000)),
             duration: Duration::from_secs(self.seconds),
             seed: fresh_seed(),
             attribution: Duration::from_secs(10),

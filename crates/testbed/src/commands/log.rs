@@ -8,6 +8,7 @@ use humantime::parse_duration;
 use serde_json::json;
 use tagline_log::Order;
 
+use super::setup::cores;
 use crate::cluster::{Layout, LocalCluster, Process, Role};
 use crate::raw::{Outcome, Target, Traffic};
 use crate::trial::thousands;
@@ -88,7 +89,7 @@ struct Common {
 }
 
 impl Common {
-    fn target(&self, executable: &Path) -> Result<(Target, Option<LocalCluster>)> {
+    fn target(&self, tagline: &Path) -> Result<(Target, Option<LocalCluster>)> {
         if let Some(address) = &self.cluster {
             return Ok((Target::connect(address)?, None));
         }
@@ -98,13 +99,12 @@ impl Common {
             workers: 0,
             ..Layout::default()
         };
-        let cluster = LocalCluster::start(executable, &layout)?;
+        let cluster = LocalCluster::start(tagline, &layout)?;
         Ok((Target::connect(cluster.address())?, Some(cluster)))
     }
 
     fn threads(&self) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or(cores.div_ceil(8), usize::from)
+        self.threads.map_or(cores().div_ceil(8) as usize, usize::from)
     }
 
     fn say(&self, what: &str, outcome: &Outcome) {
@@ -124,8 +124,8 @@ impl Common {
 
 impl BenchLog {
     /// Runs the benchmark. True if every slice was read once, intact and in order.
-    pub fn run(self, executable: &Path) -> Result<bool> {
-        let (target, cluster) = self.common.target(executable)?;
+    pub fn run(self, tagline: &Path) -> Result<bool> {
+        let (target, cluster) = self.common.target(tagline)?;
         let threads = self.common.threads();
         let heavy = Traffic {
             writers: 6 * threads,
@@ -182,8 +182,8 @@ impl BenchLog {
 
 impl BenchMarkers {
     /// Runs the benchmark. True if every slice was read once, intact and in order.
-    pub fn run(self, executable: &Path) -> Result<bool> {
-        let (target, cluster) = self.common.target(executable)?;
+    pub fn run(self, tagline: &Path) -> Result<bool> {
+        let (target, cluster) = self.common.target(tagline)?;
         let status = cluster.as_ref().map(|cluster| cluster.cli().status()).transpose()?;
         let nodes: Vec<_> =
             status.iter().flat_map(|it| it.nodes_of(Role::Log)).map(|it| it.process()).collect();

@@ -144,6 +144,11 @@ pub(super) fn progress(trial: &Trial) -> String {
     format!("{rate} events/s, p50 {p50:.1} ms, p99 {p99:.1} ms, {wrong} wrong")
 }
 
+/// How many cores this process may use, for defaults that suit the machine.
+pub(super) fn cores() -> u64 {
+    std::thread::available_parallelism().map_or(2, |cores| cores.get() as u64)
+}
+
 /// A fresh seed, small enough for any JSON reader to hold exactly.
 pub(super) fn fresh_seed() -> u64 {
     rand::random::<u64>() >> 16

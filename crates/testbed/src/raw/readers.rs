@@ -14,7 +14,7 @@ const TRIM_EVERY: Duration = Duration::from_secs(1);
 /// Long enough for the subscriptions to be in place before the first record is due.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 
-struct Follower {
+struct Reader {
     tag: Tag,
     /// The number that each writer's next slice must have.
     expected: Vec<u32>,
@@ -30,10 +30,10 @@ pub(super) async fn run(run: &Run<'_>, nth: usize) {
             (vec![0; run.traffic.writers], Position::default(), Cursor::default());
         (
             session.read(ReadSpec { order, ..ReadSpec::new([tag]) }),
-            Follower { tag, expected, last, cursor },
+            Reader { tag, expected, last, cursor },
         )
     };
-    let mut followers: FxHashMap<_, _> =
+    let mut readers: FxHashMap<_, _> =
         run.tags.iter().skip(nth).step_by(run.traffic.threads).map(follow).collect();
     let connected = Instant::now();
     while connected.elapsed() < SETTLING_TIME {
@@ -46,11 +46,11 @@ pub(super) async fn run(run: &Run<'_>, nth: usize) {
         let (now, mut read, mut wrong) = (started.elapsed(), 0, 0);
         while let Some(event) = session.poll_event() {
             let Event::Readable(key) = event else { continue };
-            let follower = followers.get_mut(&key).expect("every read has a follower");
+            let reader = readers.get_mut(&key).expect("every read has a reader");
             let taken = session.take(key).inspect_err(|_| wrong += 1);
             for slice in taken.into_iter().flatten().flat_map(|batch| batch.slices) {
                 read += 1;
-                match follower.check(&slice, order) {
+                match reader.check(&slice, order) {
                     Some(due) => latencies.record(due, now),
                     None => wrong += 1,
                 }
@@ -60,13 +60,13 @@ pub(super) async fn run(run: &Run<'_>, nth: usize) {
         run.wrong.fetch_add(wrong, Relaxed);
         if run.traffic.trim && now >= next_trim {
             next_trim = now + TRIM_EVERY;
-            trim(run, &mut session, followers.values());
+            trim(run, &mut session, readers.values());
         }
     }
     run.latencies.lock().add(&latencies);
 }
 
-impl Follower {
+impl Reader {
     /// When the slice was due, if it is the one that should come next from its writer.
     fn check(&mut self, slice: &Slice, order: Order) -> Option<Duration> {
         let label = Label::read(&slice.data)?;
@@ -79,9 +79,9 @@ impl Follower {
     }
 }
 
-fn trim<'a>(run: &Run, session: &mut Session, followers: impl Iterator<Item = &'a Follower>) {
+fn trim<'a>(run: &Run, session: &mut Session, readers: impl Iterator<Item = &'a Reader>) {
     let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-    for Follower { tag, cursor, .. } in followers {
+    for Reader { tag, cursor, .. } in readers {
         for &shard in run.target.shards.iter().filter(|&&it| tag.is_shared() || it == tag.anchor())
         {
             by_shard.entry(shard).or_default().push((*tag, cursor.on(shard)));
