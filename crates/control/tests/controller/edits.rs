@@ -1,3 +1,5 @@
+//! Edits of the catalog: each is made once, or refused for a reason, whoever is the controller.
+
 use tagline_control::protocol::decode;
 use tagline_control::{Catalog, Edit, Plan, Rejection, Retention};
 

@@ -1,3 +1,5 @@
+//! Where the controller keeps replicas as log nodes join, die, return and are drained.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_control::{Catalog, Edit, Node};

@@ -1,3 +1,5 @@
+//! Where the controller puts tasks as workers join, stall and die, and when it leaves them alone.
+
 use std::collections::BTreeSet;
 
 use tagline_control::{Code, Edit, Plan, Release, Settings};

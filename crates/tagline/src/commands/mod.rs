@@ -3,7 +3,6 @@
 mod arguments;
 mod certs;
 mod drain;
-mod explain;
 mod job;
 mod log;
 mod node;

@@ -1,3 +1,5 @@
+//! `tagline job`, and what the commands offer to scripts and shells.
+
 use tagline_control::Phase;
 use tagline_control::status::Status;
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process};

@@ -1,3 +1,5 @@
+//! Log nodes as processes: joining, being replaced, and what `status` says when they are stuck.
+
 use std::process::Command;
 
 use futures::{StreamExt, stream};

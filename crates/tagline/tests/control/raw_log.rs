@@ -1,3 +1,5 @@
+//! `tagline log`: appending to, reading and trimming tags that have names.
+
 use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 

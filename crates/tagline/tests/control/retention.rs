@@ -1,3 +1,5 @@
+//! What a running cluster trims, and what it must keep.
+
 use tagline_control::{Admin, Edit, Retention, TaskId};
 use tagline_log::{Command, Item, NodeId, Seek, Stamp, Tag};
 

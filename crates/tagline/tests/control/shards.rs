@@ -1,3 +1,5 @@
+//! Adding shards to a running cluster, and moving partitions between them.
+
 use serde_json::{Value, json};
 use tagline_control::{Edit, Movable, Retention};
 use tagline_log::{Command, Item, Move, ShardId};

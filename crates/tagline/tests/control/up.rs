@@ -1,3 +1,5 @@
+//! `tagline up`: it tends its processes, leaves none behind, and resumes from its folder.
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};

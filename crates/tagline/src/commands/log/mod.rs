@@ -1,5 +1,7 @@
 //! `tagline log`: the raw tagged log, with tags that have names.
 
+mod explain;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
@@ -12,7 +14,6 @@ use tagline_log::{
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 
-use super::explain;
 use crate::output::{self, line};
 
 /// How many appends may be waiting for their position.
