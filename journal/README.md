@@ -1,0 +1,59 @@
+# Journal
+
+A file for each design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong. Figures are those
+of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
+
+**The log**
+
+- [ordering.md](ordering.md): one order over many shards, without a sequencer
+- [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
+- [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
+- [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
+- [catching-up.md](catching-up.md): a replica that is far behind copies by tag
+- [timeouts.md](timeouts.md): short, and still right on a slow cluster
+- [moving.md](moving.md): partitions and tasks change shards, and keep their names
+- [limits.md](limits.md): what had no limit, or no way out
+
+**Jobs**
+
+- [job-api.md](job-api.md): owned events, and one graph a task
+- [markers.md](markers.md): what goes in a marker, and when
+- [state.md](state.md): why there is no snapshot
+- [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
+- [job-versions.md](job-versions.md): whether new code may inherit old state
+- [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
+- [asking-about-the-past.md](asking-about-the-past.md): state as of a position, and the marker behind an output
+
+**The Kafka door**
+
+- [record-batches.md](record-batches.md): reading and checking batches ourselves
+- [fetch.md](fetch.md): serving polls from a log that pushes
+- [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
+- [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"
+
+**Running a cluster**
+
+- [catalog.md](catalog.md): the catalog, and who gets a copy
+- [liveness.md](liveness.md): noticing that a worker is gone
+- [planned-moves.md](planned-moves.md): draining, restarting and upgrading without a crash's pause
+- [security.md](security.md): keeping others out of four protocols on one port
+- [watching.md](watching.md): metrics and a console that cost nothing until asked
+
+**Speed**
+
+- [bottlenecks.md](bottlenecks.md): following the bottleneck on one machine
+- [marking-on-output.md](marking-on-output.md): committing at once, against a timer
+- [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
+- [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
+- [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
+- [thrift.md](thrift.md): entries go at once to one follower only
+- [stampede.md](stampede.md): what a takeover does to the tasks around it
+- [overload.md](overload.md): overload should be plain lag
+- [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
+
+**Knowing that it is right**
+
+- [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
+- [chaos.md](chaos.md): faults for real processes, without root
+- [oracle.md](oracle.md): checking every answer at two million events a second
+- [audit.md](audit.md): every promise, checked from outside
