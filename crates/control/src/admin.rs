@@ -33,7 +33,7 @@ pub enum AdminError {
 
 /// A job whose tasks were not all running in time. It stays started.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("job {job} is started, but only {running} of its tasks run so far: {reason}")]
+#[error("job {job} is started, with {running} of its tasks running so far: {reason}")]
 pub struct NotRunning {
     /// The job.
     pub job: String,

@@ -9,7 +9,7 @@ use tracing_subscriber::EnvFilter;
 pub struct LogArgs {
     /// How logs are written to standard error: for people, or as an object on each line
     #[arg(long, global = true, env = "TAGLINE_LOG_FORMAT", default_value = "text")]
-    #[arg(value_name = "FORMAT", value_parser = ["text", "json"], hide_short_help = true)]
+    #[arg(value_name = "FORMAT", value_parser = ["text", "json"], display_order = 100)]
     log_format: String,
 }
 

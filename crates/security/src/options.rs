@@ -14,6 +14,8 @@ use crate::sasl::plain;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A password is never an argument, which anyone on the machine could read.
 const PASSWORD_VARIABLE: &str = "TAGLINE_PASSWORD";
+/// Keeps these options apart from a command's own, in its help.
+const HEADING: &str = "Cluster options";
 
 /// How a command finds its cluster, and proves who it is there.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,14 +26,15 @@ pub struct ClusterArg {
         global = true,
         env = "TAGLINE_CLUSTER",
         default_value = "127.0.0.1:9092",
-        value_name = "HOST:PORT"
+        value_name = "HOST:PORT",
+        help_heading = HEADING
     )]
     pub cluster: String,
     /// For a secured cluster: a member's folder of certificates or, with --user, any that has ca.pem
-    #[arg(long, global = true, env = "TAGLINE_TLS", value_name = "DIR")]
+    #[arg(long, global = true, env = "TAGLINE_TLS", value_name = "DIR", help_heading = HEADING)]
     tls: Option<PathBuf>,
     /// Log in as this user, with the password in TAGLINE_PASSWORD or else typed in
-    #[arg(long, global = true, env = "TAGLINE_USER", value_name = "NAME")]
+    #[arg(long, global = true, env = "TAGLINE_USER", value_name = "NAME", help_heading = HEADING)]
     user: Option<String>,
 }
 

@@ -110,9 +110,9 @@ impl Catalog {
     fn check_resumable(&self, job: &Job, plan: &Plan) -> Result<(), String> {
         if job.plan.release != plan.release {
             let Release { code, params, .. } = &job.plan.release;
-            return Err(format!(
-                "it exists as {code} with the parameters {params:?}, which `job upgrade` changes"
-            ));
+            let params: Vec<_> = params.iter().map(|(name, it)| format!("{name}={it}")).collect();
+            let params = if params.is_empty() { "no parameters".into() } else { params.join(" ") };
+            return Err(format!("it exists as {code} with {params}, which `upgrade` changes"));
         }
         if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
             return Err(format!("it exists in another shape, of {} tasks", job.plan.tasks.len()));

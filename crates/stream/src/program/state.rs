@@ -36,7 +36,7 @@ impl StateArgs {
         let find = |version| Definition::find(definitions, &code.kind, version);
         let definition = find(Some(code.version)).or_else(|| find(None));
         let definition = definition.with_context(|| {
-            format!("only the program that has the code of {} can read its state", code.kind)
+            format!("this program lacks {code}; run `PROGRAM state {name}` with one that has it")
         })?;
         let query = StateQuery { key, stage, at };
         let view = inspect::state(admin.client(), &definition, job, &query).await?;

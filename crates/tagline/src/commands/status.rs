@@ -28,7 +28,10 @@ fn print(status: &Status) -> std::io::Result<()> {
             status.tasks.iter().filter(|task| task.worker.is_some_and(|it| it.0 == node.id));
         let (role, load) = match node.role {
             Role::Log => ("log", ByteSize(node.disk_bytes).to_string()),
-            Role::Worker => ("worker", format!("{} tasks", tasks.count())),
+            Role::Worker => match tasks.count() {
+                1 => ("worker", "1 task".into()),
+                count => ("worker", format!("{count} tasks")),
+            },
         };
         let state = match (node.up, node.draining) {
             (true, false) => "up",
