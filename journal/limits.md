@@ -41,6 +41,9 @@ own so that the seeds of `log` stay what they were. One seed in the first 1,500 
 guests along with the tag, and the reader's cursor was above the retirement, so nothing looked trimmed. An old home forgets where a tag went in the same
 way. Remembering would undo the point of retiring, so a subscription that names a retired tag now fails as trimmed, wherever it starts.
 
+That passed 6,000 seeds, and was only half of it. Two of the next 5,000 failed (200992 and 202928). An anchor lets a guest join a retired tag without
+noting it, so a reader that had subscribed *before* the retirement was never told. Retiring now ends those subscriptions too.
+
 ## The rest
 
 - **A call over the limits** made the node hang up, and the session sent it again for ever. The session now runs the same check first, and refuses.

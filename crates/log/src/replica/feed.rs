@@ -14,7 +14,7 @@ use crate::node::{Asker, Context};
 use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, Response, Subscription};
 use crate::shard::ShardState;
 use crate::store::{Page, ReadFailure, Ticket};
-use crate::{Mark, Moved, NodeId, ShardId, Slice, Stamp, Tag};
+use crate::{Mark, Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;
@@ -124,6 +124,15 @@ impl Feed {
         let affected = self.subscribers.iter().filter(|(_, it)| is_affected(it.leader_only));
         for asker in affected.map(|(&asker, _)| asker).collect::<Vec<_>>() {
             self.end(asker, End::Moved(leader), cx);
+        }
+    }
+
+    /// Ends the subscriptions to retired tags. They would not be told of a guest that came late.
+    pub fn retire(&mut self, spaces: &Spaces, cx: &mut Context) {
+        let retired = self.listeners.iter().filter(|&(&tag, _)| spaces.has(tag));
+        let askers = retired.flat_map(|(&tag, askers)| askers.keys().map(move |&it| (it, tag)));
+        for (asker, tag) in BTreeMap::from_iter(askers) {
+            self.end(asker, End::Trimmed(tag), cx);
         }
     }
 

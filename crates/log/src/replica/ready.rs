@@ -108,7 +108,10 @@ impl Replica {
                 cx.store.index(*shard, entry.index, within, tag, mark);
             }
             Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
-            Effect::Retired(spaces) => cx.store.retire(*shard, &spaces),
+            Effect::Retired(spaces) => {
+                feed.retire(&spaces, cx);
+                cx.store.retire(*shard, &spaces);
+            }
             Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
             Effect::Moved(moved) => feed.forward(moved),
         });

@@ -214,3 +214,18 @@ fn a_read_fails_rather_than_miss_the_guests_that_a_retired_tags_anchor_has_forgo
     stage.run_for(ms(1000));
     assert_eq!(stage.history.borrow()[read].failure, Some(ReadError::Trimmed(shared)));
 }
+
+/// Found by seeds 200992 and 202928 of `simulate deletion`.
+#[test]
+fn a_read_that_is_up_to_date_fails_rather_than_miss_a_guest_that_joins_a_retired_tag() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);
+    let (shared, guest) = (Tag::shared(HOME, 101, 0), stage.writer(ShardId(1)));
+    let (read, reaper) = (stage.read(ReadSpec::new([shared])), stage.user());
+    stage.run_for(ms(100));
+    stage.client(reaper).call(HOME, Command::Retire(vec![90..91, 101..102].into()));
+    stage.wait_for("the anchor to retire it", |it| it.client(reaper).is_settled());
+
+    stage.save(guest, shared);
+    stage.run_for(ms(1000));
+    assert_eq!(stage.history.borrow()[read].failure, Some(ReadError::Trimmed(shared)));
+}
