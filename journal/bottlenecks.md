@@ -50,10 +50,33 @@ that had now been touched, had a worst second of 43 ms. We did not find which th
 
 It can be had at will. With the memory of earlier runs kept occupied, four runs of 14 s all had a worst second of 136 to 143 ms. We
 guessed that a worker's first touch of a huge page was the stall, but two of those runs had `MIMALLOC_ALLOW_THP=0`, and were no better.
-Fresh memory may not be the only cause: one later run on a used machine had 203 ms. The next thing to try is to drop cold files from
-the page cache, so that the log keeps using the same memory.
+Fresh memory may not be the only cause: one later run on a used machine had 203 ms.
+
+**Where it passes.** In a run on a fresh machine, every slow second was one in which the segments grew, so one in which a blank was
+being warmed. Tables went on growing into fresh memory without harm. Polling each thread's wait for a core showed the block layer's own
+thread (`kworker/31:1H`) queued for 51 and 61 ms, and the writers waiting 60 to 79 ms in `fdatasync`. This disk reads ahead by 8 MiB, and
+we take it that zeroing so much fresh memory in one call kept that thread from its core. `c147524` turns reading ahead off for a blank.
+
+Four ways were run for 16 s each, twice, with the memory of earlier runs kept occupied. The host was very slow, and more so as they went
+on, so only the first three runs say anything. After the first two seconds, the worst p99 was 152 ms as it was, 191 with no blank (the writer
+itself then ran for 70 to 110 ms in a write), and 82 without reading ahead. The other five runs, one of them without reading ahead, had 1.1 to 1.9 s.
+So memory that is slow enough still shows. We did not drop tables from the page cache: they were not the cause, and a takeover reads them.
+
+## Cores and memory
+
+| change | evidence |
+| --- | --- |
+| A quick reader for flat JSON, with the full parser behind it | Decoding fell from about 1.05 cores to 0.5, in profiles. |
+| An index of cache lines without tombstones, instead of `hashbrown` | Made for memory. We hoped for fewer misses too, and got none to speak of: counting an event took 0.45 cores before and 0.43 after. |
+| Packed entries | The workers' peak fell from 3,255 to 2,668 MB, with the new index. Packing costs 0.1 cores. |
+| A window's counters in 64 bytes instead of 88 | 337 to 305 MiB, in one worker with an eighth of the load. Without huge pages that is 259; we keep them. |
+| Retention remembers where partitions ended | Its searches took about 0.2 cores. |
+| A third proposal waits while many bytes are in flight | 8.07 to 7.88 cores in one run of 11 s each, which is within the noise. The marker storm had p50 2.85 and 2.91. |
+
+Much of the rest is waking threads. In one run of 11 s each, against 7.88 cores at p50 12.7: one thread in each Kafka door took 7.53 at 11.1,
+which deserves a longer race; and resting until 300 µs had passed in each round of a node, and 600 µs of a worker, took 6.99 at 17.2, too dear.
 
 ## The disk
 
 With the default attribution of ten minutes, the three replicas grew by 4 GiB every 30 s, which is about 85 bytes for each impression
-on each replica, and filled the machine's 79 GiB at nine minutes. Logging the join's state as references into its input was not built.
+on each replica, and filled the machine's 79 GiB at nine minutes. [Smaller copies](copies-or-references.md) made it 64.

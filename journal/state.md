@@ -14,14 +14,15 @@ and every byte of changelog is written three times to a disk that is the bottlen
    about 35 bytes (an estimate), more than half of what the bid itself takes on disk.
 3. **The changelog is the snapshot, with two stores.** Each entry remembers where it was last logged whole. When too much has been
    logged since, it rides again in a marker, and the changelog is trimmed behind the oldest. A `Table` logs a key once and then only its
-   slot number. An `Expiring` keeps entries in 64 KiB chunks in the very bytes that were logged, and logs nothing when they go.
+   slot number. An `Expiring` keeps entries in 64 KiB chunks, much as they were logged, and logs nothing when they go.
 
 We built only the third. Renewal is paid for by the markers that cause it, so there is no moment at which a snapshot runs. Both stores
-share an index of 32-bit handles that splits one small table at a time, so growing moves at most 3,584 handles.
+share an index of 32-bit handles that splits one small table at a time, so growing moves at most 2,560 handles.
 
 ## What it gives
 
-All of these were taken while the machine was busy with other work (load average 60 to 135 on 32 cores), one run each.
+All of these were taken while the machine was busy with other work (load average 60 to 135 on 32 cores), one run each, and before entries were
+[packed](copies-or-references.md).
 
 | | |
 | --- | --- |
@@ -48,5 +49,7 @@ All of these were taken while the machine was busy with other work (load average
   of it has expired, and the survivors are written again.
 - A counter that is never touched again would keep ten minutes of changelog waiting for the rule that is meant for large state. Small
   stores are renewed early, at a cost of an eighth more at most.
+- A replay cuts chunks at other entries than the task did, and could leave survivors that nobody wrote again: 4.5 MB of changelog for
+  1 MB of state, in a test that had passed by luck. A takeover now reviews those chunks at once.
 - A standby cannot rewrite survivors, because it writes nothing. It keeps their chunk until it sees the task do so.
 - A standby a few milliseconds behind would be trimmed past whenever state is tiny. Trims are sent a second after they became safe.
