@@ -59,7 +59,7 @@ we take it that zeroing so much fresh memory in one call kept that thread from i
 
 Four ways were run for 16 s each, twice, with the memory of earlier runs kept occupied. The host was very slow, and more so as they went
 on, so only the first three runs say anything. After the first two seconds, the worst p99 was 152 ms as it was, 191 with no blank (the writer
-itself then ran for 70 to 110 ms in a write), and 82 without reading ahead. The other five runs, one of them without reading ahead, had 1.1 to 1.9 s.
+itself then ran for 70 to 110 ms in a write), and 82 without reading ahead. The other five runs, one of them without reading ahead, had 0.5 to 1.9 s.
 So memory that is slow enough still shows. We did not drop tables from the page cache: they were not the cause, and a takeover reads them.
 
 ## Cores and memory
