@@ -75,7 +75,9 @@ impl StartArgs {
         let bar = ProgressBar::new(tasks as u64);
         admin.await_job(&name, *wait, |running| bar.set_position(running as u64)).await?;
         bar.finish_and_clear();
-        Ok(format!("started {name}: {tasks} tasks are running, on {partitions} partitions"))
+        let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
+        let plural = if partitions == "1" { "" } else { "s" };
+        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}"))
     }
 }
 
