@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
@@ -17,11 +17,23 @@ fn kill_all(cluster: &Cluster) {
 }
 
 /// Freezes the leader until another has taken over, and gives that one's index.
+///
+/// A node that has only just restarted may not vote until it has heard from the frozen one. If the
+/// cluster says that this is why nobody takes over, the leader is let answer and is frozen again.
 fn depose(cluster: &Cluster, leader: usize) -> usize {
-    freeze(cluster.processes()[leader]);
-    persist(|| match cluster.leader_according_to((leader + 1) % 3)? {
-        same if same == leader => Err(LeaderNotAvailable),
-        other => Ok(other),
+    let (process, witness) = (cluster.processes()[leader], (leader + 1) % 3);
+    freeze(process);
+    let overdue = Instant::now() + Duration::from_secs(3);
+    persist(|| {
+        if Instant::now() > overdue && cluster.has_restart_waiting(witness) {
+            process.resume().unwrap();
+            until(|| Ok(cluster.is_in_sync()));
+            freeze(process);
+        }
+        match cluster.leader_according_to(witness)? {
+            same if same == leader => Err(LeaderNotAvailable),
+            other => Ok(other),
+        }
     })
 }
 

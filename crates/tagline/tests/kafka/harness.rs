@@ -77,6 +77,17 @@ impl Cluster {
         status.nodes_of(Role::Log).map(|node| node.process()).collect()
     }
 
+    /// Whether every replica counts towards a majority.
+    pub fn is_in_sync(&self) -> bool {
+        self.cli().status().is_ok_and(|it| it.shards.iter().all(|shard| shard.in_sync.len() == 3))
+    }
+
+    /// Whether a restarted node waits for a silent peer, as the node with index `asked` tells it.
+    pub fn has_restart_waiting(&self, asked: usize) -> bool {
+        let status = Cli::new(self.cli().executable(), &self.addresses[asked]).status();
+        status.is_ok_and(|it| it.warnings.iter().any(|text| text.contains("cannot vote until")))
+    }
+
     /// The leader's index among the addresses, as the node with index `asked` tells it.
     pub fn leader_according_to(&self, asked: usize) -> Outcome<usize> {
         let mut wire = Wire::connect(&self.addresses[asked]).map_err(lost)?;
