@@ -3,10 +3,14 @@
 //! Most clients are told only of live nodes and proven leaders. But librdkafka, when it asks for
 //! offsets, takes a leader that is missing from its last answers as final, and does not ask again
 //! for a quarter of an hour. So it is told of every node that holds a shard, and where there is no
-//! leader this node stands in. Any node can give offsets, and for all else it is sent on as usual.
+//! leader this node stands in, since any node can give offsets.
+//!
+//! A client that shows signs of writing or reading gets no stand-in. It asks again by itself, and
+//! leaders that come and go can lead it [astray](super::strays).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::metadata_response::{
@@ -61,25 +65,38 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
         return Err(Hangup::CutOff);
     }
-    let stand_in = caller.is_librdkafka.load(Ordering::Relaxed).then_some(&door.host.node);
+    let is_librdkafka = caller.is_librdkafka.load(Ordering::Relaxed);
+    // By default librdkafka's producers allow topics to be created, and its consumers do not.
+    let is_at_work =
+        request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
+    let stand_in = (is_librdkafka && !is_at_work).then_some(&door.host.node);
     let holds_a_shard = |id| catalog.shards.values().any(|it| it.holders().any(|it| it == id));
     let brokers = catalog.nodes.iter().filter(|&(&id, _)| {
-        is_outnumbered || alive.contains(&id) || stand_in.is_some() && holds_a_shard(id)
+        is_outnumbered || alive.contains(&id) || is_librdkafka && holds_a_shard(id)
     });
 
-    let home = |&it| (it, home(&catalog, it, leaders.get(&it).or(stand_in), &alive));
-    let homes: BTreeMap<_, _> = shards.iter().map(home).collect();
+    let led_home = |&it| (it, home(&catalog, it, leaders.get(&it).or(stand_in), &alive));
+    let homes: BTreeMap<_, _> = shards.iter().map(led_home).collect();
+    let mut strays = caller.strays.lock();
+    strays.forget_the_gone(Instant::now());
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         // Out of touch with the control shard, this node cannot know that there is no such topic.
         let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
         let stream = stream.map_err(|error| if is_in_touch { error } else { LeaderNotAvailable });
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
-        let partitions = partitions
-            .map(|(tag, index)| homes[&catalog.home(tag)].clone().with_partition_index(index));
+        let partitions = partitions.map(|(tag, index)| {
+            let shard = catalog.home(tag);
+            let told = if strays.take(&name, index) {
+                home(&catalog, shard, None, &alive)
+            } else {
+                homes[&shard].clone()
+            };
+            told.with_partition_index(index)
+        });
         MetadataResponseTopic::default()
-            .with_name(Some(name))
-            .with_error_code(code_of(&stream))
             .with_partitions(partitions.collect())
+            .with_error_code(code_of(&stream))
+            .with_name(Some(name))
     });
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(catalog.cluster.to_string().into()))

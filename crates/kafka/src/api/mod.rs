@@ -26,6 +26,7 @@ mod produce;
 mod rights;
 mod sasl;
 mod setbacks;
+mod strays;
 mod sync_group;
 mod topics;
 
@@ -65,6 +66,9 @@ pub struct Caller<'a> {
     login: Option<Login>,
     /// Whether it has said that it is built on librdkafka, to which [`metadata`] tells a little more.
     is_librdkafka: AtomicBool,
+    /// Whether it has produced or fetched.
+    moves_records: AtomicBool,
+    strays: Mutex<strays::Strays>,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
@@ -76,9 +80,20 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, is_librdkafka: bool) -> Self {
-        let (news, fetch_session, widths, setbacks) = Default::default();
+        let (moves_records, strays, news, fetch_session, widths, setbacks) = Default::default();
         let is_librdkafka = is_librdkafka.into();
-        Self { door, address, login, is_librdkafka, news, fetch_session, widths, setbacks }
+        Self {
+            door,
+            address,
+            login,
+            is_librdkafka,
+            moves_records,
+            strays,
+            news,
+            fetch_session,
+            widths,
+            setbacks,
+        }
     }
 }
 

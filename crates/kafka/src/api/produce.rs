@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::*;
@@ -57,6 +57,7 @@ pub async fn start(
     request: ProduceRequest,
 ) -> impl Future<Output = Result<Option<ProduceResponse>, Hangup>> + use<> {
     let (door, mut response) = (caller.door, ProduceResponse::default());
+    caller.moves_records.store(true, Ordering::Relaxed);
     let parcels = pack(caller, &request, &mut response).await;
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let client = door.host.client.with_patience(patience);
@@ -131,7 +132,12 @@ async fn pack(
                     parcel.places.push((topic_index, answers.len()));
                     parcel.bytes += bytes;
                 }
-                Err(complaint) => report(&mut answer, Err(complaint)),
+                Err(complaint) => {
+                    if complaint.0 == NotLeaderOrFollower {
+                        caller.strays.lock().refuse(&topic.name, partition.index, Instant::now());
+                    }
+                    report(&mut answer, Err(complaint));
+                }
             }
             answers.push(answer);
             if work_bytes >= TURN_BYTES {

@@ -8,4 +8,5 @@ mod fuzz;
 mod harness;
 mod outputs;
 mod produce;
+mod strays;
 mod wire;

@@ -6,7 +6,8 @@ mod gather;
 mod session;
 mod wait;
 
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -39,6 +40,7 @@ struct Want {
 }
 
 pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
+    call.caller.moves_records.store(true, Ordering::Relaxed);
     let earlier = call.caller.fetch_session.lock().take();
     let mut session = match Session::of(call.caller, earlier, &request) {
         Ok(session) => session,
@@ -51,6 +53,9 @@ pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
     for want in &mut session.wants {
+        if want.tag == Err(ResponseError::NotLeaderOrFollower) {
+            call.caller.strays.lock().refuse(&want.topic, want.partition, Instant::now());
+        }
         let Some(news) = want.take_news() else { continue };
         match topics.last_mut() {
             Some(last) if last.topic == want.topic => last.partitions.push(news),

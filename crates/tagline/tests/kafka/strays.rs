@@ -1,0 +1,66 @@
+//! What keeps librdkafka from settling on a node that does not lead.
+
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::NotLeaderOrFollower;
+use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest};
+
+use crate::harness::{Cluster, freeze, until};
+use crate::wire::*;
+
+const NOBODY: i32 = -1;
+
+fn as_librdkafka(mut wire: Wire) -> Wire {
+    let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+    wire.call(&hello.with_client_software_version("2.0.0".into())).unwrap();
+    wire
+}
+
+/// Each partition's leader. Producers allow topics to be created, and consumers do not.
+fn leaders(wire: &mut Wire, is_producer: bool) -> Outcome<Vec<i32>> {
+    let request = MetadataRequest::default().with_allow_auto_topic_creation(is_producer);
+    let answer = wire.call(&request.with_topics(None)).map_err(lost)?;
+    let partitions = answer.topics.iter().flat_map(|topic| &topic.partitions);
+    Ok(partitions.map(|it| *it.leader_id).collect())
+}
+
+#[test]
+fn a_client_that_keeps_coming_to_a_follower_hears_once_that_its_partition_has_no_leader() {
+    let cluster = Cluster::start(&["--partitions", "2"]);
+    let follower = (cluster.leader_index() + 1) % 3;
+    for is_producer in [true, false] {
+        let mut wire = as_librdkafka(cluster.connect(follower));
+        until(|| {
+            let outcome = match is_producer {
+                true => wire.produce(batch(&["astray"], None)).map(drop),
+                false => wire.fetch(0).map(drop),
+            };
+            assert_eq!(outcome, Err(NotLeaderOrFollower));
+            Ok(matches!(leaders(&mut wire, is_producer)?[..], [NOBODY, 0..=i32::MAX]))
+        });
+        let next = leaders(&mut wire, is_producer).unwrap();
+        assert_eq!(next[0], next[1]);
+    }
+}
+
+#[test]
+fn no_node_stands_in_for_a_leader_to_a_client_that_writes_or_reads() {
+    let cluster = Cluster::start(&[]);
+    let (processes, follower) = (cluster.processes(), (cluster.leader_index() + 1) % 3);
+    let [producer, mut consumer] = [(); 2].map(|()| as_librdkafka(cluster.connect(follower)));
+    assert_eq!(consumer.fetch(0), Err(NotLeaderOrFollower));
+    let others = processes.into_iter().enumerate().filter(|(index, _)| *index != follower);
+    others.for_each(|(_, process)| freeze(process));
+    sleep(Duration::from_millis(100));
+
+    // Both ask at once, because the node will soon know that it is alone, and hang up.
+    scope(|scope| {
+        for (mut wire, is_producer) in [(producer, true), (consumer, false)] {
+            scope.spawn(move || {
+                let told = leaders(&mut wire, is_producer).unwrap_or_default();
+                assert!(!told.contains(&(follower as i32 + 1)), "{told:?}");
+            });
+        }
+    });
+}
