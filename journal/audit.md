@@ -191,12 +191,14 @@ Three forgeries each break one of the first conditions. To see epochs the checke
    `OUT_OF_ORDER_SEQUENCE_NUMBER`, and librdkafka took a new epoch. Two traces of the client show just this, and `test_gaps.py` plays it out.
    Our first guess was that a short stall of the leader is enough. Three runs of `stutter` did not find it.
 6. **The clients' test of moves could not run.** `9176465` removed a method of the harness that it calls. It is back, and the test passes.
-7. **A client can stay stuck after a one-way cut has healed. Open.** In 352 a reading consumer got nothing more, for 120 s, from any partition
+7. **A client can stay stuck after a one-way cut has healed. [Fixed since](stuck-clients.md#producers-and-readers-that-stuck), as guessed below.** In 352 a reading consumer got nothing more, for 120 s, from any partition
    of one shard, whose leader had not changed. In 364 a producer got no answer for one partition for 24 s. In 301 one got none
    for a shard's partitions for four minutes, though its requests time out after 1.5 s, and they were stored once the nodes restarted. The cluster was well,
    and a new consumer read everything. During such cuts a client is told of another leader every few milliseconds, as stand-ins and the true
    one take turns. Our guess is that this loses a partition inside librdkafka. No run with traces on the stuck client has met it.
    The other verdicts of those runs follow from it. That of integrity in 301 is only that an unanswered record's partition was not known.
+   After the cure its author ran 301, 352 and 364 once each, and all were right (317,238, 295,773 and 5,324 acknowledged). In 352 the
+   producers were not renamed. The options of 364 had not been kept, and were inferred from its log.
 
 ### Tests that were changed by their authors
 

@@ -40,3 +40,53 @@ renames librdkafka with `client.software.name` gets the answers of old.
 
 Renaming it is also how the test in `tests/kafka-clients` was shown to fail, three times of three for each case. Its first version passed
 even without the fix: it called `list_topics` for the topic, after which a client keeps that topic fresh by itself.
+
+## Producers and readers that stuck
+
+Finding 7: after a one-way cut had healed, a producer or a reading consumer stayed silent on one shard's partitions for minutes. It hit
+3 of 30 audit runs, and none with a trace. The stand-ins above were the cause.
+
+### The cause
+
+It is a race in librdkafka, which we found by reading `rdkafka_topic.c`, and then in traces.
+
+1. A partition is on its leader, A. A node that is cut off names itself, B. The client asks its thread for A to hand the partition over.
+2. Before that thread has run, another answer names A. `rd_kafka_toppar_broker_update` sees that the partition is still on A, and does
+   nothing. The hand-over is not called off. In one trace the two answers were 3 ms apart.
+3. The partition is now on B, and its leader is A. `rd_kafka_toppar_leader_update` takes that for fetching from a follower, even in a
+   producer. At each answer it logs "leader unchanged, not migrating away from preferred replica". Only another leader, or none, ends it.
+
+"No leader" in place of B is harmless: the partition is parked, and a parked one is always moved.
+
+Our first reproduction showed nothing. It looked only after the last of ten cuts, and a cut can free what an earlier one has caught. It
+also left the clients all the cores, and the race needs a thread that is late.
+
+### Options
+
+- **No stand-ins at all.** Finding 4 would return. And it is not enough, since a node may name a leader that has just been deposed.
+- **Leader epochs, so that a stale answer is ignored.** That is Kafka's cure. But clients then validate their offsets by epoch, with an
+  API that we lack, and a partition that moves between shards has no one series of terms. Not built.
+- **No stand-in for a client at work**: one that has produced or fetched on this connection, or allows topics to be created, as a
+  producer does by default. The second sign covers a producer's new connections. A consumer's new one can still get a stand-in.
+- **Shake it loose.** A node that has been refusing a connection for a second says once that the partition has no leader. See
+  `crates/kafka/src/api/strays.rs`.
+
+We took the last two. The first makes the race rare, and the second ends it, whatever had caused it.
+
+### Result
+
+Four clusters of four nodes, each through six one-way cuts of 3 s. Each had 12 producers and 12 consumers on 48 partitions, held to three
+cores. A client was *astray* if it logged the line above for 0.8 s on end. It was *stuck* if some partition moved no record from 2 s to
+10 s after a cut had healed. The machine was very busy.
+
+| of 96 clients | astray | stuck |
+| --- | --- | --- |
+| before | 45 | 38: 23 producers and 15 consumers |
+| only shaking loose | 59 | 0 |
+| both, twice | 0 and 0 | 0 and 0 |
+
+All 38 had that line in their traces, at least 65 times since their partition last moved. So we saw no second cause.
+
+What remains: a client that has settled on a node which then stays down cannot be told by it. Nor can a producer with `acks=0`, which
+is hung up on at its first refusal. Both need the race first, and we saw neither. The tests are in
+`crates/tagline/tests/kafka/strays.rs`. They speak the protocol, since the race cannot be had at will from a real client.
