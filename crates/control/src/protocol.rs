@@ -99,6 +99,8 @@ pub struct NodeBeat {
 /// controller: a worker that has lost the controller calls on other nodes too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sightings {
+    /// The node's own process id. The catalog has its predecessor's for a while after a restart.
+    pub pid: u32,
     /// Whether the node is the controller.
     pub controller: bool,
     /// Whether it is, and may yet move tasks or replicas.

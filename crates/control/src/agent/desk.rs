@@ -169,6 +169,7 @@ impl Desk {
             (beat.clone(), at.elapsed().as_millis() as u64)
         };
         Sightings {
+            pid: std::process::id(),
             controller: self.office.is_some(),
             is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
             catalog_version: self.catalog.borrow().version,

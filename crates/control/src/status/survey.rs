@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_millis(800);
 struct Survey {
     catalog: Catalog,
     nodes: BTreeMap<NodeId, log::NodeStatus>,
+    /// The process ids of the nodes that answered.
+    pids: BTreeMap<NodeId, u32>,
     controller: Option<NodeId>,
     is_placing: bool,
     /// By worker's name, the freshest beat of the incarnation that the catalog knows.
@@ -59,13 +61,14 @@ impl Survey {
         let controllers = sightings.iter().filter(|(_, it)| it.controller);
         let controller = controllers.max_by_key(|(_, it)| it.catalog_version).map(|(&id, _)| id);
         let is_placing = sightings.values().any(|it| it.is_placing);
+        let pids = sightings.iter().map(|(&id, it)| (id, it.pid)).collect();
         let known: BTreeMap<_, _> =
             catalog.workers.values().map(|it| (it.name.clone(), it.incarnation)).collect();
         let mut beats: Vec<_> = sightings.into_values().flat_map(|it| it.workers).collect();
         beats.retain(|(it, _)| known.get(&it.worker.name) == Some(&it.worker.incarnation));
         beats.sort_by_key(|&(_, age_ms)| std::cmp::Reverse(age_ms));
         let beats = beats.into_iter().map(|(beat, _)| (beat.worker.name.clone(), beat)).collect();
-        Self { catalog, nodes, controller, is_placing, beats }
+        Self { catalog, nodes, pids, controller, is_placing, beats }
     }
 
     fn into_status(self) -> Status {
@@ -111,7 +114,8 @@ impl Survey {
         let nodes = self.catalog.nodes.iter().map(|(id, node)| NodeStatus {
             id: id.0,
             role: Role::Log,
-            pid: node.pid,
+            // A node that has yet to describe itself has no pid, which is how `up` knows to wait.
+            pid: self.pids.get(id).copied().filter(|_| node.pid != 0).unwrap_or(node.pid),
             address: node.address.clone(),
             rack: node.rack.clone(),
             dir: node.dir.clone(),
