@@ -19,6 +19,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
 - [state.md](state.md): why there is no snapshot
+- [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [job-versions.md](job-versions.md): whether new code may inherit old state
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
