@@ -22,6 +22,7 @@ from .cluster import Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
 from .history import INPUTS, OUTPUTS, History
 from .network import Network
+from .starts import start_roughly, writing_outputs
 
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 
@@ -48,6 +49,7 @@ def arguments():
     add("--faults", type=some_of(KINDS + CUTS, "fill_disk"), default="all", help=f"all, none, or some of {KINDS + CUTS} and fill_disk")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
+    add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
@@ -56,7 +58,10 @@ def arguments():
     add("--doctor", action="store_true", help="then show that the judges catch each of a list of forgeries")
     add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
     add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.rough_start and options.cluster:
+        parser.error("--rough-start makes faults, so it needs a cluster of its own")
+    return options
 
 
 def prepare(cluster, options):
@@ -67,23 +72,31 @@ def prepare(cluster, options):
     if options.speed == 1 and times["lateness"] > 20 * 60_000:
         sys.exit("in real time, no heartbeat can be far enough ahead to end a run with over 20m of lateness")
     history = History({}, times["attribution"], times["lateness"], options.clock_error_ms)
+    words = ["job", "start", "billing", *shlex.split(options.job)]
 
-    def start_job(after_s=0):
-        time.sleep(after_s)
-        answer = cluster.command("job", "start", "billing", *shlex.split(options.job))
+    def start_job():
+        answer = cluster.command(*words)
         if answer.returncode:
             raise Hang(f"job start: {answer.stderr}")
         print(answer.stdout.strip(), flush=True)
         history.widths.update(cluster.widths())
 
-    if not options.topics_first:
+    def start_later():
+        with writing_outputs(cluster.address, history) if options.rough_start else contextlib.nullcontext():
+            time.sleep(3)
+            if not options.rough_start:
+                return start_job()
+            start_roughly(cluster, Faults(cluster, history, options.seed), words)
+            history.widths.update(cluster.widths())
+
+    if not options.topics_first and not options.rough_start:
         start_job()
         return history, lambda: None
     history.widths.update(UNEVEN_WIDTHS)
     admin = AdminClient(settings(cluster.address))
     for made in admin.create_topics([NewTopic(*topic) for topic in UNEVEN_WIDTHS.items()]).values():
         made.result()
-    return history, lambda: start_job(after_s=3)
+    return history, start_later
 
 
 @contextlib.contextmanager
@@ -125,6 +138,8 @@ def audit_own(options, folder):
 
 def report(history):
     print("sent:", dict(Counter(send.error or send.outcome for send in history.sends)))
+    if history.early:
+        print("sent to outputs:", dict(Counter(send.error or send.outcome for send in history.early)))
     print("read:", {stream: len(history.rows(stream)) for stream in OUTPUTS})
     print(f"beside: {sum(map(bool, history.appends))} raw appends, {sum(saved for _, saved, _ in history.commits)} group commits,",
           f"{len(history.ends)} end offsets; changes: {dict(Counter(history.changes))}")

@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from . import judge_billing, judge_log
+from .history import Row, Send
 
 
 def _rewrite(stream, change, where=lambda fields: True):
@@ -79,6 +80,16 @@ def _haunted_topic(history):
     history.lives = [([(1, b"new")], [(0, b"old"), (1, b"new")])]
 
 
+def _written_to_output(outcome, stored, sent=0):
+    def forge(history):
+        rows = history.final["charges", 0]
+        history.final["charges", 0] = rows + [Row(len(rows), None, b"early", len(history.early), 0)] * stored
+        history.early = history.early + [Send(0, "charges", 0, None, b"early", sent, outcome)]
+        history.job_started = min(history.job_started, 1e10)
+
+    return forge
+
+
 def _lose(row):
     return []
 
@@ -100,6 +111,9 @@ FORGERIES = [
     ("gap in a producer's numbers", "numbering", _gap_in_numbering),
     ("stale end offset", "fresh offsets", _stale_end),
     ("record of a deleted topic", "fresh topics", _haunted_topic),
+    ("lost as the job started", "P2 durability", _written_to_output("ok", stored=False)),
+    ("refused, and yet stored", "refusal", _written_to_output("failed", stored=True)),
+    ("output open to clients", "protected outputs", _written_to_output("ok", stored=False, sent=float("inf"))),
     ("reordered input", "producer order", _in_log("bids", lambda rows: rows[::-1])),
     ("altered input", "P5 integrity", _in_log("bids", lambda rows: [replace(rows[0], value=b"?")] + rows[1:])),
     ("output rolled back", "P3 permanence", _in_log("charges", lambda rows: rows[:-1])),

@@ -42,7 +42,7 @@ class Faults:
     def _linger(self, seconds):
         time.sleep(seconds * self.random.uniform(0.3, 1))
 
-    def _leader(self, control=False):
+    def leader(self, control=False):
         shards = [s for s in self.cluster.status()["shards"] if (s["id"] == 0) == control]
         return f"node-{self.random.choice(shards)['leader'] or 1}"
 
@@ -77,17 +77,17 @@ class Faults:
         with self.cluster.paused(first):
             time.sleep(2.5)
             with self.cluster.paused(*second):
-                self.cluster.signal([self._leader()], signal.SIGKILL)
+                self.cluster.signal([self.leader()], signal.SIGKILL)
                 time.sleep(2.5)
         time.sleep(1)
         print("appends refused as fenced:", sum(shard["fenced_appends"] for shard in self.cluster.status()["shards"]))
 
     def kill_leader(self, control=False):
-        with self.cluster.dead(self._leader(control)):
+        with self.cluster.dead(self.leader(control)):
             self._linger(3)
 
     def pause_leader(self, control=False):
-        with self.cluster.paused(self._leader(control)):
+        with self.cluster.paused(self.leader(control)):
             self._linger(4)
 
     def kill_controller(self):
@@ -105,11 +105,11 @@ class Faults:
             self._linger(4)
 
     def wipe(self):
-        with self.cluster.dead(node := self._leader()):
+        with self.cluster.dead(node := self.leader()):
             self._replace(node)
 
     def roll_back(self):
-        copy = self._copy(node := self._leader())
+        copy = self._copy(node := self.leader())
         self._linger(4)
         with self.cluster.dead(*(self.nodes if self.random.random() < 0.5 else [node])):
             self._replace(node, copy)
@@ -242,16 +242,16 @@ class Faults:
 
     def cut_leader(self):
         """With a worker on its side."""
-        side = [self._leader(control=self.random.random() < 0.3), self.random.choice(self.workers)]
+        side = [self.leader(control=self.random.random() < 0.3), self.random.choice(self.workers)]
         with self._cut(side, set(self.nodes + self.workers) - set(side)):
             self._linger(6)
 
     def cut_one_way(self):
-        with self._cut(*self.random.sample([[self._leader()], self.nodes + self.workers], 2), both_ways=False):
+        with self._cut(*self.random.sample([[self.leader()], self.nodes + self.workers], 2), both_ways=False):
             self._linger(6)
 
     def cut_link(self):
-        with self._cut([leader := self._leader()], [self.random.choice([node for node in self.nodes if node != leader])]):
+        with self._cut([leader := self.leader()], [self.random.choice([node for node in self.nodes if node != leader])]):
             self._linger(6)
 
     def cut_worker(self):

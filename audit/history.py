@@ -54,6 +54,8 @@ class History:
     lateness_ms: int
     clock_error_ms: int  # how far the log's clock may be from ours
     sends: list = field(default_factory=list)
+    early: list = field(default_factory=list)  # the same, to outputs, around the job's start
+    job_started: float = float("inf")
     live: dict = field(default_factory=lambda: defaultdict(list))  # (stream, partition): rows as first read
     final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
     batches: dict = field(default_factory=dict)  # (input, partition): its batches, at the end
@@ -71,8 +73,8 @@ class History:
         return [(stream, p) for stream in streams for p in range(self.widths[stream])]
 
     def rows(self, stream):
-        """Every (partition, row) of a stream, as first read."""
-        return [(p, row) for p in range(self.widths[stream]) for row in self.live[stream, p]]
+        """Every (partition, row) that the job wrote to an output, as first read."""
+        return [(p, row) for p in range(self.widths[stream]) for row in self.live[stream, p] if row.send is None]
 
     def save(self, path):
         parts = vars(self) | {"live": dict(self.live), "final": dict(self.final)}

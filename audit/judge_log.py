@@ -4,14 +4,16 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
-from .history import INPUTS
+from .history import INPUTS, OUTPUTS
 
 
 def judge(history):
     """Yields (promise, what is wrong)."""
     yield from history.troubles
     yield from _reads_are_dense_and_permanent(history)
-    yield from _sends_are_stored_as_answered(history)
+    yield from _sends_are_stored_as_answered(history, history.sends, INPUTS)
+    yield from _sends_are_stored_as_answered(history, history.early, OUTPUTS)
+    yield from _outputs_pass_to_the_job(history)
     yield from _batches_follow_their_numbering(history)
     yield from _ends_are_fresh(history)
     yield from _deleted_topics_leave_nothing(history)
@@ -37,12 +39,14 @@ def _reads_are_dense_and_permanent(history):
                 yield "P3 permanence", f"{place}: {first} became {last}"
 
 
-def _sends_are_stored_as_answered(history):
+def _sends_are_stored_as_answered(history, sends, streams):
     stored = defaultdict(list)
-    for place in history.places(*INPUTS):
+    for place in history.places(*streams):
         newest = {}
         for row in history.final[place]:
-            send = history.sends[row.send]
+            if row.send is None and streams is OUTPUTS:
+                continue
+            send = sends[row.send]
             if (send.stream, send.partition, send.key, send.value) != (*place, row.key, row.value):
                 yield "P5 integrity", f"{send} was read as {row} from {place}"
             if row.send not in stored and send.outcome == "ok":
@@ -50,9 +54,9 @@ def _sends_are_stored_as_answered(history):
                     yield "producer order", f"{send} was overtaken"
                 newest[send.producer] = row.send
             stored[row.send].append(row.offset)
-    timeouts = [send for send in history.sends if send.error == "_MSG_TIMED_OUT"]
+    timeouts = [send for send in sends if send.error == "_MSG_TIMED_OUT"]
     timeouts = {producer: sorted(s.answered for s in timeouts if s.producer == producer) for producer in {s.producer for s in timeouts}}
-    for number, send in enumerate(history.sends):
+    for number, send in enumerate(sends):
         copies = stored.get(number, [])
         if len(copies) > 1 and not _may_be_renumbered(history, send, copies, timeouts.get(send.producer, [])):
             yield "idempotence", f"{send} is at offsets {copies}"
@@ -62,6 +66,16 @@ def _sends_are_stored_as_answered(history):
             yield "P2 offset", f"{send} is at offset {copies}"
         elif send.outcome == "failed" and copies:
             yield "refusal", f"refused, and yet stored: {send}"
+
+
+def _outputs_pass_to_the_job(history):
+    for send in history.early:
+        if send.sent > history.job_started and send.outcome != "failed":
+            yield "protected outputs", f"not refused, though the job had started: {send}"
+    for place in history.places(*OUTPUTS):
+        for before, row in pairwise(history.final[place]):
+            if before.send is None and row.send is not None:
+                yield "protected outputs", f"{place}: a client's {row} follows a row of the job"
 
 
 def _may_be_renumbered(history, send, copies, timeouts):

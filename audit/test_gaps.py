@@ -51,4 +51,10 @@ class Gaps(unittest.TestCase):
         self.assertEqual(produce(other, 1), NOT_LEADER)
         self.assertEqual(produce(leader, 2), NOT_ENOUGH_REPLICAS)
         self.assertEqual([produce(leader, 1), produce(leader, 2)], [STORED, STORED])
-        self.assertIn(OUT_OF_ORDER, [produce(leader, 9) for _ in range(101)])
+        answers = [produce(leader, 9) for _ in range(101)]
+        self.assertEqual(answers[:5], [NOT_ENOUGH_REPLICAS] * 5, "as many as can be in flight")
+        self.assertIn(OUT_OF_ORDER, answers)
+
+        stranger = self.enterContext(socket.create_connection(leader.getpeername()))
+        self.assertEqual(produce(stranger, 3), STORED)
+        self.assertIn(OUT_OF_ORDER, [produce(stranger, 9) for _ in range(6)], "other clients get five excuses at most")
