@@ -36,6 +36,9 @@ it had found. All runs were on one machine that was very busy with other work, s
 | Processes can join; a drained one holds nothing; a removed one is forgotten | `visitors`, with a node killed during each drain; `drain_worker`. |
 | A node with two damaged manifests recovers, and deletes what it set aside | `ruin_manifests`, half of the time killed again as it starts. |
 | Topics and clients may come before the job, in any widths; outputs grow | `--topics-first`. |
+| Clients may write to an output until its job starts; an interrupted `job start` can be repeated | `--rough-start`: each acknowledged record is at its offset, once and in order. None follows a row of the job, and all later ones are refused. |
+| What was refused never appears | Every record that got a final error is looked for in the log. |
+| Clients go on by themselves, also one that had settled on the wrong node | The same clients last through a whole run. Within 120 s of its end each record must be answered, and each partition read. |
 | `pace-above` changes no outcome, and bounds what a silent partition costs | `--lulls` with `pace-above=0`; `test_limits.py`. |
 | A deleted stream leaves nothing, and frees its tags | `remake_topic`; `test_limits.py` takes one shard through 272,000 partitions, killing all nodes seven times. |
 | All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
@@ -45,7 +48,9 @@ trimming under faults; groups' rebalances, and the lapse of their offsets; malfo
 clients other than librdkafka; folders of another format; security; deployment, monitoring and the console; the job API; upgrades to other
 *code*, since billing has one version; that a moved task does not restart; that a late row is out by the *next* window, rather than by the end;
 the raw log's frontiers and causality; commits of over 2 MiB; the 4 GiB limit on a partition's state; that a damaged majority stops its
-shard; that jobs go on without the control shard; placement by rack.
+shard; that jobs go on without the control shard; placement by rack; the limits on producers, groups and connections; forged messages between
+peers; a group's offsets on an output that moves; that a cutoff shares its charge's commit; producers that are not idempotent; how *soon*
+a client recovers, since one that a later fault frees is not noticed.
 
 ## The first round
 
@@ -218,8 +223,52 @@ All changes to tests, the simulator and the testbed since `011589c` were read, w
 | The client that only asks for offsets (`9176465`) | Stricter. It passes as it is, and we saw its first case fail with the cure turned off. See also finding 6. |
 | The owner of an output partition comes from the plan | Yes. It trusts the plan a little more, and the verdict on instances is as before. |
 | The largest publish has a serial (`d9199d5`) | Yes. The old one was wrong, since "unknown" is allowed without a serial. The assertions are the same. The oversized publish gained one too, so none is tried without. |
-| `test_gaps.py` says that it is librdkafka, and allows 100 excuses in place of 5 | **Changed by its own author after the cure, and yet to be checked by another.** It had asked of every client what kafka.md promises only to librdkafka, which alone is sent to stand-ins. It still fails on the build before the cure. |
+| `test_gaps.py` says that it is librdkafka, and allows 100 excuses in place of 5 | Changed by its own author after the cure, and judged in the fourth round. It had asked of every client what kafka.md promises only to librdkafka, which alone is sent to stand-ins. It still fails on the build before the cure. |
 | The format number in greetings and folders (`be41f2f`) | Yes: the same attacks with the new preamble, and one more. The refusal of another format has moved to `format.rs`. |
 | A busy shard hardly waits for a follower | New. That it was not changed after failing is its author's word: it has one commit. |
 | Narrow inputs are accepted, and outputs never shrink (`65bc474`) | Yes, for the promise as it now stands. Each case that changed sides is asserted on the other. No fault is involved. |
 | A newer format is 200; the message for two damaged manifests; the testbed's logins; a worst second in `bench recovery` | Yes: no verdict, limit or load moved. |
+
+## The fourth round
+
+By a fourth auditor, on release builds, with the same client. Four to seven runs shared a busy machine. Each was made once.
+The list of promises was read against the design, the contract and the documents again. It gained three rows, and more that is not checked.
+`--rough-start` is new, and so are three forgeries, which makes 29.
+
+### Before the last fixes
+
+On `1d782ca`. The options of 303, 304, 352 and 364 had not all been kept, and were inferred from this page and from their logs.
+
+| cluster and job | faults | changes | acknowledged | result |
+| --- | --- | --- | --- | --- |
+| 3 shards, 4 workers (301) | all | | 310,953 | right |
+| 5 nodes, topics first, real time (303) | all | all | 415,612 | right |
+| 4 nodes (304) | cuts, kills | moves | 344,176 | right |
+| 4 nodes (352) | cuts, flurries | | 291,479 | right |
+| everything on 3 cores (364) | `cut_one_way`, for 150 s | | 57,881 | right |
+| defaults (420) | none | | 33,246 | right, and all 29 forgeries caught |
+| 4 nodes, 400 tasks, a standby (421) | all | | 320,957 | right |
+| quota, lulls, a standby (422) | full and harmed disks | all | 240,618 | right |
+| 27 short runs of 3 to 5 nodes (401 to 415, 430 to 441) | during `job start` | | | **finding 8** in 409, 411 and 413; the rest right |
+
+In those 27, nodes were killed or paused 50 times while the command ran, and the command itself was killed 36 times.
+
+8. **A record was refused, though it had been stored.** A client writes to a topic just before a job takes it as an output. The leader stores
+   the batch, and dies or pauses before it answers. The retry comes once the job owns the topic, and hears `INVALID_TOPIC_EXCEPTION`, which
+   is final. Consumers read the record. Eleven records met this, and none was lost or doubled. The door asked who owns the topic before
+   the shard could recognise the retry. Likewise, once `max.message.bytes` was lowered, the retry of a stored batch got `MESSAGE_TOO_LARGE`.
+
+### Tests that were changed by their authors
+
+The changes to fault tests, checkers, the testbed and CI since the third round were read.
+
+| change | is the new one as strict? |
+| --- | --- |
+| `test_gaps.py` says that it is librdkafka, and allows 100 excuses (`72cedb0`) | The old one was wrong: it asked of any client what only librdkafka needs and is promised. The new one still fails without the cure. **But it dropped the limit of five for other clients**, which only `tests/kafka/produce.rs` then kept. We put that back, and now ask for at least five excuses in a row. It passes. |
+| The simulator's checkers excuse retired tags (`233ee8a`) | Yes. Each excuse needs a `Retire` call that names the tag, which only `deletion` makes. The other subjects draw the same numbers and get the same verdicts. There is one new demand: a retired tag takes no record. |
+| The `deletion` subject itself | New, and sound, but looser than need be. A read of a tag may fail even *before* anyone has asked to retire it, and the last reading leaves such tags out. Skips are still forbidden, and spared tags get no excuse. No planted bug shows that the new demand can fail. |
+| Forged letters run 200 seeds, having missed their floor of coverage at 100 | Yes. No promise had failed, and the 200 include the 100. That the floor was not lowered is its author's word: there is one commit. The test of forged entries keeps its seeds, ticks and floor. |
+| A leader is frozen again if a restarted peer had not heard from it (`886a48e`) | Yes. The old one waited for an election that the README says will not come. The faults, the assertions and the 60 s are the same, and a takeover is still demanded. The second try needs `status` to name that very reason. |
+| A large request may be sent again after an election (`1381f04`) | **No**, as its author said. It would pass if such a request always cost an election, and after one election any retriable error is excused. It no longer sends unnumbered batches. What is stored is checked as before. It makes no faults. |
+| `tests/kafka/strays.rs` | New. Its second test also passes if the node hangs up before it answers. |
+| The store's files are pinned at format 5; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
