@@ -128,6 +128,8 @@ pub struct Item<B = Bytes> {
     pub time_ms: u64,
     /// Makes a retry safe.
     pub serial: Option<Serial>,
+    /// Set to ask only whether it was stored before. If not, it is [forbidden](Refusal::Forbidden).
+    pub is_repeat: bool,
     /// The bytes.
     pub data: B,
 }
@@ -281,7 +283,8 @@ pub enum Refusal {
     /// The shard has as many tags, or holds and guests of tags, as it can keep track of.
     #[error("the shard has too many tags or holds; spread them over more shards")]
     TooManyTags,
-    /// The client is a visitor, and its pass does not allow this.
+    /// The client is a visitor, and its pass does not allow this. Or an item that
+    /// [had to be a repeat](Item::is_repeat) is none.
     #[error("this login has no right to that")]
     Forbidden,
     /// The writer or the tag has another home now.

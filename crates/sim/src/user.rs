@@ -86,7 +86,7 @@ impl User {
         let draft = |&(slice @ (tag, count, _), serial): &(Outline, _)| {
             let id = self.draft(tag.anchor(), &[slice], Stamp::ZERO);
             let data = self.history.borrow()[id].slices[0].2.clone();
-            (id, Item { tag, count, time_ms: id.0 as u64, serial, data })
+            (id, Item { tag, count, time_ms: id.0 as u64, serial, is_repeat: false, data })
         };
         let publish: Publish = items.iter().map(draft).collect();
         let ids = publish.iter().map(|&(id, _)| id).collect();

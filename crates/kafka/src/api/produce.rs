@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use rustc_hash::FxHashSet;
@@ -47,7 +48,8 @@ type Place = (usize, usize);
 #[derive(Default)]
 struct Parcel {
     items: Vec<Item>,
-    places: Vec<Place>,
+    /// Each item's place, and what to say if it turns out not to be a repeat.
+    places: Vec<(Place, Option<Complaint>)>,
     bytes: usize,
 }
 
@@ -74,11 +76,14 @@ pub async fn start(
     async move {
         for (places, fates) in sent {
             let fates = fates.await;
-            for (index, (topic, partition)) in places.into_iter().enumerate() {
+            for (index, ((topic, partition), objection)) in places.into_iter().enumerate() {
                 let fate = fates.as_ref().map_err(|failure| *failure).and_then(|fates| {
                     fates.get(index).ok_or(Failure::Unknown)?.map_err(Failure::from)
                 });
-                let result = fate.map(|published| published.offset as i64).map_err(explain);
+                let result = fate.map(|published| published.offset as i64).map_err(|failure| {
+                    let is_new = failure == Refusal::Forbidden.into();
+                    objection.filter(|_| is_new).unwrap_or_else(|| explain(failure))
+                });
                 report(&mut response.responses[topic].partition_responses[partition], result);
             }
         }
@@ -110,18 +115,11 @@ async fn pack(
     let mut work_bytes = 0;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
-        let limit = stream.as_ref().ok().and_then(|stream| stream.max_batch_bytes);
-        let max_bytes = limit.map_or(MAX_BATCH_BYTES, |it| MAX_BATCH_BYTES.min(it as usize));
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            let item = destination(caller.door, request, &stream, partition.index).and_then(
-                |(tag, shard)| {
-                    Ok((item(tag, partition.records.clone(), max_bytes, &mut work_bytes)?, shard))
-                },
-            );
-            match item {
-                Ok((item, shard)) => {
+            match admit(caller.door, request, &stream, partition, &mut work_bytes) {
+                Ok((item, shard, objection)) => {
                     let bytes = item.data.len() + ITEM_OVERHEAD_BYTES;
                     let parcel = open.entry(shard).or_default();
                     // A record has at most one slice for each tag.
@@ -129,7 +127,7 @@ async fn pack(
                         full.push((shard, std::mem::take(parcel)));
                     }
                     parcel.items.push(item);
-                    parcel.places.push((topic_index, answers.len()));
+                    parcel.places.push(((topic_index, answers.len()), objection));
                     parcel.bytes += bytes;
                 }
                 Err(complaint) => {
@@ -152,39 +150,53 @@ async fn pack(
     full
 }
 
-fn destination(
+/// The item for a batch, and its shard. A numbered batch that the topic no longer takes may be the
+/// retry of one that it did take. Only the log can tell, so the objection waits for its answer.
+fn admit(
     door: &Door,
     request: &ProduceRequest,
     stream: &Found,
-    partition: i32,
-) -> Result<(Tag, ShardId), Complaint> {
-    let tag = tag_of(stream, partition)?;
-    let home = door.home(tag);
+    partition: &PartitionProduceData,
+    work_bytes: &mut usize,
+) -> Result<(Item, ShardId, Option<Complaint>), Complaint> {
+    let (tag, data) =
+        (tag_of(stream, partition.index)?, partition.records.clone().unwrap_or_default());
+    let (home, objection) = (door.home(tag), objection(stream, &data));
+    let is_numbered = || Batch::parse(&data).is_ok_and(|batch| batch.producer().is_some());
     if !(-1..=1).contains(&request.acks) {
         Err(InvalidRequiredAcks.into())
     } else if request.transactional_id.as_ref().is_some_and(|id| !id.is_empty()) {
         Err(invalid(BatchError::Transactional))
-    } else if stream.as_ref().is_ok_and(|stream| stream.owner.is_some()) {
-        Err(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
+    } else if let Some(objection) =
+        objection.clone().filter(|_| data.len() > MAX_BATCH_BYTES || !is_numbered())
+    {
+        Err(objection)
     } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        Ok((tag, home))
+        let item = item(tag, data, work_bytes)?;
+        let question = |item| Item { is_repeat: true, data: Bytes::new(), ..item };
+        Ok((if objection.is_some() { question(item) } else { item }, home, objection))
+    }
+}
+
+/// Why the topic does not take this batch now, if it does not.
+fn objection(stream: &Found, batch: &[u8]) -> Option<Complaint> {
+    let stream = stream.as_ref().ok()?;
+    let limit =
+        stream.max_batch_bytes.map_or(MAX_BATCH_BYTES, |it| MAX_BATCH_BYTES.min(it as usize));
+    if stream.owner.is_some() {
+        Some(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
+    } else if batch.len() > limit {
+        let message = format!("a batch may take {limit} bytes, not {}", batch.len());
+        Some(Complaint::new(MessageTooLarge, message))
+    } else {
+        None
     }
 }
 
 /// Validates a batch, adding what that cost to `work_bytes`.
-fn item(
-    tag: Tag,
-    records: Option<Bytes>,
-    max_bytes: usize,
-    work_bytes: &mut usize,
-) -> Result<Item, Complaint> {
-    let data = records.unwrap_or_default();
-    if data.len() > max_bytes {
-        let message = format!("a batch may take {max_bytes} bytes, not {}", data.len());
-        return Err(Complaint::new(MessageTooLarge, message));
-    }
+fn item(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<Item, Complaint> {
     let batch = Batch::parse(&data).map_err(invalid)?;
     let validated = UNPACKER.with_borrow_mut(|unpacker| unpacker.validate(batch));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
@@ -194,7 +206,7 @@ fn item(
         epoch: producer.epoch as u16,
         first: producer.sequence as u32,
     });
-    Ok(Item { tag, count: batch.count(), time_ms, serial, data })
+    Ok(Item { tag, count: batch.count(), time_ms, serial, is_repeat: false, data })
 }
 
 fn invalid(error: BatchError) -> Complaint {

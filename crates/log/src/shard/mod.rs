@@ -199,7 +199,7 @@ impl ShardState {
     ) -> Vec<Result<Published, Refusal>> {
         let stamp = self.next_stamp();
         self.counters.records += 1;
-        let publish = |Item { tag, count, time_ms, serial, data }| {
+        let publish = |Item { tag, count, time_ms, serial, is_repeat, data }| {
             if Tag::is_shared(tag) {
                 return Err(Refusal::ForeignTag(tag));
             }
@@ -209,7 +209,11 @@ impl ShardState {
                 self.counters.repeats += 1;
                 return Ok(first);
             }
-            self.tags.check_write(tag, self.shard).and(verdict)?;
+            self.tags.check_write(tag, self.shard)?;
+            if is_repeat {
+                return Err(Refusal::Forbidden);
+            }
+            verdict?;
             if self.tags.last_stamp(tag) == stamp {
                 return Err(Refusal::OutOfOrder);
             }

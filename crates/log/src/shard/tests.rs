@@ -67,6 +67,7 @@ impl Shard {
             count,
             time_ms: 0,
             serial,
+            is_repeat: false,
             data: b"x",
         }]))? {
             Answer::Published(fates) => fates[0].map(|at| at.offset),

@@ -23,7 +23,14 @@ fn commands(number: u64) -> Vec<Command> {
     vec![
         Command::Fence { writer, claim: 0, token: number },
         Command::Append(Append { writer, instance, first: 1, after, reserved: false, run }),
-        Command::Publish(vec![Item { tag: TAG, count: 1, time_ms: 5, serial, data: "y".into() }]),
+        Command::Publish(vec![Item {
+            tag: TAG,
+            count: 1,
+            time_ms: 5,
+            serial,
+            is_repeat: false,
+            data: "y".into(),
+        }]),
         Command::Admit { guest: ShardId(2), tags: vec![shared] },
         Command::Hold(vec![(HolderId(1), shared, after)]),
         Command::Trim(vec![(TAG, after)]),

@@ -80,7 +80,14 @@ impl Producer {
         let (count, serial) = (batch.count(), Serial { source: 1, epoch: 0, first: saved as u32 });
         (count > 0).then(|| {
             batch.finish(None, &mut data);
-            Item { tag, count, time_ms: 0, serial: Some(serial), data: data.into() }
+            Item {
+                tag,
+                count,
+                time_ms: 0,
+                serial: Some(serial),
+                is_repeat: false,
+                data: data.into(),
+            }
         })
     }
 

@@ -17,7 +17,14 @@ async fn filled(admin: &Admin, name: &str, retention: Retention) -> Tag {
 
 async fn fill(admin: &Admin, tag: Tag) -> Tag {
     for _ in 0..10 {
-        let item = Item { tag, count: 1, time_ms: 0, serial: None, data: vec![0; 100].into() };
+        let item = Item {
+            tag,
+            count: 1,
+            time_ms: 0,
+            serial: None,
+            is_repeat: false,
+            data: vec![0; 100].into(),
+        };
         admin.client().publish(NodeId(1), tag.anchor(), vec![item]).await.unwrap()[0].unwrap();
     }
     tag

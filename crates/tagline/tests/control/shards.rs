@@ -49,7 +49,14 @@ async fn retention_counts_a_moved_partition_as_one_and_clears_what_it_left_behin
     let (client, tag) = (admin.client(), catalog.stream("notes").unwrap().tag(0).unwrap());
     let write = async |slices| {
         for _ in 0..slices {
-            let item = Item { tag, count: 1, time_ms: 0, serial: None, data: vec![0; 100].into() };
+            let item = Item {
+                tag,
+                count: 1,
+                time_ms: 0,
+                serial: None,
+                is_repeat: false,
+                data: vec![0; 100].into(),
+            };
             client.call(tag.anchor(), Command::Publish(vec![item])).await.unwrap();
         }
     };
@@ -88,7 +95,8 @@ async fn a_move_whose_controller_died_after_the_seal_is_finished_by_the_next() {
 
     let is_over = async || (admin.catalog().await.ok()?.home(tag) == to).then_some(());
     eventually("the move is over", is_over).await;
-    let item = Item { tag, count: 1, time_ms: 0, serial: None, data: vec![0].into() };
+    let item =
+        Item { tag, count: 1, time_ms: 0, serial: None, is_repeat: false, data: vec![0].into() };
     admin.client().call(from, Command::Publish(vec![item])).await.unwrap();
     assert_eq!(admin.client().describe(to, vec![tag]).await.unwrap()[0].end_offset(), 2);
 }

@@ -57,8 +57,12 @@ impl Roamer {
         let mut acknowledged = Rows::new();
         while let Some(offset) = self.produce(producer) {
             acknowledged.push((offset, producer.sequence.to_string()));
-            assert!(self.produce(producer).is_none_or(|it| it == offset), "it is stored once");
+            assert_eq!(self.produce(producer), Some(offset), "it is stored once");
             producer.sequence += 1;
+        }
+        if let Some((offset, _)) = acknowledged.last() {
+            let last = Producer { sequence: producer.sequence - 1, ..producer };
+            assert_eq!(self.produce(last), Some(*offset), "what was stored is never refused");
         }
         acknowledged
     }
