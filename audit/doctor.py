@@ -84,7 +84,7 @@ def _written_to_output(outcome, stored, sent=0):
     def forge(history):
         rows = history.final["charges", 0]
         history.final["charges", 0] = rows + [Row(len(rows), None, b"early", len(history.early), 0)] * stored
-        history.early = history.early + [Send(0, "charges", 0, None, b"early", sent, outcome)]
+        history.early = history.early + [Send(1, "charges", 0, None, b"early", sent, outcome)]
         history.job_started = min(history.job_started, 1e10)
 
     return forge

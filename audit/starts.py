@@ -19,12 +19,15 @@ ATTEMPTS = 40
 
 @contextlib.contextmanager
 def writing_outputs(address, history):
-    """An idempotent producer writes to every output. It goes on for a moment after the job has started, and must then be refused."""
-    producer, places = Producer(settings(address) | {"enable.idempotence": True, "linger.ms": 0}), history.places(*OUTPUTS)
-    started = threading.Event()
+    """One idempotent producer writes to every partition of the outputs, and each partition has another to itself.
 
-    def send(place):
-        send = Send(0, *place, None, b"early", time.time())
+    They go on for a moment after the job has started, and must then be refused.
+    """
+    places, started = history.places(*OUTPUTS), threading.Event()
+    producers = [Producer(settings(address) | {"enable.idempotence": True, "linger.ms": 0}) for _ in range(len(places) + 1)]
+
+    def send(which, place):
+        send = Send(which, *place, None, b"early", time.time())
 
         def answered(error, message):
             send.answered = time.time()
@@ -33,18 +36,22 @@ def writing_outputs(address, history):
             else:
                 send.outcome, send.error = "failed" if error.code() == KafkaError.TOPIC_EXCEPTION else "unknown", error.name()
 
-        producer.produce(send.stream, send.value, None, send.partition, answered, headers=[("send", b"%d" % len(history.early))])
+        producers[which].produce(send.stream, send.value, None, send.partition, answered, headers=[("send", b"%d" % len(history.early))])
         history.early.append(send)
+
+    def send_to_each():
+        for own, place in enumerate(places, 1):
+            send(0, place)
+            send(own, place)
 
     def write():
         while not started.wait(0.005):
-            for place in places:
-                send(place)
-            producer.poll(0)
+            send_to_each()
+            for producer in producers:
+                producer.poll(0)
         history.job_started = time.time()
-        for place in places:
-            send(place)
-        if waiting := producer.flush(120):
+        send_to_each()
+        if waiting := sum(producer.flush(120) for producer in producers):
             raise Hang(f"{waiting} records for outputs are unanswered")
 
     writer = in_background(history, write)
