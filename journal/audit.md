@@ -37,7 +37,7 @@ it had found. All runs were on one machine that was very busy with other work, s
 | A node with two damaged manifests recovers, and deletes what it set aside | `ruin_manifests`, half of the time killed again as it starts. |
 | Topics and clients may come before the job, in any widths; outputs grow | `--topics-first`. |
 | Clients may write to an output until its job starts; an interrupted `job start` can be repeated | `--rough-start`: each acknowledged record is at its offset, once and in order. None follows a row of the job, and all later ones are refused. |
-| What was refused never appears | Every record that got a final error is looked for in the log. |
+| What was refused never appears | Every record that got a final error is looked for in the log. See finding 9 for the one excuse. |
 | Clients go on by themselves, also one that had settled on the wrong node | The same clients last through a whole run. Within 120 s of its end each record must be answered, and each partition read. |
 | `pace-above` changes no outcome, and bounds what a silent partition costs | `--lulls` with `pace-above=0`; `test_limits.py`. |
 | A deleted stream leaves nothing, and frees its tags | `remake_topic`; `test_limits.py` takes one shard through 272,000 partitions, killing all nodes seven times. |
@@ -231,7 +231,7 @@ All changes to tests, the simulator and the testbed since `011589c` were read, w
 
 ## The fourth round
 
-By a fourth auditor, on release builds, with the same client. Four to seven runs shared a busy machine. Each was made once.
+By a fourth auditor, on release builds, with the same client. Up to a dozen runs shared a busy machine. Each was made once.
 The list of promises was read against the design, the contract and the documents again. It gained three rows, and more that is not checked.
 `--rough-start` is new, and so are three forgeries, which makes 29.
 
@@ -244,7 +244,7 @@ On `1d782ca`. The options of 303, 304, 352 and 364 had not all been kept, and we
 | 3 shards, 4 workers (301) | all | | 310,953 | right |
 | 5 nodes, topics first, real time (303) | all | all | 415,612 | right |
 | 4 nodes (304) | cuts, kills | moves | 344,176 | right |
-| 4 nodes (352) | cuts, flurries | | 291,479 | right |
+| 4 nodes (352), and again once its true options were found | cuts, flurries | | 291,479 and 278,728 | right |
 | everything on 3 cores (364) | `cut_one_way`, for 150 s | | 57,881 | right |
 | defaults (420) | none | | 33,246 | right, and all 29 forgeries caught |
 | 4 nodes, 400 tasks, a standby (421) | all | | 320,957 | right |
@@ -257,6 +257,52 @@ In those 27, nodes were killed or paused 50 times while the command ran, and the
    the batch, and dies or pauses before it answers. The retry comes once the job owns the topic, and hears `INVALID_TOPIC_EXCEPTION`, which
    is final. Consumers read the record. Eleven records met this, and none was lost or doubled. The door asked who owns the topic before
    the shard could recognise the retry. Likewise, once `max.message.bytes` was lowered, the retry of a stored batch got `MESSAGE_TOO_LARGE`.
+   **Fixed** in `5fb21d3`: the shard is asked first.
+
+### After the fix of finding 8
+
+On `5fb21d3`.
+
+| cluster and job | faults | changes | acknowledged | result |
+| --- | --- | --- | --- | --- |
+| 3 shards, 4 workers (501) | all | all | 359,419 | right, and all 29 forgeries caught |
+| 4 nodes, 400 tasks, a standby (502) | all | all | 439,726 | right |
+| 5 replicas, 60 tasks, 2 standbys, lulls, a rough start (503) | all | all | 468,440 | right |
+| quota, lulls, a standby (504) | full and harmed disks, visitors | all | 277,791 | right |
+| 4 nodes (505) | cuts, flurries, `stutter` | moves | 262,018 | right |
+| 2 tasks, real time, lateness 0 (506) | all | all | 316,633 | right |
+| 5 nodes, topics first, attribution 0 (507) | all | all | 366,279 | right |
+| defaults (508) | none | | 33,117 | right, and all 29 forgeries caught |
+| 301, 352 and 364 again | as before | | 291,053, 282,039 and 59,149 | right |
+| 30 short runs of 3 to 5 nodes (409, 411, 413, 510 to 536) | during `job start` | | | **finding 9** in 409, 513 and 519; the rest right |
+| 409 four more times, with the client's trace on | the same | | | **finding 9** in one |
+| 30 short runs, with the judge replaced (402 to 413, 513, 519, 540 to 555) | the same | | | right |
+| `test_commands.py`, `test_gaps.py`, `test_limits.py` | | | | **finding 10** in one test of nine |
+
+9. **A final refusal can double a producer's other records. The documents do not say so yet.** When any batch is refused for good, librdkafka
+   takes a new epoch, just as after a timeout. It then sends again, as new, what is in doubt on its *other* partitions. The trace shows it:
+   `REQUEST_TIMED_OUT` at epoch 0, a refusal elsewhere, and the same record under epoch 2. No broker can tell. On a job's output the second
+   copy is refused, so the client hears that a stored record failed. On another topic it is stored: in a trial with pauses, a producer that
+   also sent an oversized record four times a second had 2 of 19,633 doubled, and its neighbour none.
+
+   So our judge asked too much, and we replaced it. The producer that writes to all outputs is excused if it had already been refused on
+   another partition. Alone, that excuse would have hidden all three cases of finding 8, some of which may really have been this.
+   So each partition now also has a producer to itself, which has no excuse. That fails 3 of 12 runs on `1d782ca`, and none of the same 12 after the fix.
+   **This change (`3f3e809`) is yet to be checked by another.**
+10. **Deleted topics keep their producers, until a shard takes no new ones. Open.** Since `ca090d0`, a shard with 200,000 pairs of producer and partition
+    makes newcomers wait for some to be silent for 15 minutes. Deleting a topic does not free its pairs. So `test_limits.py`, which had passed in the third
+    round, stalled at its 51st topic of 4,000 partitions. No answer was wrong. That test is too long for CI, so nothing else had noticed.
+
+### On separate machines
+
+The maintainer made these runs and their faults, and we have only their results. Each had four machines, 240 s of traffic, all changes and lulls.
+The faults were three partitions and a one-way one, two pauses, lost packets with a slow disk, and power cuts: of one machine, of all,
+and of one whose disk was then wiped.
+
+| build | acknowledged | result |
+| --- | --- | --- |
+| `d9199d5` | | **finding 5**: three producers were driven to a new epoch, and nothing was doubled |
+| `1d782ca` (665510) | 719,762 | right; 254 were stored again after their producer's own timeout |
 
 ### Tests that were changed by their authors
 
@@ -270,5 +316,6 @@ The changes to fault tests, checkers, the testbed and CI since the third round w
 | Forged letters run 200 seeds, having missed their floor of coverage at 100 | Yes. No promise had failed, and the 200 include the 100. That the floor was not lowered is its author's word: there is one commit. The test of forged entries keeps its seeds, ticks and floor. |
 | A leader is frozen again if a restarted peer had not heard from it (`886a48e`) | Yes. The old one waited for an election that the README says will not come. The faults, the assertions and the 60 s are the same, and a takeover is still demanded. The second try needs `status` to name that very reason. |
 | A large request may be sent again after an election (`1381f04`) | **No**, as its author said. It would pass if such a request always cost an election, and after one election any retriable error is excused. It no longer sends unnumbered batches. What is stored is checked as before. It makes no faults. |
+| `tests/kafka/outputs.rs` demands an offset for every retry (`5fb21d3`) | Stricter. It had allowed finding 8. |
 | `tests/kafka/strays.rs` | New. Its second test also passes if the node hangs up before it answers. |
-| The store's files are pinned at format 5; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
+| The store's files are pinned at each new format; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
