@@ -217,7 +217,8 @@ impl ShardState {
             if self.tags.last_stamp(tag) == stamp {
                 return Err(Refusal::OutOfOrder);
             }
-            serial.map_or(Ok(()), |it| self.serials.make_room(tag, it, self.logged_ms))?;
+            let (now_ms, retired) = (self.logged_ms, self.tags.retired());
+            serial.map_or(Ok(()), |it| self.serials.make_room(tag, it, now_ms, retired))?;
             let mark = self.store(tag, count, time_ms, data, effects);
             if let Some(serial) = serial {
                 self.serials.record(tag, serial, &mark);

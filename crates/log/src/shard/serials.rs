@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Published, Refusal, Serial, Tag};
+use crate::{Mark, Published, Refusal, Serial, Spaces, Tag};
 
 /// How many of a source's slices can still be recognised when they come again.
 const REMEMBERED: usize = 5;
-/// At this many pairs of tag and source, the idle ones are forgotten. If none is, new ones wait.
+/// At this many pairs of tag and source, the idle and the retired are forgotten. If none is, new ones wait.
 pub(super) const MAX_SOURCES: usize = 200_000;
 /// A forgotten source's retry would be stored again, so this is well above how long clients retry.
 pub(super) const IDLE_MS: u64 = 15 * 60_000;
@@ -86,11 +86,18 @@ impl Serials {
     }
 
     /// Makes sure that a slice of this source can be [recorded](Self::record).
-    pub fn make_room(&mut self, tag: Tag, serial: Serial, now_ms: u64) -> Result<(), Refusal> {
+    pub fn make_room(
+        &mut self,
+        tag: Tag,
+        serial: Serial,
+        now_ms: u64,
+        retired: &Spaces,
+    ) -> Result<(), Refusal> {
         if self.sources.len() < MAX_SOURCES || self.sources.contains_key(&(tag, serial.source)) {
             return Ok(());
         } else if now_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS);
+            self.sources.retain(|&(tag, _), _| !retired.has(tag));
             self.forget_idle(now_ms);
         }
         (self.sources.len() < MAX_SOURCES).then_some(()).ok_or(Refusal::Busy)

@@ -270,3 +270,15 @@ fn a_move_waits_rather_than_leave_behind_a_source_that_may_still_retry() {
     let Ok(Answer::Sealed(handover)) = shard.run(Command::Seal(what)) else { panic!() };
     assert_eq!(handover.len() as u64, 1 + most);
 }
+
+#[test]
+fn the_sources_of_a_retired_tag_make_room_at_once() {
+    let (mut shard, full) = (Shard::new(), serials::MAX_SOURCES as u64);
+    let first_of = |source| Serial { source, epoch: 0, first: 0 };
+    (0..full).for_each(|source| assert_eq!(shard.publish_as(first_of(source), 1), Ok(source)));
+    shard.run(retire(100..101)).unwrap();
+    let (tag, serial) = (Tag::local(HERE, 101, 0), Some(first_of(full)));
+    let item = Item { tag, count: 1, time_ms: 0, serial, is_repeat: false, data: &b"x"[..] };
+    let answer = shard.run(Command::Publish(vec![item]));
+    assert!(matches!(answer, Ok(Answer::Published(fates)) if fates[0].is_ok()));
+}
