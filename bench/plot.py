@@ -6,7 +6,7 @@ from math import log
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parent
-COLOURS = ["#0969da", "#8c959f", "#cf222e", "#bf8700", "#8250df"]
+COLOURS = ["#0969da", "#8c959f", "#cf222e", "#bf8700", "#8250df", "#1a7f37", "#24292f"]
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 680, 320, 50, 500, 40, 275
 
 
@@ -58,7 +58,8 @@ def draw_rates():
 def draw_scaling():
     series = {}
     for row in rows("scaling.csv"):
-        series.setdefault(f"{row['machines']} machines", []).append((int(row["rate"]), float(row["p50"])))
+        again = "" if row["sitting"] == "1" else ", again"
+        series.setdefault(f"{row['machines']} machines{again}", []).append((int(row["rate"]), float(row["p50"])))
     x_ticks = [500_000, 1_000_000, 2_000_000, 3_000_000]
     series["target"] = [(x_ticks[0], 20), (x_ticks[-1], 20)]
     draw("scaling.svg", "billing on machines of 2 cores: p50 of charges, ms", "events a second", x_ticks, [0, 10, 20, 30, 40], series)

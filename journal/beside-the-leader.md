@@ -51,8 +51,24 @@ missed gave 17.0 and 17.5 ms. Three things differed, and none is in the product.
 - **The disk.** The earlier runs had their data on a loop device, which is what lets us cut a machine's power. That costs about 2 ms:
   19.1 and 20.4.
 
-Since then [thrift](thrift.md) has won a millisecond, and [followers](pushing-from-followers.md) have lost. We expect 100 machines to meet
-the target, but that is a guess until it is run. Not tried: fewer shards than machines, and relaying the shuffle.
+Since then [thrift](thrift.md) has won a millisecond, and [followers](pushing-from-followers.md) have lost.
+
+So we expected 100 machines to meet the target, and they did not: with 100 shards, p50 was 34.6 ms. The machines were a little *less* busy
+than 56 had been, and a ping between two took 1.9 ms. A ping to the judge took 9. It long-polls every leader, so the more leaders there are,
+the fewer charges share a packet, and that one machine is where all the packets meet. At `5fb21d3`, in runs of 20 s:
+
+| 100 machines | p50 / p99 ms | ping to the judge, ms |
+| --- | --- | --- |
+| 100 shards | 34.6 / 185 | 9 |
+| the judge pinned to 3 of its 8 cores | 28.8 / 207 | 8 |
+| the judge on another machine | 39.4 / 134 | 13 |
+| there, with its idle threads waking every 300 ms and not every 20 | 34.0 / 96 | 10 |
+| that, pinned to 2 cores | 25.3 / 92 | 6 |
+| **56 shards**, pinned to 3 | **18.0 / 47** | 2.5 |
+
+We had guessed wrong twice: it was neither a bad host nor idle threads. Fewer shards also make every machine less busy, 1.0 cores against 1.2,
+since a shard's packets grow more slowly than its load. With consumers on several machines 100 shards may do as well; the benchmark has
+one judge, so that was not run. Nor was relaying the shuffle.
 
 ## A wrong figure
 
