@@ -77,6 +77,10 @@ on separate machines, and we left it. Whether overload also feeds itself, as a n
 The needless takeovers showed one more flaw. Workers hang up on a controller's node that is slow, and each was then given up after 40 ms, however patient false
 alarms had made the controller. That wait now grows with its patience (`a07cc8e`). The last run shows that it is no cure.
 
+**On a quiet machine** the same 1,000 workers kept up (`0b1a526`, one run), on 14.8 cores, and no node had more than 1,321 connections. So the collapse
+seems to need a starved machine. It was not clean, though: 89 needless takeovers, a p99 of 212 ms, and one charge that took a second. The machine's cores waited
+139 s in all for their host during the four minutes of the three sizes. Such waits could silence a worker, but we did not show that they were the cause.
+
 ## What would break first at 20 million events a second
 
 Take ten times the cluster that holds 2 million: 1,000 machines with a node, a worker and a shard each; 3,000 joins and 1,000 ledgers, since

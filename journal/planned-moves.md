@@ -38,6 +38,11 @@ Log nodes at 2,000,000 events/s missed it badly: 389 to 2,949 ms. Three guesses,
 So the disk is the cause, here. A new replica writes its copy and then the live load too. While one node is down, every commit needs
 *both* of the others' syncs, so no stall is hidden. Which writes of a starting node cause its stall was not found. This is not cured.
 
+We hoped that a store that writes less would help. At `5fb21d3` it still missed: 169 ms to restart the nodes, 1,524 to add one and 467 to drain one.
+Adding a shard and moving partitions onto it, straight after those, took one charge 2,736 ms. It had cost 38 at most at a tenth of the rate, by itself.
+The disk is the suspect there too, but that was not tested. The changes took until second 131, so at this rate they need `--seconds 150`.
+A run with the default had ended too soon to give figures.
+
 ## What was wrong at first
 
 - `wait` returned 0.3 s after a node was added, before the controller had heard it. The benchmark then charged that node's copying to
