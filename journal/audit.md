@@ -279,30 +279,61 @@ On `5fb21d3`.
 | 30 short runs, with the judge replaced (402 to 413, 513, 519, 540 to 555) | the same | | | right |
 | `test_commands.py`, `test_gaps.py`, `test_limits.py` | | | | **finding 10** in one test of nine |
 
-9. **A final refusal can double a producer's other records. The documents do not say so yet.** When any batch is refused for good, librdkafka
+9. **A final refusal can double a producer's other records. A limit, documented in `59b0b18`.** When any batch is refused for good, librdkafka
    takes a new epoch, just as after a timeout. It then sends again, as new, what is in doubt on its *other* partitions. The trace shows it:
    `REQUEST_TIMED_OUT` at epoch 0, a refusal elsewhere, and the same record under epoch 2. No broker can tell. On a job's output the second
    copy is refused, so the client hears that a stored record failed. On another topic it is stored: in a trial with pauses, a producer that
-   also sent an oversized record four times a second had 2 of 19,633 doubled, and its neighbour none.
+   also sent an oversized record four times a second had 2 of 19,633 doubled, and its neighbour none. guarantees.md now names both outcomes, and kafka.md
+   the new epoch. The behaviour is as it was.
 
    So our judge asked too much, and we replaced it. The producer that writes to all outputs is excused if it had already been refused on
    another partition. Alone, that excuse would have hidden all three cases of finding 8, some of which may really have been this.
    So each partition now also has a producer to itself, which has no excuse. That fails 3 of 12 runs on `1d782ca`, and none of the same 12 after the fix.
-   **This change (`3f3e809`) is yet to be checked by another.**
-10. **Deleted topics keep their producers, until a shard takes no new ones. Open.** Since `ca090d0`, a shard with 200,000 pairs of producer and partition
-    makes newcomers wait for some to be silent for 15 minutes. Deleting a topic does not free its pairs. So `test_limits.py`, which had passed in the third
+   The maintainer, who did not write this change (`3f3e809`), checked and accepted it. So did the fifth auditor.
+10. **Deleted topics keep their producers, until a shard takes no new ones. Fixed in `59b0b18`.** Since `ca090d0`, a shard with 200,000 pairs of producer and partition
+    makes newcomers wait for some to be silent for 15 minutes. Deleting a topic did not free its pairs. So `test_limits.py`, which had passed in the third
     round, stalled at its 51st topic of 4,000 partitions. No answer was wrong. That test is too long for CI, so nothing else had noticed.
+    A full shard now forgets the pairs of deleted topics. The test passes unchanged.
+
+### After the last fix
+
+By a fifth auditor, on the release build of `59b0b18`, with the checker as of `3f3e809`. The seeds and options are those of the runs on `5fb21d3`.
+Each was made once, on a busy machine, and these are all of them. "Stored again" counts records doubled under a new epoch after
+their producer's own timeout, which is finding 2.
+
+| cluster and job | faults | changes | acknowledged | stored again | result |
+| --- | --- | --- | --- | --- | --- |
+| 3 shards, 4 workers (501) | all | all | 313,800 | 31 | right, and all 29 forgeries caught |
+| 4 nodes, 400 tasks, a standby (502) | all | all | 380,382 | 0 | right |
+| 5 replicas, 60 tasks, 2 standbys, lulls, a rough start (503) | all | all | 403,500 | 0 | right |
+| quota, lulls, a standby (504) | full and harmed disks, visitors | all | 275,937 | 0 | right |
+| 4 nodes (505) | cuts, flurries, `stutter` | moves | 270,810 | 45 | right |
+| 2 tasks, real time, lateness 0 (506) | all | all | 317,095 | 0 | right |
+| 5 nodes, topics first, attribution 0 (507) | all | all | 366,548 | 0 | right |
+| defaults (508) | none | | 33,131 | 0 | right, and all 29 forgeries caught |
+| 3 shards, 4 workers (301) | all | | 291,266 | 231 | right |
+| 4 nodes (352) | cuts, flurries | | 281,922 | 38 | right |
+| everything on 3 cores (364) | `cut_one_way`, for 150 s | | 60,952 | 13 | right |
+| 30 short runs of 3 to 5 nodes (409, 411, 413, 510 to 536) | during `job start` | | 6,421 to 12,254 | 0 | right |
+| `test_commands.py`, `test_gaps.py`, `test_limits.py` | | | | | all nine pass |
+
+There is no new finding. The fix touched no fault test: it added one test, and moved the pinned formats to 8.
 
 ### On separate machines
 
-The maintainer made these runs and their faults, and we have only their results. Each had four machines, 240 s of traffic, all changes and lulls.
+The maintainer made these runs and their faults, and we have only their results. Unless marked, each had four machines, 240 s of traffic, all changes and lulls.
 The faults were three partitions and a one-way one, two pauses, lost packets with a slow disk, and power cuts: of one machine, of all,
-and of one whose disk was then wiped.
+and of one whose disk was then wiped. The runs marked "clocks" had 200 s in real time instead. One clock was an hour ahead for 45 s, another
+two hours behind for 45 s, and one machine lost power.
 
 | build | acknowledged | result |
 | --- | --- | --- |
 | `d9199d5` | | **finding 5**: three producers were driven to a new epoch, and nothing was doubled |
 | `1d782ca` (665510) | 719,762 | right; 254 were stored again after their producer's own timeout |
+| `5fb21d3` (480318) | 720,150 | right; none stored again |
+| `5fb21d3`, clocks (953207) | 600,292 | right; none stored again |
+| `59b0b18` (222738) | 720,666 | right; none stored again |
+| `59b0b18`, clocks (318461) | 600,285 | right; none stored again |
 
 ### Tests that were changed by their authors
 
