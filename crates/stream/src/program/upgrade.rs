@@ -91,8 +91,13 @@ impl RolloutArgs {
             let status = admin.status().await;
             let now = status.jobs.iter().find(|it| it.name == name && it.revision == job.revision);
             let done = now.map_or(0, |it| it.tasks_current);
+            let tasks_now = status.tasks.iter().filter(|it| it.job == name);
+            let mut replaced = tasks_now.filter(|it| it.report.revision == job.revision);
             if let Some(failure) = now.and_then(|it| it.rollout_failure.as_ref()) {
                 bail!("{failure}. The rollout waits; `tagline job rollback {name}` undoes it");
+            } else if let Some(error) = replaced.find_map(|it| it.report.error.as_ref()) {
+                // It showed only once every task had been replaced, so nothing was left to halt.
+                bail!("{code} fails: {error}. `tagline job rollback {name}` undoes the upgrade");
             } else if done == tasks {
                 bar.finish_and_clear();
                 return Ok(format!("all {tasks} tasks of {name} run {code}"));
