@@ -42,3 +42,9 @@ do not change, and the three shards on a machine shared theirs already.
 When the first follower stalls, commits wait for the next tick. The simulator's test of that failed at first, with a wait of 42 ms. Held
 entries leave together, the simulated network reordered them, Raft began to probe, and each probe was held for another tick. A follower
 that is being probed is now never held back.
+
+**It costs the marker storm its target.** We raced it only on separate machines, and found this late. On one machine the storm's p50 went from
+3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](../docs/benchmarks.md#the-marker-storm)). There a packet is cheap, and each
+node's one thread is nearly full, so the faster of two followers is presumably worth more than the packets. Billing on one machine stayed within its targets, but
+was not raced with and without. It stays for now, since billing on a network is the main job. The next thing to try is to hold nothing back from a
+follower whose round trip is short, and to see whether the whole load then still fits in ten cores.
