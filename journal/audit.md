@@ -350,3 +350,8 @@ The changes to fault tests, checkers, the testbed and CI since the third round w
 | `tests/kafka/outputs.rs` demands an offset for every retry (`5fb21d3`) | Stricter. It had allowed finding 8. |
 | `tests/kafka/strays.rs` | New. Its second test also passes if the node hangs up before it answers. |
 | The store's files are pinned at each new format; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
+
+## Changed since
+
+One change to the product came after the last repeat, and has not been audited by an outsider. The third of five runs of `cargo test` stood still in
+`tests/versions`: `job upgrade` waited out its ten minutes when a broken release failed only after its last task had been replaced. It now reports the failure.
