@@ -1,9 +1,9 @@
 //! What a running cluster trims, and what it must keep.
 
 use tagline_control::{Admin, Edit, Retention, TaskId};
-use tagline_log::{Command, Item, NodeId, Seek, Stamp, Tag};
+use tagline_log::{Command, NodeId, Seek, Stamp, Tag};
 
-use crate::rig::{cluster, connect, eventually, plan};
+use crate::rig::{cluster, connect, eventually, hundred_bytes, plan};
 
 const FOR_EVER: Retention = Retention { ms: None, partition_bytes: None, stream_bytes: None };
 const AT_ONCE: Retention = Retention { ms: Some(1), ..FOR_EVER };
@@ -17,15 +17,8 @@ async fn filled(admin: &Admin, name: &str, retention: Retention) -> Tag {
 
 async fn fill(admin: &Admin, tag: Tag) -> Tag {
     for _ in 0..10 {
-        let item = Item {
-            tag,
-            count: 1,
-            time_ms: 0,
-            serial: None,
-            is_repeat: false,
-            data: vec![0; 100].into(),
-        };
-        admin.client().publish(NodeId(1), tag.anchor(), vec![item]).await.unwrap()[0].unwrap();
+        admin.client().publish(NodeId(1), tag.anchor(), vec![hundred_bytes(tag)]).await.unwrap()[0]
+            .unwrap();
     }
     tag
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tagline_control::status::Status;
 use tagline_control::{Access, Admin, Code, Plan, Release, StreamUse, TaskPlan};
-use tagline_log::{Client, ShardId};
+use tagline_log::{Client, Item, ShardId, Tag};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
 
 pub const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
@@ -70,4 +70,9 @@ pub fn plan(tasks: u32) -> Plan {
         tasks: (0..tasks).map(task).collect(),
         ..Plan::default()
     }
+}
+
+/// A slice to publish, for tests that care only about its size.
+pub fn hundred_bytes(tag: Tag) -> Item {
+    Item { tag, count: 1, time_ms: 0, serial: None, is_repeat: false, data: vec![0; 100].into() }
 }

@@ -5,7 +5,9 @@ use tagline_control::{Edit, Movable, Retention};
 use tagline_log::{Command, Item, Move, ShardId};
 use tagline_testbed::cluster::{LocalCluster, free_ports};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
+use crate::rig::{
+    TAGLINE, cluster, connect, eventually, hundred_bytes, kill, log_node, status_when,
+};
 
 fn run(cluster: &LocalCluster, line: &str) -> Result<String, String> {
     cluster.cli().run(&Vec::from_iter(line.split(' '))).map_err(|it| format!("{it:#}"))
@@ -49,15 +51,7 @@ async fn retention_counts_a_moved_partition_as_one_and_clears_what_it_left_behin
     let (client, tag) = (admin.client(), catalog.stream("notes").unwrap().tag(0).unwrap());
     let write = async |slices| {
         for _ in 0..slices {
-            let item = Item {
-                tag,
-                count: 1,
-                time_ms: 0,
-                serial: None,
-                is_repeat: false,
-                data: vec![0; 100].into(),
-            };
-            client.call(tag.anchor(), Command::Publish(vec![item])).await.unwrap();
+            client.call(tag.anchor(), Command::Publish(vec![hundred_bytes(tag)])).await.unwrap();
         }
     };
     let start = async || {
