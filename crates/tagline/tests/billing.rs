@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Layout, LocalCluster, Role, Status};
+use tagline_testbed::cluster::{Layout, LocalCluster, Role, Status, free_ports};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
@@ -72,12 +72,22 @@ fn the_benchmark_fails_a_job_that_keeps_other_rules() {
 
 #[test]
 fn one_process_judges_all_that_two_others_send() {
+    spread_over_three("");
+}
+
+#[test]
+fn one_process_judges_all_that_two_others_send_and_read() {
+    spread_over_three(&format!("--relay 127.0.0.1:{}", free_ports(1).unwrap()));
+}
+
+fn spread_over_three(options: &str) {
     let job = "job start billing --partitions 3 --param attribution=1s --param lateness=500ms";
     let cluster = with_job(job);
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
     let share = |index| {
         let mut command = cluster.cli().command();
         command.args(words(&format!("{MESSY_LOAD} --seed 2 --start-at {start} --share {index}/2")));
+        command.args(options.split_whitespace());
         command
     };
     let senders = [1, 2].map(|index| share(index).spawn().unwrap());

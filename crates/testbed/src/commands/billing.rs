@@ -66,6 +66,10 @@ pub struct BenchBilling {
     /// When the processes of a spread run start, in seconds since the Unix epoch
     #[arg(long, value_name = "SECONDS", requires = "share")]
     start_at: Option<u64>,
+    /// Have shares 1 to N read the outputs too, as a consumer group would, and relay them to
+    /// share 0, which listens here
+    #[arg(long, value_name = "HOST:PORT", requires = "share")]
+    relay: Option<String>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -107,6 +111,7 @@ impl BenchBilling {
             login,
             warmup: Duration::from_secs(self.warmup),
             spread: self.share.zip(start),
+            relay: self.relay,
             audits: self.audit,
             output_retention: None,
             load: load.clone(),

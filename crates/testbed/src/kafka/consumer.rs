@@ -1,4 +1,4 @@
-//! A `read_committed` consumer of all partitions of one topic, with a thread for each broker.
+//! A `read_committed` consumer of one topic, with a thread for each broker.
 //!
 //! It delivers each committed record once, in the order of its partition, whatever happens to the
 //! leaders. Batches are decoded by the protocol library, and not by the code that wrote them.
@@ -14,8 +14,9 @@ use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{BrokerId, FetchRequest, ListOffsetsRequest};
-use kafka_protocol::records::{Record, RecordBatchDecoder};
+use kafka_protocol::records::RecordBatchDecoder;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::directory::Address;
 use super::{Directory, check, topic_name};
@@ -26,6 +27,13 @@ const MAX_WAIT: Duration = Duration::from_millis(250);
 const SUSPICIOUS: Duration = Duration::from_millis(350);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_GAP: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub offset: i64,
+    pub key: Option<Bytes>,
+    pub value: Option<Bytes>,
+}
 
 /// Consecutive committed records of one partition.
 pub(crate) struct Delivery {
@@ -38,6 +46,7 @@ pub(crate) struct Delivery {
 pub(crate) struct Consumer {
     topic: &'static str,
     directory: Directory,
+    partitions: Vec<u32>,
     /// The next offset of each partition. It is locked while delivering, since an old leader and
     /// a new one may both answer.
     positions: Vec<Mutex<i64>>,
@@ -48,7 +57,13 @@ impl Consumer {
     /// A consumer that starts at these offsets, one for each partition.
     pub fn new(directory: &Directory, topic: &'static str, offsets: &[i64]) -> Self {
         let positions = offsets.iter().copied().map(Mutex::new).collect();
-        Self { topic, directory: directory.clone(), positions, last_trouble: Mutex::new(None) }
+        let (directory, partitions) = (directory.clone(), (0..offsets.len() as u32).collect());
+        Self { topic, directory, partitions, positions, last_trouble: Mutex::new(None) }
+    }
+
+    /// Leaves the other partitions to other consumers.
+    pub fn only(self, partitions: Vec<u32>) -> Self {
+        Self { partitions, ..self }
     }
 
     /// Whether it has read up to these offsets.
@@ -67,7 +82,7 @@ impl Consumer {
         thread::scope(|scope| {
             let mut brokers = BTreeSet::new();
             while !stop.load(Ordering::Relaxed) {
-                for leader in self.directory.leaders(self.topic) {
+                for (_, leader) in self.leaders() {
                     match leader {
                         None => self.directory.refresh(),
                         Some(broker) if brokers.insert(broker.clone()) => {
@@ -91,8 +106,14 @@ impl Consumer {
     }
 
     fn led_by(&self, broker: &Address) -> Vec<usize> {
+        let led = self.leaders().filter(|(_, leader)| leader.as_ref() == Some(broker));
+        led.map(|(partition, _)| partition).collect()
+    }
+
+    fn leaders(&self) -> impl Iterator<Item = (usize, Option<Address>)> {
         let leaders = self.directory.leaders(self.topic);
-        (0..leaders.len()).filter(|&index| leaders[index].as_ref() == Some(broker)).collect()
+        let partitions = self.partitions.iter().map(|&it| it as usize);
+        partitions.map(move |it| (it, leaders.get(it).cloned().flatten()))
     }
 
     /// Fetches from `broker` until the set of partitions that it leads changes.
@@ -223,7 +244,11 @@ fn committed(data: &PartitionData) -> Result<(Vec<Record>, Option<i64>)> {
             if record.control {
                 aborting.remove(&record.producer_id);
             } else if !(record.transactional && aborting.contains(&record.producer_id)) {
-                records.push(record);
+                records.push(Record {
+                    offset: record.offset,
+                    key: record.key,
+                    value: record.value,
+                });
             }
         }
     }
@@ -276,7 +301,7 @@ mod tests {
     use kafka_protocol::messages::ProducerId;
     use kafka_protocol::messages::fetch_response::AbortedTransaction;
     use kafka_protocol::records::{
-        Compression, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
+        Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
     };
 
     use super::*;

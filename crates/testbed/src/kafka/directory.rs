@@ -22,7 +22,7 @@ const REFRESH_GAP: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A broker's `host:port`.
-pub(super) type Address = Arc<str>;
+pub(crate) type Address = Arc<str>;
 
 /// A handle on the cluster's metadata for a fixed set of topics.
 #[derive(Clone)]
@@ -90,7 +90,7 @@ impl Directory {
     }
 
     /// The last known leader of each partition of `topic`.
-    pub(super) fn leaders(&self, topic: &str) -> Vec<Option<Address>> {
+    pub fn leaders(&self, topic: &str) -> Vec<Option<Address>> {
         let known = self.0.known.lock();
         let leaders = known.leaders.get(topic).into_iter().flatten();
         leaders.map(|leader| Some(leader.as_ref()?.address.clone())).collect()

@@ -10,7 +10,7 @@ mod directory;
 mod login;
 mod producer;
 
-pub(crate) use consumer::{Consumer, Delivery, Edge, offsets};
+pub(crate) use consumer::{Consumer, Delivery, Edge, Record, offsets};
 pub(crate) use directory::Directory;
 pub(crate) use login::Login;
 pub(crate) use producer::{Producer, partition_of};

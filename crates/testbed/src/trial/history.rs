@@ -11,12 +11,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use kafka_protocol::records::Record;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
 use super::Shared;
-use crate::kafka::{self, Consumer, Delivery, Directory, Edge};
+use crate::kafka::{self, Consumer, Delivery, Directory, Edge, Record};
 use crate::load::{Encoder, Script};
 use crate::oracle::{Findings, Rule};
 use crate::stream::Stream;
@@ -146,7 +145,7 @@ impl Prints {
     /// Offsets are counted from `start`.
     fn note(&mut self, delivery: &Delivery, start: i64) {
         let prints = self.0.entry(delivery.partition).or_default();
-        for Record { offset, key, value, .. } in &delivery.records {
+        for Record { offset, key, value } in &delivery.records {
             prints.resize((offset - start) as usize, 0);
             prints.push(fingerprint((key.as_deref(), value.as_deref())));
         }

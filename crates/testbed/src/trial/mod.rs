@@ -5,9 +5,11 @@
 mod history;
 mod judge;
 mod meter;
+mod readers;
 mod report;
 mod sender;
 
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -45,6 +47,8 @@ pub(crate) struct Plan {
     pub warmup: Duration,
     /// This process's part, and the start that all parts have agreed on, if there are several.
     pub spread: Option<(Share, SystemTime)>,
+    /// Where the judge listens, if it is the senders of a spread run that read the outputs.
+    pub relay: Option<String>,
     /// Whether to read all streams again at the end, and compare them with what was sent and read.
     pub audits: bool,
     /// How long the outputs are kept, if that may end before the audit.
@@ -59,6 +63,7 @@ impl Plan {
             login: None,
             warmup: Duration::ZERO,
             spread: None,
+            relay: None,
             audits: false,
             output_retention: None,
         }
@@ -74,7 +79,11 @@ pub(crate) struct Trial {
     shared: Arc<Shared>,
     directory: Directory,
     consumers: Vec<Arc<Consumer>>,
+    /// The other processes that read for this one.
+    readers: Vec<TcpStream>,
     senders: Vec<JoinHandle<Result<()>>>,
+    /// Relays what this process reads for another.
+    relay: Option<JoinHandle<()>>,
     others: Vec<JoinHandle<()>>,
 }
 
@@ -141,23 +150,27 @@ impl Trial {
             behind_micros: AtomicU64::new(0),
         });
 
-        let (consumers, others) = (Vec::new(), Vec::new());
-        let mut trial =
-            Self { shared, directory: directory.clone(), consumers, senders: vec![], others };
+        let mut trial = Self {
+            shared: shared.clone(),
+            directory: directory.clone(),
+            consumers: Vec::new(),
+            readers: Vec::new(),
+            senders: Vec::new(),
+            relay: None,
+            others: Vec::new(),
+        };
         trial.watch("driver", Process::this());
         trial.others.push(trial.spawn("meter", meter::run)?);
-        if trial.shared.plan.judges() {
-            let (deliveries, inbox) = mpsc::sync_channel(judge::INBOX_LIMIT);
-            for stream in Stream::OUTPUTS {
-                let from = vec![0; partitions(stream) as usize];
-                let consumer = Arc::new(Consumer::new(&directory, stream.name(), &from));
-                trial.consumers.push(consumer.clone());
-                let deliveries = deliveries.clone();
-                trial.others.push(trial.spawn(stream.name(), move |shared| {
-                    consumer.run(&shared.stop, |it| drop(deliveries.send((stream, it))));
-                })?);
+        let relay = shared.plan.relay.as_ref().zip(shared.plan.spread);
+        if shared.plan.judges() {
+            let (outbox, inbox) = mpsc::sync_channel(judge::INBOX_LIMIT);
+            match relay {
+                None => trial.read_all(&outbox)?,
+                Some((at, (share, _))) => trial.lead_readers(at, share.senders, &outbox)?,
             }
             trial.others.push(trial.spawn("judge", move |shared| judge::run(shared, &inbox))?);
+        } else if let Some((at, _)) = relay {
+            trial.read_for(at)?;
         }
         if let Some(retention) = trial.shared.plan.output_retention {
             let review = move |shared: &Shared| history::review(shared, &directory, retention / 2);
@@ -209,6 +222,9 @@ impl Trial {
         // Without all of the input, the rest of the output is not owed.
         let is_complete = self.shared.plan.judges() && !self.shared.is_stopped();
         let is_settled = is_complete && self.wait_for_outputs();
+        if let Some(relay) = self.relay.take() {
+            relay.join().expect("the relay does not panic");
+        }
         self.stop();
         let mut audited = 0;
         if is_complete {
@@ -244,6 +260,7 @@ impl Trial {
 
     fn stop(&mut self) {
         self.shared.stop.store(true, Ordering::Relaxed);
+        self.dismiss_readers();
         for thread in self.others.drain(..) {
             thread.join().expect("a trial's threads do not panic");
         }
@@ -262,5 +279,6 @@ impl Trial {
 impl Drop for Trial {
     fn drop(&mut self) {
         self.shared.stop.store(true, Ordering::Relaxed);
+        self.dismiss_readers();
     }
 }

@@ -50,7 +50,7 @@ impl Default for Lingers {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Share {
     index: u32,
-    senders: u32,
+    pub senders: u32,
 }
 
 impl Share {
