@@ -9,6 +9,9 @@ use super::graph::{Feed, Inlet, Outlet, Step};
 use crate::time::Clock;
 use crate::{Time, millis};
 
+/// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
+const MAX_ERROR_BYTES: usize = 1024;
+
 /// One record of an input stream.
 #[derive(Clone, Copy, Debug)]
 pub struct Message<'a> {
@@ -42,7 +45,7 @@ pub struct Reject {
     pub partition: u32,
     /// Its offset in that partition.
     pub offset: u64,
-    /// What was wrong with it.
+    /// What was wrong with it, cut to 1 KiB.
     pub error: String,
 }
 
@@ -119,7 +122,8 @@ impl<T: 'static> Source<T> {
                 watermark.raise(time.min(message.logged).saturating_sub(lateness));
             }
             Ok(Decoded::Heartbeat(time)) => watermark.raise(time.saturating_sub(lateness)),
-            Err(error) => {
+            Err(mut error) => {
+                error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
                 assert!(rejects.is_attached(), "{error}; use Job::rejects to pass such records");
                 let Message { partition, offset, logged, .. } = *message;
                 rejects.push_at(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::de::DeserializeOwned;
-use tagline_stream::{Job, Keyed, Rehearsal, Sink, Source, Time, Window};
+use tagline_stream::{Job, Keyed, Rehearsal, Reject, Sink, Source, Time, Window};
 
 use crate::rehearse;
 
@@ -176,4 +176,17 @@ fn a_bad_record_is_never_dropped_silently() {
     let mut job = rehearse(|job| job.read(Source::<u8>::json("in")).write(Sink::json("out")), 1, 1);
     job.send("in", "", &"text");
     job.run();
+}
+
+#[test]
+fn a_bad_record_is_rejected_however_much_of_it_the_error_quotes() {
+    let define = |job: &mut Job| {
+        job.read(Source::<u8>::json("in")).write(Sink::json("out"));
+        job.rejects().write(Sink::json("rejects"));
+    };
+    let mut job = rehearse(define, 1, 1);
+    job.send("in", "", &"\x7f".repeat(700_000));
+    job.send("in", "", &7);
+    assert_eq!(job.take::<u8>("out"), [7]);
+    assert_eq!(job.take::<Reject>("rejects").len(), 1);
 }
