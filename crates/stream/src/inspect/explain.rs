@@ -2,7 +2,7 @@
 //! marker is the slice with that stamp in a changelog.
 
 use serde::Serialize;
-use tagline_control::{Catalog, Job};
+use tagline_control::{Catalog, Job, Stream};
 use tagline_log::{Client, Failure, Mark, Position, Seek, ShardId, Tag};
 
 use super::{InspectError, as_text, replay};
@@ -70,7 +70,7 @@ pub async fn explain(
     let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
 
     let wiring = Wiring::new(job.clone())?;
-    let writers = writers(&wiring, stream, partition);
+    let writers = writers(&wiring, found, partition);
     let name = |index: u32| job.plan.tasks[index as usize].name.clone();
     for &index in &writers {
         let changelog = wiring.changelog(index);
@@ -84,12 +84,13 @@ pub async fn explain(
     Err(InspectError::NotRetained { position, task })
 }
 
-/// The tasks that may write a partition.
-fn writers(wiring: &Wiring, stream: &str, partition: u32) -> Vec<u32> {
+/// The tasks that may write a partition. If an input is wider than the stream, several may.
+fn writers(wiring: &Wiring, stream: &Stream, partition: u32) -> Vec<u32> {
+    let leads_there = |own: &u32| own % stream.partitions() == partition;
     let stages = wiring.layout.stages.iter().zip(&wiring.layout.outline.stages);
-    let writing = stages.filter(|(_, outline)| outline.writes.iter().any(|it| it == stream));
+    let writing = stages.filter(|(_, outline)| outline.writes.contains(&stream.name));
     let tasks = writing.flat_map(|(stage, _)| {
-        let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).contains(&partition));
+        let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).iter().any(leads_there));
         owners.map(|task| stage.first_task + task)
     });
     tasks.collect()

@@ -110,6 +110,16 @@ async fn an_output_is_explained_by_its_task_instance_and_input() {
 }
 
 #[tokio::test]
+async fn an_output_is_explained_when_several_input_partitions_share_its_partition() {
+    let job = Job(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
+    job.run("stream create touches --partitions 2").unwrap();
+    job.run("job start tally --partitions 1").unwrap();
+    job.run("stream write touches -p 1 -K : a:").unwrap();
+    let marker = job.json(&format!("log explain {}", job.await_output("tallies", 1).await));
+    assert!(marker["task"] == "tally-1" && marker["inputs"][0]["partition"] == 1, "{marker}");
+}
+
+#[tokio::test]
 async fn a_commit_too_large_for_one_marker_is_explained_too() {
     let job = Job::start("tally --partitions 1 --param block-bytes=60000");
     let records: String = (0..60).map(|key| format!(" {key}:")).collect();
