@@ -16,6 +16,8 @@ use super::member::answer;
 use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
 
 const MAX_GROUPS: usize = 50_000;
+/// For a group, a protocol, its type and an instance. Each must fit in the short strings of any
+/// version's answers, and all of them in a roster's record.
 const MAX_NAME_BYTES: usize = 1024;
 const MAX_PROTOCOLS: usize = 32;
 const SESSION_TIMEOUTS: RangeInclusive<Duration> =
@@ -56,6 +58,8 @@ impl Coordinator {
             Err(InvalidSessionTimeout)
         } else if join.profile.protocols.len() > MAX_PROTOCOLS {
             Err(InconsistentGroupProtocol)
+        } else if join.names().any(|name| name.len() > MAX_NAME_BYTES) {
+            Err(InvalidRequest)
         } else if join.member.is_empty() {
             self.find_or_found(now, name)
         } else {

@@ -35,6 +35,14 @@ pub struct Join {
     pub profile: Profile,
 }
 
+impl Join {
+    /// The names in it that the client chose, and that the group would keep.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        let protocols = self.profile.protocols.iter().map(|(name, _)| name);
+        protocols.chain(&self.profile.instance).chain([&self.protocol_type])
+    }
+}
+
 /// The answer to a [`Join`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Admission {

@@ -236,3 +236,12 @@ fn offsets_lapse_a_week_after_their_group_was_last_used() {
     scene.wait(Duration::from_secs(1));
     assert_eq!(scene.coordinator.ledger().offsets(GROUP), None::<&BTreeMap<_, _>>);
 }
+
+#[test]
+fn a_member_with_a_name_too_long_to_log_or_to_pass_on_is_refused() {
+    let (mut scene, long) = (Scene::new(), "x".repeat(1 << 20));
+    let of_long_type = Join { protocol_type: long.clone(), ..request("", None, &["range"]) };
+    for join in [of_long_type, request("", None, &[&long]), request("", Some(&long), &["range"])] {
+        assert_eq!(scene.send(join).try_recv(), Ok(Err(InvalidRequest)));
+    }
+}
