@@ -14,7 +14,7 @@ use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::protocol::{decode, encode};
+use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
 use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
 /// The pause before a node that gave no useful answer is called on again.
@@ -25,6 +25,9 @@ const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 const ABANDONED: Duration = Duration::from_secs(2);
 /// Errors are cut to this length, so that a beat stays small.
 const MAX_ERROR_BYTES: usize = 1024;
+/// What all of a beat's errors share. A beat that is too large is not read, so the worker would be
+/// taken for dead, and never learn that it is rid of the tasks that fail.
+const ALL_ERRORS_BYTES: usize = MAX_REQUEST_BYTES / 8;
 
 /// Keeps one worker known to the controller, and learns its duties. They stay as they were while
 /// there is no controller.
@@ -116,10 +119,7 @@ impl Attendant {
     }
 
     /// Says how a duty is going. It travels with the next beat.
-    pub fn report(&mut self, task: TaskId, mut report: TaskReport) {
-        if let Some(error) = &mut report.error {
-            error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-        }
+    pub fn report(&mut self, task: TaskId, report: TaskReport) {
         if self.duties.tasks.contains_key(&task) {
             self.reports.insert(task, report);
         }
@@ -201,9 +201,17 @@ impl Attendant {
             version: self.version,
             leaving: self.leave_at.is_some(),
             jobs: self.duties.jobs.values().map(|job| (job.id, job.revision)).collect(),
-            reports: self.reports.clone().into_iter().collect(),
+            reports: self.abridged_reports(),
         };
         self.beats.insert(session.ask(node, encode(&Request::Worker(beat))), node);
+    }
+
+    fn abridged_reports(&self) -> Vec<(TaskId, TaskReport)> {
+        let mut reports = Vec::from_iter(self.reports.clone());
+        let errors = Vec::from_iter(reports.iter_mut().filter_map(|(_, it)| it.error.as_mut()));
+        let share = MAX_ERROR_BYTES.min(ALL_ERRORS_BYTES / errors.len().max(1));
+        errors.into_iter().for_each(|error| error.truncate(error.floor_char_boundary(share)));
+        reports
     }
 
     /// Duties from a replaced controller may be old, or may leave out a plan that has been dropped

@@ -12,24 +12,29 @@ use crate::rig::{cluster, connect, kill, log_node, plan, status_when};
 
 /// A worker whose tasks are ready as soon as they are given, and report their claim as instance.
 fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
+    worker_that_reports(cluster, name, |duty| {
+        let (phase, instance) = match duty {
+            Duty::Run { claim } => (Phase::Running, claim),
+            Duty::Standby => (Phase::Following, 0),
+        };
+        TaskReport { phase, instance, revision: 1, ..TaskReport::default() }
+    })
+}
+
+fn worker_that_reports(
+    cluster: &LocalCluster,
+    name: &str,
+    report: fn(Duty) -> TaskReport,
+) -> JoinHandle<()> {
     let (name, address) = (name.to_owned(), cluster.address().to_owned());
     let codes = vec![Code::first("count")];
     let worker = Worker { name, incarnation: rand::random(), codes, ..Worker::default() };
     let ((publisher, mut duties), (reports, inbox)) =
-        (watch::channel(Duties::default()), mpsc::channel(64));
+        (watch::channel(Duties::default()), mpsc::channel(4096));
     let work = async move {
         while duties.changed().await.is_ok() {
-            for (&task, duty) in &duties.borrow_and_update().tasks {
-                let (phase, instance) = match *duty {
-                    Duty::Run { claim } => (Phase::Running, claim),
-                    Duty::Standby => (Phase::Following, 0),
-                };
-                reports
-                    .try_send((
-                        task,
-                        TaskReport { phase, instance, revision: 1, ..TaskReport::default() },
-                    ))
-                    .unwrap();
+            for (&task, &duty) in &duties.borrow_and_update().tasks {
+                reports.try_send((task, report(duty))).unwrap();
             }
         }
     };
@@ -78,4 +83,18 @@ async fn workers_and_their_tasks_are_still_seen_with_the_control_shard_down() {
     }
     let seen = |it: &Status| it.controller.is_none() && loads(it) == [2] && it.nodes[3].up;
     status_when(&admin, "the last node sees the worker", seen).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_is_still_heard_when_all_of_its_many_tasks_fail_at_length() {
+    const TASKS: usize = 1100;
+    let cluster = cluster(1, &[]);
+    let admin = connect(&cluster).await;
+    let _worker = worker_that_reports(&cluster, "a", |_| {
+        let error = Some("panicked ".repeat(200));
+        TaskReport { phase: Phase::Failed, revision: 1, error, ..TaskReport::default() }
+    });
+    admin.edit(Edit::StartJob { plan: plan(TASKS as u32), input_retention: None }).await.unwrap();
+    let failures = |it: &Status| it.tasks.iter().filter(|it| it.report.error.is_some()).count();
+    status_when(&admin, "every failure is shown", |it| failures(it) == TASKS).await;
 }
