@@ -1,6 +1,7 @@
 //! The messages that travel in the log's opaque questions, and their encoding.
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId};
@@ -114,6 +115,11 @@ pub struct Sightings {
 /// The bytes of a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a vector takes any message").into()
+}
+
+/// How many bytes [`encode`] would give.
+pub(crate) fn encoded_len(message: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(message, Size::default()).expect("any message can be counted")
 }
 
 /// The message in these bytes, if they are one.

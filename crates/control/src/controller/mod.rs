@@ -22,7 +22,7 @@ use healing::Healer;
 use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
 pub use scribe::Draft;
-use scribe::Scribe;
+use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use word::Word;
 
 use crate::{
@@ -112,11 +112,13 @@ impl Controller {
         }
         let verdict = if self.scribe.ahead().has_served(token) {
             Ok(())
-        } else if self.scribe.is_full() && edit.adds() {
-            Err(Rejection::Full)
         } else {
-            self.scribe.ahead().judge(edit).map(|changes| {
+            self.scribe.ahead().judge(edit).and_then(|changes| {
+                if edit.adds() && !self.scribe.fits(&changes, ROOM_FOR_EDITS) {
+                    return Err(Rejection::Full);
+                }
                 self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));
+                Ok(())
             })
         };
         if matches!(
@@ -244,16 +246,17 @@ impl Controller {
             Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
             Some(&id) if self.liveness.is_beating(now, id) => return None,
             Some(&id) => id,
-            None if self.names.len() >= MAX_WORKERS || self.scribe.is_full() => return None,
+            None if self.names.len() >= MAX_WORKERS => return None,
             None => catalog.next_worker(),
         };
-        if self.scribe.is_backlogged() {
+        let arrival = [Change::Worker(id, Arc::new(worker.clone()))];
+        if self.scribe.is_backlogged() || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
             return None;
         }
         tracing::info!(worker = %id, name = worker.name, rack = worker.rack, "a worker has joined");
         self.names.insert(worker.name.clone(), id);
         self.liveness.forget(id);
-        self.scribe.stage([Change::Worker(id, Arc::new(worker.clone()))]);
+        self.scribe.stage(arrival);
         self.forget_the_long_gone(now);
         Some(id)
     }

@@ -1,18 +1,25 @@
 //! Writes the catalog: gathers changes into entries, and keeps the tag within a small multiple of
 //! the catalog's size with snapshots.
+//!
+//! Every entry must fit in a record, or no controller could ever start again. So the catalog has a
+//! limit well below that, and a run of changes that is too long is written as a snapshot instead.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 
 use super::Asker;
-use crate::protocol::encode;
+use crate::protocol::{encode, encoded_len};
 use crate::{Catalog, Change, Entry, Reply};
 
 /// Small catalogs are not snapshotted more often than this many bytes of changes.
 const MIN_RUN_BYTES: usize = 64 << 10;
-/// Nothing is added to a catalog that may be larger, so that a snapshot always fits in a record.
-const FULL_BYTES: usize = 5 << 20;
+/// How large edits may make the catalog. The rest of a record is for what keeps jobs running.
+pub(super) const ROOM_FOR_EDITS: usize = 5 << 20;
+/// How large new workers may make it.
+pub(super) const ROOM_FOR_WORKERS: usize = 7 << 20;
+/// A change adds at most this many times its own size: a stream's name is kept in three places.
+const MAX_GROWTH: usize = 3;
 /// With this many entries unsaved, the log is in trouble and no more edits are taken.
 const MAX_UNSAVED: usize = 256;
 
@@ -33,20 +40,26 @@ pub(crate) struct Scribe {
     waiting: Vec<(Asker, Reply)>,
     /// For each unsaved entry, the catalog after it and the replies that it releases.
     unsaved: VecDeque<(Catalog, Vec<(Asker, Reply)>)>,
-    /// The size of the last snapshot. None until this controller has written one.
-    snapshot_bytes: Option<usize>,
+    /// Whether this controller has written a snapshot. It is the first thing that it does.
+    has_snapshot: bool,
+    /// The size of the catalog at the last snapshot.
+    snapshot_bytes: usize,
+    /// The size of the entries since then.
     run_bytes: usize,
+    staged_bytes: usize,
 }
 
 impl Scribe {
     pub fn new(catalog: Catalog) -> Self {
         Self {
+            snapshot_bytes: encoded_len(&catalog),
             ahead: catalog,
             staged: Vec::new(),
             waiting: Vec::new(),
             unsaved: VecDeque::new(),
-            snapshot_bytes: None,
+            has_snapshot: false,
             run_bytes: 0,
+            staged_bytes: 0,
         }
     }
 
@@ -58,13 +71,22 @@ impl Scribe {
         self.unsaved.len() >= MAX_UNSAVED
     }
 
-    pub fn is_full(&self) -> bool {
-        self.snapshot_bytes.unwrap_or(0) + self.run_bytes > FULL_BYTES
+    /// Whether the catalog would be within `room` after these changes. Measuring it takes
+    /// milliseconds, so that is done only if it might not be.
+    pub fn fits(&self, changes: &[Change], room: usize) -> bool {
+        let changed_bytes = self.run_bytes + self.staged_bytes + encoded_len(&changes);
+        if self.snapshot_bytes + MAX_GROWTH * changed_bytes <= room {
+            return true;
+        }
+        let mut after = self.ahead.clone();
+        changes.iter().for_each(|change| after.apply(change));
+        encoded_len(&after) <= room
     }
 
     pub fn stage(&mut self, changes: impl IntoIterator<Item = Change>) {
         for change in changes {
             self.ahead.apply(&change);
+            self.staged_bytes += encoded_len(&change);
             self.staged.push(change);
         }
     }
@@ -77,11 +99,12 @@ impl Scribe {
 
     pub fn poll_draft(&mut self) -> Option<Draft> {
         let changes = std::mem::take(&mut self.staged);
-        let due = |bytes: usize| self.run_bytes > MIN_RUN_BYTES.max(bytes / 2);
-        let is_snapshot = self.snapshot_bytes.is_none_or(due);
+        let run_bytes = self.run_bytes + std::mem::take(&mut self.staged_bytes);
+        let is_snapshot =
+            !self.has_snapshot || run_bytes > MIN_RUN_BYTES.max(self.snapshot_bytes / 2);
         let data = if is_snapshot {
             let data = encode(&Entry::Snapshot(Box::new(self.ahead.clone())));
-            (self.snapshot_bytes, self.run_bytes) = (Some(data.len()), 0);
+            (self.has_snapshot, self.snapshot_bytes, self.run_bytes) = (true, data.len(), 0);
             data
         } else if changes.is_empty() && self.waiting.is_empty() {
             return None;

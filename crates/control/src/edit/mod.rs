@@ -87,9 +87,16 @@ impl Edit {
 
     /// Whether it can make the catalog much larger.
     pub(crate) fn adds(&self) -> bool {
-        use Edit::{CreateStream, GrowStream, NameTags, StartJob};
-        matches!(self, CreateStream { .. } | GrowStream { .. } | NameTags(_) | StartJob { .. })
-            || matches!(self, Self::User(_, UserEdit::Add(..)) | Self::Move(..))
+        matches!(
+            self,
+            Self::CreateStream { .. }
+                | Self::GrowStream { .. }
+                | Self::NameTags(_)
+                | Self::StartJob { .. }
+                | Self::UpgradeJob(..)
+                | Self::User(_, UserEdit::Add(..) | UserEdit::Grant(_))
+                | Self::Move(..)
+        )
     }
 }
 

@@ -3,5 +3,6 @@
 mod edits;
 mod rollouts;
 mod shards;
+mod size;
 mod tasks;
 mod world;
