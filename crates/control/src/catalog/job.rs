@@ -7,6 +7,9 @@ use tagline_log::{HolderId, ShardId, Tag, WriterId};
 
 use crate::{Release, WorkerId};
 
+/// The most tasks that one job can have.
+pub const MAX_TASKS: u32 = 20_000;
+
 /// A job. Counts from 1, and is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u32);

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use tagline_log::{ShardId, Tag};
 
 use super::{Rejection, check_name, check_partitions};
-use crate::{Access, Catalog, Change, Job, JobId, Plan, Release, Retention, Stream, StreamUse};
+use crate::{
+    Access, Catalog, Change, Job, JobId, MAX_TASKS, Plan, Release, Retention, Stream, StreamUse,
+};
 
-const MAX_TASKS: usize = 20_000;
 const MAX_JOB_SPACES: u32 = 4096;
 const MAX_STANDBYS: u32 = 4;
 
@@ -88,7 +89,7 @@ impl Catalog {
         let homes = plan.streams.iter().flat_map(|used| &used.homes);
         let mut homes = homes.chain(plan.tasks.iter().map(|task| &task.home));
         let unknown: Option<&ShardId> = homes.find(|&home| !self.shards.contains_key(home));
-        let reason = if !(1..=MAX_TASKS).contains(&plan.tasks.len()) {
+        let reason = if !(1..=MAX_TASKS as usize).contains(&plan.tasks.len()) {
             format!("it needs between 1 and {MAX_TASKS} tasks")
         } else if tasks.len() < plan.tasks.len() {
             "two of its tasks have the same name".into()

@@ -144,18 +144,28 @@ pub(crate) struct Shuffle {
     pub anatomy: fn() -> Anatomy,
 }
 
+/// A stream that a stage writes. There is one for each sink.
+pub(crate) struct Output {
+    pub stage: usize,
+    pub stream: String,
+}
+
+/// One piece of a stage's state.
+pub(crate) struct NamedStore {
+    pub stage: usize,
+    pub name: String,
+    pub store: SharedStore,
+    pub view: View,
+}
+
 #[derive(Default)]
 pub(crate) struct Graph {
     pub inlets: Vec<Inlet>,
     pub shuffles: Vec<Shuffle>,
-    /// Each stream that is written, with the stage that writes it.
-    pub sinks: Vec<(usize, String)>,
+    pub outputs: Vec<Output>,
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
-    /// Each with its stage and name.
-    pub stores: Vec<(usize, String, SharedStore)>,
-    /// How to show each store, with its stage and name.
-    pub views: Vec<(usize, String, View)>,
+    pub stores: Vec<NamedStore>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
     pub pairings: Vec<Pairing>,
@@ -180,13 +190,17 @@ impl Graph {
         store: SharedStore,
         view: View,
     ) {
-        let number = 1 + self.stores.iter().filter(|store| store.0 == stage).count();
+        let number = 1 + self.stores.iter().filter(|it| it.stage == stage).count();
         let subject = format!("state {name:?}");
         self.types.push((format!("{subject} key"), anatomy::<K>));
         self.types.push((format!("{subject} value"), anatomy::<V>));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
-        self.stores.push((stage, name.into(), store));
-        self.views.push((stage, name.into(), view));
+        self.stores.push(NamedStore { stage, name: name.into(), store, view });
+    }
+
+    /// The streams that a stage writes.
+    pub fn written_by(&self, stage: usize) -> impl Iterator<Item = &str> {
+        self.outputs.iter().filter(move |it| it.stage == stage).map(|it| it.stream.as_str())
     }
 
     pub fn stages(&self) -> usize {
@@ -210,7 +224,7 @@ impl Graph {
             let [one, other] = inlets.map(|it| &self.inlets[it].stream);
             facts.push((format!("input {one}"), format!("paced with {other}")));
         }
-        for (stage, stream) in &self.sinks {
+        for Output { stage, stream } in &self.outputs {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
         for (subject, anatomy) in types {

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use serde::Serialize;
 
+use super::graph::Output;
 use crate::Stream;
 use crate::encoding::spell;
 
@@ -46,8 +47,8 @@ impl<T: 'static> Stream<T> {
     /// of the one that it came from, modulo their number. After a shuffle by the record's key, it
     /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
-        let number = self.graph.borrow().sinks.len();
-        self.graph.borrow_mut().sinks.push((self.stage, sink.stream));
+        let number = self.graph.borrow().outputs.len();
+        self.graph.borrow_mut().outputs.push(Output { stage: self.stage, stream: sink.stream });
         let (mut key, mut value) = (Vec::new(), Vec::new());
         self.outlet.attach(move |step, event| {
             value.clear();

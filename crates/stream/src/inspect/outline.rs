@@ -39,13 +39,12 @@ impl Outline {
         let stage = |number: usize| {
             let default = if number == 0 { "read".into() } else { format!("stage{number}") };
             let inlets = graph.inlets.iter().filter(|_| number == 0);
-            let sinks = graph.sinks.iter().filter(|sink| sink.0 == number);
-            let stores = graph.stores.iter().filter(|store| store.0 == number);
+            let stores = graph.stores.iter().filter(|store| store.stage == number);
             StageOutline {
                 name: graph.stage_names.get(number).cloned().unwrap_or(default),
                 reads: inlets.map(|inlet| inlet.stream.clone()).collect(),
-                writes: sinks.map(|sink| sink.1.clone()).collect(),
-                stores: stores.map(|store| store.1.clone()).collect(),
+                writes: graph.written_by(number).map(String::from).collect(),
+                stores: stores.map(|store| store.name.clone()).collect(),
             }
         };
         let shuffles = graph.shuffles.iter().map(|it| (it.from, it.to)).collect();

@@ -11,11 +11,10 @@ mod layout;
 mod planner;
 
 use tagline_control::{Access, Catalog, Plan, StreamUse, TaskPlan};
-use tagline_log::ShardId;
 
 use layout::Stage;
 pub(crate) use layout::{Layout, Wiring};
-use planner::{Planner, deal};
+use planner::{Planner, Use, deal};
 
 use crate::encoding::put;
 use crate::inspect::Outline;
@@ -130,7 +129,7 @@ impl Definition {
         }
         let mut layout = Vec::new();
         put(&mut layout, &Layout { stages, outline });
-        let stream = |(&name, (access, known)): (&&str, &(Access, Option<Vec<ShardId>>))| {
+        let stream = |(&name, Use { access, homes: known }): (&&str, &Use)| {
             let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
             // A plan names partitions by their first homes.
             let is_fixed = *access == Access::Read || !is_free(name);

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagline_control::{Access, Catalog, MAX_PARTITIONS};
+use tagline_control::{Access, Catalog, MAX_PARTITIONS, MAX_TASKS};
 use tagline_log::ShardId;
 
 use super::{PlanError, unfit};
@@ -14,24 +14,31 @@ use crate::flow::Graph;
 const DEFAULT_PARTITIONS: u32 = 4;
 /// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
 const LATER_STAGE_PERCENT: u32 = 12;
-const MAX_TASKS: u32 = 20_000;
 
 pub(super) struct Planner<'a> {
     graph: &'a Graph,
     shards: Vec<ShardId>,
-    /// Each stream, with its partitions' homes if it exists or has been placed.
-    pub streams: BTreeMap<&'a str, (Access, Option<Vec<ShardId>>)>,
+    /// Each stream that the job uses, in the order that the plan will have.
+    pub streams: BTreeMap<&'a str, Use>,
+}
+
+/// What the job does with a stream, and where that is.
+pub(super) struct Use {
+    pub access: Access,
+    /// Each partition's shard, if the stream exists or has been placed.
+    pub homes: Option<Vec<ShardId>>,
 }
 
 impl<'a> Planner<'a> {
     /// A job that exists is planned for the cluster as it found it, and so comes out the same.
     pub fn new(graph: &'a Graph, catalog: &Catalog, job: &str) -> Result<Self, PlanError> {
         let reads = graph.inlets.iter().map(|inlet| (&inlet.stream, Access::Read));
-        let writes = graph.sinks.iter().map(|(_, stream)| (stream, Access::Write));
+        let writes = graph.outputs.iter().map(|output| (&output.stream, Access::Write));
         let mut streams = BTreeMap::new();
         for (name, access) in reads.chain(writes) {
             let homes = catalog.stream(name).map(|stream| catalog.homes_as_planned(job, stream));
-            if let Some((Access::Read, _)) = streams.insert(name.as_str(), (access, homes)) {
+            let earlier = streams.insert(name.as_str(), Use { access, homes });
+            if earlier.is_some_and(|it| it.access == Access::Read) {
                 return unfit(format!(
                     "the job may read stream {name} once, and not also write it"
                 ));
@@ -45,13 +52,13 @@ impl<'a> Planner<'a> {
     }
 
     fn homes(&self, stream: &str) -> Option<&Vec<ShardId>> {
-        self.streams[stream].1.as_ref()
+        self.streams[stream].homes.as_ref()
     }
 
     /// The most partitions that a stream has, of those that exist and are used in this way.
     pub fn widest(&self, access: Access) -> Option<u32> {
-        let used = self.streams.values().filter(|it| it.0 == access);
-        used.filter_map(|it| Some(it.1.as_ref()?.len() as u32)).max()
+        let used = self.streams.values().filter(|it| it.access == access);
+        used.filter_map(|it| Some(it.homes.as_ref()?.len() as u32)).max()
     }
 
     /// A stream's partitions. A new one has `partitions`, unless it is joined to one that exists.
@@ -65,7 +72,7 @@ impl<'a> Planner<'a> {
     /// Forgets where the free outputs are. Gives the partitions that the job has by default.
     pub fn free_outputs(&mut self, is_free: impl Fn(&str) -> bool) -> Option<u32> {
         let widest = self.widest(Access::Write);
-        for (name, (access, homes)) in &mut self.streams {
+        for (name, Use { access, homes }) in &mut self.streams {
             homes.take_if(|_| *access == Access::Write && is_free(name));
         }
         self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
@@ -73,11 +80,12 @@ impl<'a> Planner<'a> {
 
     /// The places in the plan of the streams that some stages read or write.
     pub fn streams_of(&self, is_chosen: impl Fn(usize) -> bool) -> Vec<u32> {
-        let is_used = |name: &str, access| match access {
+        let outputs = || self.graph.outputs.iter().filter(|it| is_chosen(it.stage));
+        let used = (0..).zip(&self.streams).filter(|&(_, (&name, used))| match used.access {
             Access::Read => is_chosen(0),
-            Access::Write => self.graph.sinks.iter().any(|it| is_chosen(it.0) && it.1 == name),
-        };
-        (0..).zip(&self.streams).filter(|(_, it)| is_used(it.0, it.1.0)).map(|it| it.0).collect()
+            Access::Write => outputs().any(|it| it.stream == name),
+        });
+        used.map(|(place, _)| place).collect()
     }
 
     /// The number of partitions, and of each stage's tasks.
@@ -95,6 +103,7 @@ impl<'a> Planner<'a> {
         let later = |tasks: u32| {
             (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(shards).min(tasks / stages)
         };
+        // By default, the fewest that give the first stage a task for each partition.
         let tasks = tasks.unwrap_or_else(|| {
             let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards)).max(inputs);
             let mut totals =
@@ -108,6 +117,7 @@ impl<'a> Planner<'a> {
                 "the job needs one task, or from {stages} (one for each of its stages) to {MAX_TASKS}"
             ));
         }
+        // The first stage cannot use more tasks than it has partitions, so later ones get the rest.
         let first = tasks - (stages - 1) * later(tasks);
         let partitions = partitions.unwrap_or(first);
         let first = first.min(partitions.max(inputs));
@@ -133,7 +143,7 @@ impl<'a> Planner<'a> {
                 ));
             }
         }
-        let mut fixed = self.streams.iter().filter(|(_, it)| it.0 == Access::Write);
+        let mut fixed = self.streams.iter().filter(|(_, it)| it.access == Access::Write);
         match fixed.find(|(stream, _)| width(stream) != partitions) {
             Some((stream, _)) => unfit(format!(
                 "stream {stream} is in use with {} partitions, and the job is to have {partitions}",
@@ -151,7 +161,7 @@ impl<'a> Planner<'a> {
         partitions: u32,
     ) -> Result<Vec<ShardId>, PlanError> {
         let graph = self.graph;
-        let outputs = || graph.sinks.iter().filter(|it| it.0 == stage).map(|it| it.1.as_str());
+        let outputs = || graph.written_by(stage);
         let Some((first, homes)) = outputs().find_map(|it| Some((it, self.homes(it)?.clone())))
         else {
             let shards = self.shards.iter().copied().take(tasks as usize);
@@ -175,7 +185,8 @@ impl<'a> Planner<'a> {
     }
 
     fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
-        self.streams.extend(streams.map(|it| (it, (Access::Write, Some(homes.to_vec())))));
+        let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
+        self.streams.extend(streams.map(|name| (name, placed())));
     }
 }
 

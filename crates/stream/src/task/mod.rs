@@ -35,7 +35,7 @@ pub(crate) use trail::Trail;
 use watermarks::{Announcer, Gatherer};
 
 use crate::encoding::Misfit;
-use crate::flow::{Feed, Graph, Step};
+use crate::flow::{Feed, Graph, NamedStore, Output, Step};
 use crate::plan::Wiring;
 use crate::state::{Changelog, Shown, Viewer};
 use crate::time::Clock;
@@ -94,9 +94,8 @@ impl Lane {
         writable: &[u32],
     ) -> Result<Self, Fault> {
         let mut graph = definition.build(&wiring.job.plan.release.params)?;
-        graph.operators.retain(|operator| operator.0 == stage);
-        graph.stores.retain(|store| store.0 == stage);
-        graph.views.retain(|view| view.0 == stage);
+        graph.operators.retain(|&(its_stage, _)| its_stage == stage);
+        graph.stores.retain(|it| it.stage == stage);
         Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO) })
     }
 }
@@ -164,12 +163,12 @@ impl Task {
         }
 
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
-        let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|store| store.2.clone());
+        let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|it| it.store.clone());
         let changelog = Changelog::new(own.chain(jobs).collect());
         let streams = &wiring.job.plan.streams;
-        let sink =
-            |sink: &(_, String)| streams.iter().position(|it| it.name == sink.1).ok_or(Misfit);
-        let sinks = lanes[0].graph.sinks.iter().map(sink).collect::<Result<_, _>>()?;
+        let place =
+            |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
+        let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {
             id: TaskId { job: wiring.job.id, index },
@@ -304,7 +303,7 @@ impl Task {
     pub fn view(&self, stage: usize, key: Option<&str>) -> Vec<(String, Shown)> {
         let mut entries = Vec::new();
         let lanes = self.lanes.iter().filter(|lane| lane.stage == stage);
-        for (_, name, view) in lanes.flat_map(|lane| &lane.graph.views) {
+        for NamedStore { name, view, .. } in lanes.flat_map(|lane| &lane.graph.stores) {
             let mut viewer = Viewer { key, entries: Vec::new() };
             view(&mut viewer);
             entries.extend(viewer.entries.into_iter().map(|entry| (name.clone(), entry)));

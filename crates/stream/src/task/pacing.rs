@@ -24,7 +24,8 @@ impl Task {
             let latest = other.clock.get().saturating_add(other.lateness);
             graph.inlets[inlet].clock.get() > latest.saturating_add(reach).saturating_add(LEEWAY_MS)
         };
-        let state_bytes = || graph.stores.iter().map(|it| it.2.borrow().live_bytes()).sum::<u64>();
+        let state_bytes =
+            || graph.stores.iter().map(|it| it.store.borrow().live_bytes()).sum::<u64>();
         graph.pairings.iter().any(|pairing| {
             let [first, second] = pairing.inlets;
             let is_ahead = inlet == first && leads(second, 0)

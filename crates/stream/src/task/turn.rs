@@ -41,7 +41,9 @@ impl Task {
         self.step.fuel = TURN_FUEL + 4 * events;
         for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
             self.step.outbox.writable.clone_from(&lane.writable);
-            lane.graph.operators.iter().for_each(|it| it.1.borrow_mut().advance(&mut self.step));
+            for (_, operator) in &lane.graph.operators {
+                operator.borrow_mut().advance(&mut self.step);
+            }
             lane.wake = self.step.wake.take();
         }
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
