@@ -18,7 +18,9 @@ pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchR
 
     let mut wanted = BTreeMap::<TopicName, Vec<i32>>::new();
     match request.topics {
-        Some(topics) => wanted.extend(topics.into_iter().map(|it| (it.name, it.partition_indexes))),
+        Some(topics) => topics.into_iter().for_each(|topic| {
+            wanted.entry(topic.name).or_default().extend(topic.partition_indexes);
+        }),
         None => offsets.keys().for_each(|(topic, partition)| {
             wanted.entry(TopicName(topic.clone().into())).or_default().push(*partition);
         }),
