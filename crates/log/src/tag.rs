@@ -10,8 +10,8 @@ use crate::ShardId;
 ///
 /// A tag names its *anchor*, the shard where a reader starts looking. A *local* tag is written
 /// only there, or wherever it was [moved](crate::Move), so reading it waits for no other shard.
-/// A *shared* tag may be written from any
-/// shard that its anchor has admitted, so the anchor always knows the full list.
+/// A *shared* tag may be written from any shard that its anchor has admitted, so the anchor always
+/// knows the full list.
 ///
 /// `space` and `index` mean nothing to the log. The catalog gives each stream a space, and uses
 /// the index for the partition.

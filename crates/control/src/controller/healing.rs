@@ -1,5 +1,5 @@
-//! Where shards live: replicas leave nodes that stay dead or are drained, and racks, replicas and preferred
-//! leaders are evened out again afterwards.
+//! Where shards live: replicas leave nodes that stay dead or are drained, and racks, replicas
+//! and preferred leaders are evened out again afterwards.
 //!
 //! The controller only says what it wants. Each shard's leader gets there by adding a learner,
 //! promoting it and removing the old voter, and reports when it has.

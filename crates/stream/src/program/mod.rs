@@ -82,8 +82,7 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
                 Ok(())
             }
             Command::Start(args) => {
-                let admin = cluster.connect().await?;
-                println!("{}", args.start(&admin, definitions).await?);
+                println!("{}", args.start(&cluster.connect().await?, definitions).await?);
                 Ok(())
             }
         }

@@ -206,6 +206,7 @@ impl Arena {
         let count = expiries.len();
         let mut nth = |n| *expiries.select_nth_unstable(n).1;
         let (quartile, median, last) = (nth(count / 4), nth(count / 2), nth(count - 1));
+        // The constant keeps entries that expire almost together from being judged far apart.
         let spread = median.saturating_sub(quartile).saturating_add(250);
         self.reviews.push(Reverse((last.min(median.saturating_add(spread.saturating_mul(4))), id)));
     }

@@ -183,6 +183,7 @@ impl Markers {
         changelog.write_commit(self.end, &mut commit);
         let bytes = commit.len() + outputs.iter().map(|it| it.data.len() + 16).sum::<usize>();
         let tags = || outputs.iter().map(|it| it.tag).collect::<BTreeSet<_>>().len();
+        // A record has one slice for each tag. Only a commit that filled a slice can repeat a tag.
         if bytes <= PIECE_BYTES / 2 || bytes <= PIECE_BYTES && tags() == outputs.len() {
             return self.queue(commit, outputs);
         }

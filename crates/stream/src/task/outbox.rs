@@ -68,6 +68,7 @@ impl Outbox {
 
     /// Adds a record to a partition of the stream of sink number `sink`.
     pub fn write(&mut self, sink: usize, time: Time, key: Option<&[u8]>, value: &[u8]) {
+        // A task with several partitions takes the one for the key if it has it, or else another.
         let partition = match (&self.writable[..], key) {
             (writable @ [_, _, ..], Some(key)) => {
                 let hash = partition_hash(key);
@@ -119,7 +120,10 @@ impl Outbox {
 }
 
 fn checked(bytes: usize) -> usize {
-    assert!(bytes <= MAX_ITEM_BYTES, "an event of {bytes} bytes is over the limit of 4 MiB");
+    assert!(
+        bytes <= MAX_ITEM_BYTES,
+        "an event of {bytes} bytes is over the limit of 4 MiB; split it"
+    );
     bytes
 }
 

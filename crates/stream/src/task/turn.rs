@@ -38,6 +38,7 @@ impl Task {
             }
         }
         self.origin = None;
+        // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
         for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
             self.step.outbox.writable.clone_from(&lane.writable);
@@ -92,6 +93,7 @@ impl Task {
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
         let mut end = mark.end_offset().min(start + most as u64);
+        // Stop before the record that the last instance failed at, so that all up to it commits.
         let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
         if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start) {
             (end, self.cadence.is_forced) = (suspect.offset, true);

@@ -77,6 +77,7 @@ impl Gatherer {
         Ok(())
     }
 
+    /// Moves one sender in the census. The clock can rise only if that leaves a watermark empty.
     fn shift(&mut self, from: Time, to: Time) {
         *self.census.entry(to).or_default() += 1;
         match self.census.remove(&from) {
