@@ -24,6 +24,16 @@ handing each version to readers copies only what changed, and the controller fin
 A snapshot is one record, written when the changes since the last are half its size. That caps a catalog at 5 MB, beyond which
 creating is refused.
 
+The cap was wrong at first, in both directions. Reading found it, and `control/tests/controller/size.rs` showed it.
+
+- **Too loose.** Grants and releases were not counted, nor edits that had been accepted and not yet written. So a snapshot could outgrow a
+  record. The controller would then crash, and so would each successor, whose first act is a snapshot.
+- **Too strict.** It went by the last snapshot plus the changes since, so a deletion made a full catalog *fuller*, although the error said to
+  delete something. A full catalog also took no new workers, so its jobs could not recover.
+
+Now the sum only says when to look. If it is near the cap, the catalog is measured with the edit applied. Workers may fill it to 7 MB.
+Assignments are still never refused. By arithmetic, 200,000 tasks that were all accepted before any had a worker could overflow it.
+
 ## Placement moves as little as it can
 
 A lost task goes to its standby at once. Everything else waits for two calm seconds, so that new standbys' restores do not compete

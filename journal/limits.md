@@ -60,6 +60,17 @@ A move had the same fault: its handover is one message, so it took along only th
 idle, and with over 50,000 the seal says "busy", and the move waits. To refuse for good would be unsafe, since a deposed controller's seal
 could succeed after its successor had given the move up. A handover in parts would end the wait, and was not built.
 
+## Text that nobody had limited
+
+Three more were found by reading. In each, text of any length went into a message that has a limit.
+
+- **A decoder's error** may quote its record. One bad record of 700 kB made a reject of 4.9 MB, which is over the limit on an event, so
+  the task failed at it for ever. Billing's own errors were always short, but not those of `Source::json`. Errors are now cut to 1 KiB.
+- **A worker's beat** carried up to 1 KiB of error for each task. With 1,100 failing tasks it was over 1 MiB and went unread, so the worker
+  passed for dead and never heard that it was rid of them. The errors now share 128 KiB.
+- **A group's protocol type** could take megabytes in the newer versions of JoinGroup. Its roster might then not fit in a record, which
+  ends the coordinator of every group on the shard. Such names are now refused above 1 KiB.
+
 ## Outlines grow with the log
 
 This is left as it is. By arithmetic, not measurement: a table covers 64 MiB, and its outline takes about 300 bytes and 56 more for each 256 blocks.
