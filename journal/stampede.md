@@ -49,3 +49,7 @@ Reads from followers now have a second connection to each node, opened when need
 cured nothing on loopback. It is for real networks, where seven takeovers with 1 MiB each would put 100 ms in front of a click at 70 MB/s. That gain is
 by arithmetic; a test through slow proxies shows only that other answers pass a replay. What comes over it does not count as a sign of life, or a standby's
 steady traffic could hide a live connection that had stuck.
+
+The reverse was missed: pings went only over the live connection. A replay whose own connection fell silent waited until TCP gave up. A test with a proxy
+that silences that one connection was still stuck after 120 s. Now that connection is pinged after a silent second, and after 4.5 s its replays go to
+another replica. The live one is left alone. The second connection between two nodes, which carries snapshots, still has no such watch.

@@ -2,6 +2,7 @@
 //!
 //! Reads from followers have a connection of their own to each node, so that a replay is never in
 //! front of an append's answer or a live slice. The session sees the two as one, and both end together.
+//! It watches only the live one, so the other is pinged here, and dropped if it alone falls silent.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +11,17 @@ use tokio::sync::mpsc;
 
 use super::link::{Backlog, ConnectError, Greeting, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use super::metronome::Metronome;
-use crate::protocol::{Request, RequestId, Response};
+use crate::protocol::{End, Request, RequestId, Response};
 use crate::{Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError};
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
 const INBOX_FRAMES: usize = 256;
 /// A connection for replays is closed when it has had none for so many ticks.
 const UNUSED_TICKS: u32 = 100;
+/// It is pinged after so many silent ticks.
+const PING_TICKS: u32 = 100;
+/// Its replays go elsewhere after so many, which is longer than the session waits for any node.
+const DEAD_TICKS: u32 = PING_TICKS + 350;
 
 /// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
@@ -43,6 +48,8 @@ struct Line {
     /// The subscriptions that it carries, if its route is [`Route::Bulk`].
     replays: FxHashSet<RequestId>,
     unused_ticks: u32,
+    /// For how long its replays have heard nothing.
+    silent_ticks: u32,
     /// The calls that it has carried and that have no answer yet.
     unanswered: usize,
 }
@@ -135,9 +142,14 @@ impl Transport {
     }
 
     fn pass_ticks(&mut self, ticks: u32, session: &mut Session) {
+        // A node in this process is at worst busy, and to hang up would only put calls in doubt.
+        let own = self.shortcut.as_ref().map(|it| it.node);
+        let own = own.filter(|&node| self.lines.contains_key(&(node, Route::Live)));
         for _ in 0..ticks {
+            own.into_iter().for_each(|node| session.handle_response(node, Response::Pong));
             session.handle_tick();
             self.close_unused();
+            self.watch_replays(session);
         }
     }
 
@@ -161,6 +173,7 @@ impl Transport {
             self.hang_up(node);
             return session.handle_disconnect(node);
         };
+        line.silent_ticks = 0;
         for response in responses {
             if matches!(response, Response::Answer(..)) {
                 line.unanswered = line.unanswered.saturating_sub(1);
@@ -187,6 +200,22 @@ impl Transport {
             line.unused_ticks = if is_unused { line.unused_ticks + 1 } else { 0 };
             line.unused_ticks < UNUSED_TICKS
         });
+    }
+
+    fn watch_replays(&mut self, session: &mut Session) {
+        let is_dead = |_: &_, line: &mut Line| {
+            line.silent_ticks += u32::from(!line.replays.is_empty());
+            if line.silent_ticks == PING_TICKS && !line.replays.is_empty() {
+                line.link.push(&Request::Ping);
+            }
+            line.silent_ticks >= DEAD_TICKS
+        };
+        for ((node, _), line) in self.lines.extract_if(.., is_dead) {
+            tracing::debug!(%node, "a connection for replays has fallen silent");
+            for id in line.replays {
+                session.dispatch(node, Response::Ended(id, End::Moved(None)));
+            }
+        }
     }
 
     fn flush(&mut self, session: &mut Session) {
@@ -253,8 +282,14 @@ impl Transport {
             }
             drop(inbox.send(News { origin, responses: None }).await);
         });
-        let line =
-            Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0, unanswered: 0 };
+        let line = Line {
+            link,
+            serial,
+            replays: FxHashSet::default(),
+            unused_ticks: 0,
+            silent_ticks: 0,
+            unanswered: 0,
+        };
         self.lines.insert((node, route), line);
     }
 }

@@ -1,9 +1,12 @@
-//! Connections that are slow, crowded or idle.
+//! Connections that are slow, silent, crowded or idle.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use tagline_log::*;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
@@ -12,16 +15,14 @@ const TAG: Tag = Tag::local(SHARDS[0], 100, 0);
 const CHUNK_BYTES: usize = 4 << 10;
 const CHUNK_TIME: Duration = Duration::from_millis(10);
 
-/// The address of a proxy that passes a chunk at a time, on each connection and in each direction.
-fn throttled(address: String) -> String {
-    async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
-        let mut chunk = [0; CHUNK_BYTES];
-        while let Ok(len @ 1..) = from.read(&mut chunk).await
-            && to.write_all(&chunk[..len]).await.is_ok()
-        {
-            tokio::time::sleep(CHUNK_TIME * len as u32 / CHUNK_BYTES as u32).await;
-        }
-    }
+/// The address of a proxy that gives each connection's two directions to `pass`.
+fn proxy<F>(
+    address: String,
+    pass: impl Fn(OwnedReadHalf, OwnedWriteHalf) -> F + Send + 'static,
+) -> String
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let front = listener.local_addr().unwrap().to_string();
@@ -32,12 +33,57 @@ fn throttled(address: String) -> String {
         {
             [&near, &far].into_iter().for_each(|socket| socket.set_nodelay(true).unwrap());
             let (near, far) = (near.into_split(), far.into_split());
-            tokio::spawn(async {
-                tokio::select!(() = pass(near.0, far.1) => {}, () = pass(far.0, near.1) => {});
-            });
+            let (there, back) = (pass(near.0, far.1), pass(far.0, near.1));
+            tokio::spawn(async { tokio::select!(() = there => {}, () = back => {}) });
         }
     });
     front
+}
+
+/// A proxy that passes a chunk at a time, on each connection and in each direction.
+fn throttled(address: String) -> String {
+    proxy(address, async |mut from, mut to| {
+        let mut chunk = [0; CHUNK_BYTES];
+        while let Ok(len @ 1..) = from.read(&mut chunk).await
+            && to.write_all(&chunk[..len]).await.is_ok()
+        {
+            tokio::time::sleep(CHUNK_TIME * len as u32 / CHUNK_BYTES as u32).await;
+        }
+    })
+}
+
+/// Silences one connection for good, without closing it: the next to carry [`Trap::BAIT`] once it
+/// is set. A router that loses one flow does that.
+#[derive(Clone, Default)]
+struct Trap(Arc<AtomicBool>);
+
+impl Trap {
+    const BAIT: &[u8] = b"the bait";
+
+    fn set(&self) {
+        self.0.store(true, SeqCst);
+    }
+
+    fn has_sprung(&self) -> bool {
+        !self.0.load(SeqCst)
+    }
+
+    fn before(&self, address: String) -> String {
+        let trap = self.clone();
+        proxy(address, move |from, to| trap.clone().pass(from, to))
+    }
+
+    async fn pass(self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
+        let mut chunk = [0; CHUNK_BYTES];
+        while let Ok(len @ 1..) = from.read(&mut chunk).await {
+            let is_bait = chunk[..len].windows(Self::BAIT.len()).any(|it| it == Self::BAIT);
+            if is_bait && self.0.swap(false, SeqCst) {
+                return std::future::pending().await;
+            } else if to.write_all(&chunk[..len]).await.is_err() {
+                return;
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -71,6 +117,22 @@ async fn a_replay_is_not_in_front_of_the_answers_of_the_node_that_serves_it() {
     tokio::select!(_ = read(&mut reader, 1) => {}, () = ask => {});
     // On one connection, no round could end between the slice's first byte and its last.
     assert!(rounds > 3, "only {rounds} rounds of questions were answered meanwhile");
+}
+
+#[tokio::test]
+async fn a_replay_whose_own_connection_falls_silent_goes_on_over_another() {
+    let trap = Trap::default();
+    let cluster = Cluster::behind(|address| trap.before(address)).await;
+    let record = Record::new().with(TAG, Trap::BAIT.repeat(2));
+    save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
+    for &node in cluster.topology.nodes.keys() {
+        let has_it = |it: &NodeStatus| it.replicas[0].counters.slices == 1;
+        eventually(async || cluster.client.status(node).await.ok().filter(has_it)).await;
+    }
+    trap.set();
+    let spec = ReadSpec { source: Source::Follower, ..ReadSpec::new([TAG]) };
+    assert_eq!(read(&mut cluster.client.reader(spec), 1).await[0].data, Trap::BAIT.repeat(2));
+    assert!(trap.has_sprung());
 }
 
 #[tokio::test]
