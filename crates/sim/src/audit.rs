@@ -1,5 +1,6 @@
 //! The end of every run: once faults and writing have stopped, each shard must take a record, say
-//! where its tags end, and serve all of them from every one of its replicas.
+//! where its tags end, and serve all of them from every one of its replicas. None may serve a
+//! tag that was retired.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,14 +40,22 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
             all.len() == 1
         })
     })?;
-    names.retain(|&tag| !history.borrow().retirements().any(|(spaces, _)| spaces.has(tag)));
+    let is_doomed = |tag: &mut Tag| history.borrow().retirements().any(|(it, _)| it.has(*tag));
+    let mut retired = Vec::from_iter(names.extract_if(.., is_doomed));
+    retired.retain(|&tag| history.borrow().has_retired(tag, tag.anchor()));
     let readers = 0..world.shape().replicas as usize;
-    let reads: Vec<_> = readers.map(|nth| read_replicas(world, history, nth, &names)).collect();
+    let reads: Vec<_> =
+        readers.clone().map(|nth| read_replicas(world, history, nth, &names)).collect();
     let served = expect(world, "every replica to serve every tag", |_| {
         reads.iter().all(|&read| history.borrow()[read].has_reached(&tags))
     });
     history.borrow_mut().audit = Some(Audit { tags, reads });
-    served
+    served?;
+    let each = readers.flat_map(|nth| retired.iter().map(move |&tag| (nth, tag)));
+    let reads = Vec::from_iter(each.map(|(nth, tag)| read_replicas(world, history, nth, &[tag])));
+    expect(world, "every replica to refuse every retired tag", |_| {
+        reads.iter().all(|&read| history.borrow()[read].failure.is_some())
+    })
 }
 
 /// Waits for something that must happen, now that nothing is in its way.

@@ -95,6 +95,8 @@ pub struct Read {
     /// Its start, moved past every slice taken.
     pub cursor: Cursor,
     pub failure: Option<ReadError>,
+    /// When it was last given a batch, or its failure.
+    pub told: Duration,
 }
 
 /// One operation that stores no slice.
@@ -119,6 +121,12 @@ impl History {
             Operation::Command(Command::Retire(spaces)) => Some((spaces, call)),
             _ => None,
         })
+    }
+
+    /// Whether `shard` has said that it has retired `tag`.
+    pub(crate) fn has_retired(&self, tag: Tag, shard: ShardId) -> bool {
+        let is_done = |call: &Call| call.answer.as_ref().is_some_and(|it| it.1.is_ok());
+        self.retirements().any(|(it, call)| it.has(tag) && call.shard == shard && is_done(call))
     }
 }
 

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use tagline_log::protocol::{Request, Response};
 use tagline_log::store::{Disk, DiskSnapshot, FileName, MemoryDisk};
-use tagline_log::{Answer, Command, NodeId, Operation, Refusal, ShardId, Slice, Stamp, Tag};
+use tagline_log::{
+    Answer, Command, NodeId, Operation, Refusal, ShardId, Slice, Spaces, Stamp, Tag,
+};
 
 use crate::RecordId;
 
@@ -50,6 +52,10 @@ pub enum Bug {
     ForgetfulFence,
     /// Two neighbouring slices of a shared tag are delivered with each other's bytes.
     SwapsSlices,
+    /// A retirement is acknowledged and not carried out.
+    IgnoresRetirement,
+    /// The space after each retired range is retired too, before its time.
+    RetiresEarly,
 }
 
 pub(crate) struct Saboteur {
@@ -108,6 +114,11 @@ impl Saboteur {
             (Bug::WeakFence, Command::Append(append)) => append.writer.0 += (client as u64) << 32,
             (Bug::IgnoresCause, Command::Append(append)) => append.after = Stamp::ZERO,
             (Bug::IgnoresHolds, Command::Hold(holds)) => holds.clear(),
+            (Bug::IgnoresRetirement, Command::Retire(spaces)) => *spaces = Spaces::default(),
+            (Bug::RetiresEarly, Command::Retire(spaces)) => {
+                *spaces =
+                    Vec::from_iter(spaces.ranges().iter().map(|it| it.start..it.end + 1)).into();
+            }
             (Bug::SkipsTrimmed, Command::Trim(trims)) => {
                 self.trims.extend(trims.iter().map(|&(tag, stamp)| ((shard, tag), stamp)));
             }

@@ -112,7 +112,7 @@ impl User {
             Start::Earliest => Cursor::default(),
             Start::After(cursor) => cursor.clone(),
         };
-        reads.push(Read { spec, batches: Vec::new(), cursor, failure: None });
+        reads.push(Read { spec, batches: Vec::new(), cursor, failure: None, told: self.now });
         id
     }
 
@@ -243,9 +243,10 @@ impl User {
                     self.reads.remove(&key);
                 }
                 read.batches.push(batch);
+                read.told = self.now;
             }
             Err(failure) => {
-                read.failure = Some(failure);
+                (read.failure, read.told) = (Some(failure), self.now);
                 self.reads.remove(&key);
             }
         }

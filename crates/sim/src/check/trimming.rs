@@ -1,5 +1,5 @@
 //! A read that a trim overtakes fails rather than skips, and no other read fails.
-//! A retired tag takes no more records, and any read of it may fail.
+//! A retired tag takes no more records and is forgotten. From then on, any read of it may fail.
 
 use tagline_log::ReadError;
 
@@ -14,10 +14,12 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (id, read) in evidence.reads() {
         let Some(ReadError::Trimmed(tag)) = read.failure else { continue };
         let homes = evidence.history.records.iter().map(|sent| sent.home);
-        let is_overtaken = |shard| evidence.trimmable((tag, shard)) > read.cursor.on(shard);
+        let trimmable = |lane| evidence.trimmable(lane).min(evidence.trimmable_by(lane, read.told));
+        let is_overtaken = |shard| trimmable((tag, shard)) > read.cursor.on(shard);
+        let is_retired = evidence.retirements(tag).any(|call| call.asked <= read.told);
         require!(
-            homes.into_iter().any(is_overtaken) || evidence.retirements(tag).next().is_some(),
-            "{id:?} failed, but no trim of {tag} passed it"
+            homes.into_iter().any(is_overtaken) || is_retired,
+            "{id:?} failed, but no trim of {tag} had passed it"
         );
     }
     for (id, sent) in (0..).map(RecordId).zip(&evidence.history.records) {
@@ -29,6 +31,14 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             let was_retired = answers.any(|(at, result)| result.is_ok() && *at < sent.sent);
             require!(!was_retired, "{id:?} was stored in {tag}, which had been retired");
         }
+    }
+    for (&(tag, shard), info) in evidence.history.audit.iter().flat_map(|audit| &audit.tags) {
+        let is_known = info.last.is_some() || !info.holds.is_empty() || !info.guests.is_empty();
+        let is_retired = evidence.history.has_retired(tag, shard);
+        require!(
+            !(is_retired && is_known),
+            "shard {shard} has retired {tag}, and still has {info:?}"
+        );
     }
     Ok(())
 }

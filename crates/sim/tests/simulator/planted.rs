@@ -1,6 +1,7 @@
 //! Each checker finds a bug that was planted for it.
 
-use tagline_sim::{Bug, Promise, Shape, Stop, Subject, Trial};
+use tagline_log::{Command, ReadSpec, Tag};
+use tagline_sim::{Bug, Promise, Shape, Stop, Subject, Trial, ms};
 
 use crate::stage::{HOME, ORDERS, Stage};
 
@@ -72,6 +73,56 @@ fn ignoring_what_a_writer_has_seen_puts_an_effect_before_its_cause() {
 #[test]
 fn starting_at_the_trim_point_is_a_skip() {
     is_found(Bug::SkipsTrimmed, Promise::Trimming);
+}
+
+const NOTES: Tag = Tag::local(HOME, 102, 0);
+
+impl Stage {
+    fn with_notes(bug: Bug) -> Self {
+        let mut stage = Self::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(bug));
+        let writer = stage.writer(HOME);
+        [ORDERS, NOTES].into_iter().for_each(|tag| _ = stage.save(writer, tag));
+        stage
+    }
+
+    fn retire(&mut self, space: u32) {
+        let (user, range) = (self.user(), space..space + 1);
+        self.run_for(ms(100));
+        self.client(user).call(HOME, Command::Retire(vec![range].into()));
+        self.run_for(ms(100));
+    }
+
+    #[track_caller]
+    fn expect_breaches(self, stories: &[&str]) {
+        let breaches = self.breaches();
+        let is_told = |story| breaches.iter().any(|it| it.story.contains(story));
+        assert!(stories.iter().all(is_told), "{breaches:?}");
+    }
+}
+
+#[test]
+fn a_tag_that_is_retired_only_in_name_is_still_known_and_served() {
+    let mut stage = Stage::with_notes(Bug::IgnoresRetirement);
+    stage.retire(NOTES.space());
+    stage.expect_breaches(&["and still has", "to refuse every retired tag"]);
+}
+
+#[test]
+fn it_takes_records_too() {
+    let mut stage = Stage::with_notes(Bug::IgnoresRetirement);
+    stage.retire(NOTES.space());
+    let writer = stage.writer(HOME);
+    stage.save(writer, NOTES);
+    stage.expect_breaches(&["which had been retired"]);
+}
+
+#[test]
+fn a_later_retirement_does_not_excuse_a_read_that_failed_before_it() {
+    let mut stage = Stage::with_notes(Bug::RetiresEarly);
+    stage.read(ReadSpec::new([NOTES]));
+    stage.retire(NOTES.space() - 1);
+    stage.retire(NOTES.space());
+    stage.expect_breaches(&["failed, but no trim"]);
 }
 
 #[test]

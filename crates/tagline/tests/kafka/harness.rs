@@ -51,7 +51,11 @@ impl Cluster {
     }
 
     pub fn with_workers(workers: u16, options: &[&str]) -> Self {
-        let layout = Layout { shards: 1, workers, ..Layout::default() };
+        Self::laid_out(Layout { workers, ..Layout::default() }, options)
+    }
+
+    pub fn laid_out(layout: Layout, options: &[&str]) -> Self {
+        let layout = Layout { shards: 1, ..layout };
         let local = LocalCluster::start(env!("CARGO_BIN_EXE_tagline"), &layout).unwrap();
         local.cli().run(&[&["stream", "create", TOPIC], options].concat()).unwrap();
         let is_settled = |status: &Status| {

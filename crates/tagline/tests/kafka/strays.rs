@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError::NotLeaderOrFollower;
 use kafka_protocol::messages::{ApiVersionsRequest, MetadataRequest};
+use tagline_testbed::cluster::Layout;
 
 use crate::harness::{Cluster, freeze, until};
 use crate::wire::*;
@@ -62,5 +63,25 @@ fn no_node_stands_in_for_a_leader_to_a_client_that_writes_or_reads() {
                 assert!(!told.contains(&(follower as i32 + 1)), "{told:?}");
             });
         }
+    });
+}
+
+#[test]
+fn nor_does_one_that_is_sure_to_answer_and_that_stands_in_to_an_idle_client() {
+    // Three of five nodes stay, so this one does not take itself for cut off.
+    let cluster = Cluster::laid_out(Layout { log_nodes: 5, ..Layout::default() }, &[]);
+    let (processes, status) = (cluster.processes(), cluster.cli().status().unwrap());
+    let [leader, follower, other] = status.shards[1].wanted[..] else { panic!("{status:?}") };
+    [leader, other].into_iter().for_each(|node| freeze(processes[node as usize - 1]));
+    until(|| {
+        let [mut producer, mut consumer, mut idler] =
+            [(); 3].map(|()| as_librdkafka(cluster.connect(follower as usize - 1)));
+        assert_eq!(consumer.fetch(0), Err(NotLeaderOrFollower));
+        if leaders(&mut idler, false)? != [follower as i32] {
+            return Ok(false);
+        }
+        assert_eq!(leaders(&mut producer, true)?, [NOBODY]);
+        assert_eq!(leaders(&mut consumer, false)?, [NOBODY]);
+        Ok(true)
     });
 }
