@@ -139,6 +139,8 @@ impl Door {
         input.on_progress(move || {
             drop(arrivals.try_send(Arrival::OwnerResponse(connection, Response::Pong)));
         });
+        let arrivals = self.arrivals.clone();
+        input.on_huge_frame(move || drop(arrivals.try_send(Arrival::Strain)));
         if let Some(Pass { screen, revoked }) = pass {
             return tokio::select! {
                 biased;

@@ -58,6 +58,8 @@ pub(super) enum Arrival {
     /// A peer's frame is slow to arrive, but is arriving.
     Trickle(NodeId, Route),
     PeerLost(NodeId),
+    /// A huge frame is about to be read or handled.
+    Strain,
 }
 
 pub(super) struct Driver {
@@ -189,6 +191,7 @@ impl Driver {
                 self.node.handle_trickle(peer, route);
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
+            Arrival::Strain => self.node.handle_strain(),
         }
     }
 

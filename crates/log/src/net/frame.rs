@@ -29,6 +29,9 @@ const FULL_BYTES: usize = 128 << 10;
 const MAX_MESSAGES: usize = 4096;
 /// Frames up to this size need no share of the budget.
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
+/// Handling a frame of this size can keep a node that is short of CPU silent for an election's time.
+/// It is above what gathers under load, so it takes a record of nearly that size.
+const HUGE_BYTES: usize = 3584 << 10;
 /// A frame that holds a share of the budget has this long for each [`SMALL_BYTES`] of it.
 const LARGE_FRAME_TIME: Duration = Duration::from_secs(30);
 /// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is longer.
@@ -122,11 +125,18 @@ pub(super) struct Decoder<R> {
     stream: R,
     buffer: BytesMut,
     on_progress: Box<dyn FnMut() + Send>,
+    on_huge_frame: Box<dyn FnMut() + Send>,
 }
 
 impl<R: AsyncRead + Unpin> Decoder<R> {
     pub fn new(stream: R) -> Self {
-        Self { stream, buffer: BytesMut::new(), on_progress: Box::new(|| {}) }
+        let (on_progress, on_huge_frame) = (Box::new(|| {}), Box::new(|| {}));
+        Self { stream, buffer: BytesMut::new(), on_progress, on_huge_frame }
+    }
+
+    /// Has `warn` called before the work on a huge frame, and gives whoever it wakes a turn.
+    pub fn on_huge_frame(&mut self, warn: impl FnMut() + Send + 'static) {
+        self.on_huge_frame = Box::new(warn);
     }
 
     /// Has `report` called now and then while a frame trickles in. Pings and heartbeats wait behind
@@ -159,6 +169,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         if len > max_bytes {
             return Err(WireError::TooLarge(len));
         }
+        self.warn_if_huge(len).await;
         match budget.filter(|_| len > SMALL_BYTES) {
             Some(budget) => {
                 let _share = budget.acquire_many(len as u32).await.expect("never closed");
@@ -170,12 +181,20 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
             }
             None => self.fill(len, &mut reported).await?,
         }
+        self.warn_if_huge(len).await;
         let messages = decode(&self.buffer[..len], crc);
         self.buffer.advance(len);
         if len > 4 * SMALL_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         messages.inspect(|it| RECEIVED.count_frame(it.len(), HEADER_BYTES + len))
+    }
+
+    async fn warn_if_huge(&mut self, len: usize) {
+        if len >= HUGE_BYTES {
+            (self.on_huge_frame)();
+            tokio::task::yield_now().await;
+        }
     }
 
     /// `reported` is when the wait for this frame began, or when word of it was last given.

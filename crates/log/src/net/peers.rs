@@ -133,6 +133,8 @@ async fn converse(
     };
     let reporter = arrivals.clone();
     input.on_progress(move || drop(reporter.try_send(Arrival::Trickle(peer, route))));
+    let reporter = arrivals.clone();
+    input.on_huge_frame(move || drop(reporter.try_send(Arrival::Strain)));
     let listen = async {
         loop {
             match input.frame(max_bytes, None).await {

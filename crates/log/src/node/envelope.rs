@@ -76,6 +76,12 @@ impl Node {
         }
     }
 
+    /// Notes that long work is coming, during which the node will be silent. Only a hint, which has
+    /// its peers wait longer for it.
+    pub fn handle_strain(&mut self) {
+        self.replicas.values_mut().for_each(|replica| replica.announce_strain(&mut self.context));
+    }
+
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         for replica in self.replicas.values_mut() {

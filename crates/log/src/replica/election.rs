@@ -162,6 +162,23 @@ impl Replica {
         }
     }
 
+    /// Asks for patience of those who wait to hear from this replica. A leader grants it too, since
+    /// its followers are about to get the same work.
+    pub fn announce_strain(&mut self, cx: &mut Context) {
+        let (Some(leader), me) = (self.leader(), cx.me) else { return };
+        let voters = self.state.members.voters.iter();
+        for &peer in voters.filter(|&&it| it != me && (leader == me || leader == it)) {
+            self.send(peer, Message::Straining, cx);
+        }
+        self.handle_straining(me, cx);
+    }
+
+    pub(super) fn handle_straining(&mut self, node: NodeId, cx: &Context) {
+        if self.leader().is_some_and(|leader| leader == node || leader == cx.me) {
+            self.patience.grant_grace();
+        }
+    }
+
     /// Counts a follower towards the majority without which a leader steps down.
     pub(super) fn note_presence(&mut self, peer: NodeId) {
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(peer.0.into()) {

@@ -31,6 +31,7 @@ impl Replica {
             }
             _ if !self.standing.is_cleared() => {}
             Message::Receiving => self.note_presence(from),
+            Message::Straining => self.handle_straining(from, cx),
             Message::Snapshot { term, checkpoint } => {
                 self.handle_snapshot(from, term, checkpoint, cx)
             }

@@ -62,6 +62,8 @@ pub(crate) enum Message {
     },
     /// From a follower that cannot answer heartbeats, because they are behind a long message.
     Receiving,
+    /// Between a leader and a follower: the sender has long work ahead, and may fall silent.
+    Straining,
 }
 
 impl Message {

@@ -49,6 +49,7 @@ pub(super) enum Input {
     Done(Box<Done>),
     Envelope(NodeId, Box<Envelope>),
     PeerLost(NodeId),
+    Strain,
     Request(ConnectionId, Request),
     Congestion(ConnectionId, bool),
     Disconnect(ConnectionId),
@@ -162,6 +163,11 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
     }
 
+    /// Tells a node that long work is coming, as a huge frame would.
+    pub fn strain(&mut self, id: NodeId) {
+        self.tell_node(id, Input::Strain);
+    }
+
     /// Whether a node is running, and has synced all that it has written to its log.
     pub(crate) fn is_synced(&self, id: NodeId) -> bool {
         self.hosts[&id].process.as_ref().is_some_and(|process| {
@@ -195,6 +201,7 @@ impl World {
                 Input::Done(done) => node.handle_done(*done),
                 Input::Envelope(from, envelope) => node.handle_envelope(from, *envelope),
                 Input::PeerLost(peer) => node.handle_peer_lost(peer),
+                Input::Strain => node.handle_strain(),
                 Input::Request(connection, request) => {
                     node.handle_request(connection, request).expect("sessions keep the protocol");
                 }

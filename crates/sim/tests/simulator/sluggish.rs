@@ -1,5 +1,6 @@
 //! Timeouts may affect speed only: a cluster that is slower than all of them still gets its work done.
 
+use tagline_log::NodeId;
 use tagline_sim::{Fate, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -44,4 +45,38 @@ fn a_busy_shard_hardly_waits_for_a_follower_that_stalls_whichever_was_ahead() {
         stage.resume(stalled);
     }
     stage.finish();
+}
+
+/// Freezes these nodes, just after they have warned of long work.
+fn strained(nodes: &[NodeId]) -> Stage {
+    let mut stage = Stage::group(3);
+    stage.run_for(ms(100));
+    nodes.iter().for_each(|&node| stage.strain(node));
+    stage.run_for(ms(5));
+    nodes.iter().for_each(|&node| stage.pause(node));
+    stage
+}
+
+#[test]
+fn a_leader_keeps_its_term_through_a_silence_that_it_or_its_followers_have_warned_of() {
+    for nodes in [&NODES[..1], &NODES[1..3]] {
+        let mut stage = strained(nodes);
+        let term = stage.replica(NODES[0], HOME).unwrap().term;
+        stage.run_for(ms(600));
+        nodes.iter().for_each(|&node| stage.resume(node));
+        stage.run_for(ms(1000));
+        assert_eq!(stage.replica(NODES[0], HOME).unwrap().term, term);
+    }
+}
+
+#[test]
+fn a_warning_saves_neither_a_leader_that_stays_silent_nor_one_that_dies() {
+    let mut stage = strained(&NODES[..1]);
+    stage.run_for(ms(1500));
+    assert!(stage.leader(HOME).is_some_and(|leader| leader != NODES[0]));
+
+    let mut stage = strained(&NODES[..1]);
+    stage.stop(NODES[0], Stop::Kill);
+    stage.run_for(ms(150));
+    assert!(stage.leader(HOME).is_some());
 }

@@ -61,17 +61,8 @@ fn a_bad_batch_gets_its_error_and_harms_no_other() {
 fn a_request_larger_than_a_record_of_the_log_is_stored_whole() {
     let cluster = Cluster::start(&["--partitions", "4"]);
     let value = "x".repeat(MAX_BATCH_BYTES - 100);
-    let producer = Some(cluster.with_leader(Wire::new_producer));
-    let request = produce((0..4).map(|partition| (partition, batch(&[&value], producer))));
-    let term = || cluster.cli().status().unwrap().shards[1].term;
-    let first_term = term();
-    let stored: Vec<_> = persist(|| {
-        let answers = offsets(cluster.leader().call(&request).unwrap());
-        // A leader that gets a fraction of a core may be voted out meanwhile. Nothing else excuses.
-        let stored: Outcome<_> = answers.into_iter().collect();
-        stored.inspect_err(|error| until(|| Ok(!error.is_retriable() || term() > first_term)))
-    });
-    assert_eq!(stored, [0; 4]);
+    let request = produce((0..4).map(|partition| (partition, batch(&[&value], None))));
+    assert_eq!(offsets(cluster.leader().call(&request).unwrap()), [Ok(0); 4]);
     assert!(cluster.read_all() == rows(0, &[&value]));
 }
 

@@ -60,8 +60,6 @@ pub struct Shard {
     pub id: u64,
     /// The log node that leads it.
     pub leader: Option<u64>,
-    /// Its term, which each election raises.
-    pub term: u64,
     /// The log nodes that hold it.
     pub replicas: Vec<u64>,
     /// Those of them that have all that they may ever have acknowledged.
