@@ -147,6 +147,9 @@ pub enum Rejection {
     /// The catalog has reached its size limit.
     #[error("the catalog is full; delete streams or jobs that are no longer needed")]
     Full,
+    /// The raw log has as many tags, or as many bytes of their names, as it can.
+    #[error("the raw log has no room for more tags, and none can be deleted; use one again")]
+    TooManyNamedTags,
     /// The user is unknown or exists already, or the rights or the password are unsound.
     #[error("{0}")]
     InvalidUser(String),

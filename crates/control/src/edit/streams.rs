@@ -7,6 +7,10 @@ use tagline_log::Tag;
 use super::{Rejection, check_name, check_partitions};
 use crate::{Catalog, Change, NAMED_SPACE, Retention, Stream};
 
+/// Named tags cannot be deleted, so they must never fill a shard, or the catalog.
+const MAX_NAMED_TAGS: usize = 100_000;
+const MAX_NAMED_BYTES: usize = 2 << 20;
+
 impl Catalog {
     pub(super) fn create_stream(
         &self,
@@ -43,8 +47,9 @@ impl Catalog {
     pub(super) fn name_tags(&self, names: &[String]) -> Result<Vec<Change>, Rejection> {
         names.iter().try_for_each(|name| check_name(name))?;
         let new: BTreeSet<_> = names.iter().filter(|&name| !self.tags.contains_key(name)).collect();
-        if self.tags.len() + new.len() > Tag::MAX_INDEX as usize {
-            return Err(Rejection::Full);
+        let bytes: usize = self.tags.keys().chain(new.iter().copied()).map(String::len).sum();
+        if self.tags.len() + new.len() > MAX_NAMED_TAGS || bytes > MAX_NAMED_BYTES {
+            return Err(Rejection::TooManyNamedTags);
         }
         let shards = self.data_shards();
         let tag =

@@ -28,6 +28,18 @@ fn not_even_a_refusal_is_given_without_the_log() {
 }
 
 #[test]
+fn tags_of_the_raw_log_which_are_never_deleted_leave_room_for_streams() {
+    let name = |count: usize, width: usize| {
+        Edit::NameTags((0..count).map(|number| format!("{number:0width$}")).collect())
+    };
+    let mut world = World::new(0);
+    assert_eq!(world.edit(name(100_001, 6)), Err(Rejection::TooManyNamedTags));
+    world.edit(name(10_000, 200)).unwrap();
+    assert_eq!(world.edit(name(1_000, 100)), Err(Rejection::TooManyNamedTags));
+    world.edit(create("a", 1)).unwrap();
+}
+
+#[test]
 fn bad_names_sizes_and_repeats_are_refused() {
     let mut world = World::new(0);
     world.edit(create("a", 2)).unwrap();
