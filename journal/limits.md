@@ -15,7 +15,14 @@ streams or jobs would one day refuse all new ones.
 A retired tag reads as trimmed and refuses writes. The store keeps the same ranges, in place of a trim point for each tag. We first meant to drop
 a tag from the store once no table could hold it, but an outline gives only a range of tags, so one old table would have pinned thousands.
 
-What is still kept for life: tags of the raw log, which belong to no stream, and about 200 bytes for each task of a removed job.
+Writers were left out at first. A shard kept about 200 bytes for each task of a removed job, and after 100,000 moved writers it would have refused
+every move. A task's name has its job in the upper half, so they are now retired by ranges too (`Command::RetireWriters`). The test of mangled
+requests at once made one of these that ended writer 99. The controller's own writer is in that space, so that space cannot be retired.
+
+Tags of the raw log belong to no stream, and are still kept for life. Their names could fill the catalog, and they could fill a shard, both for good.
+They are now limited to 100,000, with 2 MiB of names.
+
+State still grows while event time stands still. To drop any would change answers. To stop reading would stop the event that moves time on.
 
 ## A slow link never finished a large frame
 

@@ -26,6 +26,25 @@ writer, and give it instance 1 and no last marker. So the new shard is first tol
 has adopted. That step also shows that the shard is alive and has room before anything is sealed. Each step can be repeated at any later
 time, so the controller keeps no record of how far it came.
 
+## Giving up
+
+A shard refuses a move that is too large, or for which it has no room, and the controller then strikes it from the catalog. But such reasons pass.
+A deposed controller could come later with the same move, seal it, and die. Nobody would adopt it, and the partition would wait for ever. This was
+suspected from reading, and a scripted scenario showed it at the first try. A second one showed that the new shard went on expecting what had been
+refused, and so turned it away when it came later from a third shard.
+
+1. **Never give up.** A move that cannot fit would be listed for good, and no job could start on its streams.
+2. **Fence movers by the controller's term.** The successor would have to reach both shards before it could trust a refusal. And one controller's own
+   delayed request has the same term.
+3. **Make a refusal last.** A move has a number, and the shard that refuses a step remembers it. This is built. Whoever hears a refusal then knows
+   that no attempt has sealed anything, or ever will. After a refused seal the new shard is told to *withdraw* what it expects for that number.
+
+A shard keeps the highest 1,000 such numbers, and takes every lower one for given up, unless that step was taken before. One number would be
+enough for safety, but one refusal would then end every older move that was under way.
+
+The first draft took a step for a repeat if everything in it was already expected from the same shard. Then a move that was given up could pass
+in the wake of a later one. So what is expected notes the number too.
+
 ## Order, for readers that run ahead
 
 The design had the first record after a move name the seal, and readers hold that record. That takes state for each writer in each reader,

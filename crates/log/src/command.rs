@@ -14,6 +14,13 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
 
+impl WriterId {
+    /// The family that it is [retired](Command::RetireWriters) with: the upper half of its name.
+    pub const fn space(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
 /// Whoever needs a tag's slices kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HolderId(pub u64);
@@ -68,6 +75,13 @@ pub enum Command<B = Bytes> {
     /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them. They
     /// cannot be written, and a read of one fails as trimmed. Gives [`Answer::Done`].
     Retire(Spaces),
+    /// Has the new home forget the [`Move`] of this number, whose seal was refused. Gives
+    /// [`Answer::Done`].
+    Withdraw(u64),
+    /// Ends every writer of these spaces on this shard for good, and forgets them. They are refused
+    /// as [replaced](Refusal::Replaced). Space 0 cannot be named: it is for writers that last as long
+    /// as the cluster. Gives [`Answer::Done`].
+    RetireWriters(Spaces),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -76,6 +90,8 @@ pub enum Command<B = Bytes> {
 /// writers and readers find the new home by asking the old. Nothing can go where it has been before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
+    /// Higher than that of any earlier move. Once a move is refused, so is its number, for good.
+    pub number: u64,
     /// Where they are.
     pub from: ShardId,
     /// Where they go.
@@ -299,6 +315,9 @@ pub enum Refusal {
     /// No shard would take it.
     #[error("{0}")]
     Invalid(Violation),
+    /// A step of this [`Move`] has been refused before.
+    #[error("the move was given up")]
+    GivenUp,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

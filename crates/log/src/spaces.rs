@@ -1,4 +1,4 @@
-//! Sets of tag spaces, kept as ranges so that a long history of deletions takes little room.
+//! Sets of spaces, kept as ranges so that a long history of deletions takes little room.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Tag;
 
-/// A set of [spaces](Tag::space).
+/// A set of spaces, of [tags](Tag::space) or of [writers](crate::WriterId::space).
 ///
 /// ```
 /// # use tagline_log::{ShardId, Spaces, Tag};
@@ -27,8 +27,14 @@ impl Spaces {
     /// Whether the tag is in one of these spaces.
     #[inline]
     pub fn has(&self, tag: Tag) -> bool {
-        let first = self.0.partition_point(|range| range.end <= tag.space());
-        self.0.get(first).is_some_and(|range| range.start <= tag.space())
+        self.contains(tag.space())
+    }
+
+    /// Whether `space` is one of them.
+    #[inline]
+    pub fn contains(&self, space: u32) -> bool {
+        let first = self.0.partition_point(|range| range.end <= space);
+        self.0.get(first).is_some_and(|range| range.start <= space)
     }
 
     /// The spaces that are in either.

@@ -70,7 +70,7 @@ impl<B: AsRef<[u8]>> Command<B> {
     pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
         let exists = |shard| require(shard <= ShardId::MAX, Violation::NoSuchShard(shard));
         let (tags, stamp) = match self {
-            Self::Fence { .. } => (0, Stamp::ZERO),
+            Self::Fence { .. } | Self::Withdraw(_) => (0, Stamp::ZERO),
             Self::Append(append) => {
                 require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
                 (0, append.after)
@@ -93,7 +93,10 @@ impl<B: AsRef<[u8]>> Command<B> {
                 require(handover.is_sound(), Violation::Malformed)?;
                 (0, handover.stamp.max(Stamp(handover.logged_ms.saturating_mul(1_000_000))))
             }
-            Self::Retire(spaces) => (spaces.ranges().len(), Stamp::ZERO),
+            Self::RetireWriters(spaces) if spaces.contains(0) => return Err(Violation::Malformed),
+            Self::Retire(spaces) | Self::RetireWriters(spaces) => {
+                (spaces.ranges().len(), Stamp::ZERO)
+            }
         };
         require(tags <= MAX_OPERATION_TAGS, Violation::TooManyTags)?;
         require(stamp <= LAST_STAMP, Violation::FarFuture).map(|()| stamp)

@@ -36,7 +36,7 @@ impl Mover {
     }
 }
 
-/// The log refuses a move only before it has sealed anything.
+/// The log refuses a move only if it has sealed nothing of it, and never will.
 async fn see_through(client: &Client, what: Move) -> bool {
     let (from, to) = (what.from, what.to);
     loop {

@@ -2,8 +2,8 @@
 //!
 //! Streams are trimmed by age and size, but never past what a job still needs: the log clamps each
 //! trim to the tag's holds, and an input that its job has not yet held is left alone. What belonged
-//! to a deleted stream or a removed job is retired, so that a shard forgets its tags. A catalog
-//! that is out of date misses deletions, and never invents one.
+//! to a deleted stream or a removed job is retired, so that a shard forgets its tags and writers.
+//! A catalog that is out of date misses deletions, and never invents one.
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
 
@@ -34,6 +34,7 @@ type Floors = BTreeMap<Tag, (Retention, Mark, VecDeque<Mark>)>;
 struct Memory {
     floors: Floors,
     retired: Spaces,
+    removed_jobs: Spaces,
 }
 
 pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, leading: Leading) {
@@ -59,12 +60,17 @@ async fn trim_shard(
     client: &Client,
     catalog: &Catalog,
     shard: ShardId,
-    Memory { floors, retired }: &mut Memory,
+    Memory { floors, retired, removed_jobs }: &mut Memory,
 ) -> Result<(), Failure> {
     let dead = catalog.dead_spaces();
     if dead != *retired {
         client.call(shard, Command::Retire(dead.clone())).await?;
         *retired = dead;
+    }
+    let removed = catalog.removed_jobs();
+    if removed != *removed_jobs {
+        client.call(shard, Command::RetireWriters(removed.clone())).await?;
+        *removed_jobs = removed;
     }
     let (now_ms, tags) = try_join(client.time_ms(shard), client.list(shard)).await?;
     Round { client, catalog, shard, now_ms }.run(&tags, floors).await

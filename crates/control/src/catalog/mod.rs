@@ -172,6 +172,13 @@ impl Catalog {
         Vec::from_iter(starts.zip(ends).map(|(start, end)| start.max(FIRST_SPACE)..end)).into()
     }
 
+    /// The ids of all removed jobs, which are the spaces of their [writers](TaskId::writer).
+    pub fn removed_jobs(&self) -> Spaces {
+        let starts = [1].into_iter().chain(self.jobs.keys().map(|job| job.0 + 1));
+        let ends = self.jobs.keys().map(|job| job.0).chain([self.jobs_used + 1]);
+        Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end)).into()
+    }
+
     /// Whether this job existed and was removed.
     pub fn is_removed(&self, job: JobId) -> bool {
         (1..=self.jobs_used).contains(&job.0) && !self.jobs.contains_key(&job)

@@ -31,7 +31,8 @@ impl Party {
     pub fn into_move(self, catalog: &Catalog, to: ShardId) -> Move {
         let inputs = self.inputs.into_iter().filter(|&tag| !catalog.has_been_on(tag, to));
         let writers: Vec<WriterId> = self.tasks.into_iter().map(TaskId::writer).collect();
-        Move { from: self.home, to, writers, tags: self.tags.into_iter().chain(inputs).collect() }
+        let tags = self.tags.into_iter().chain(inputs).collect();
+        Move { number: catalog.version + 1, from: self.home, to, writers, tags }
     }
 }
 

@@ -237,9 +237,9 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,
         Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
-        Failure::Refused(Refusal::TooManyTags | Refusal::Forbidden | Refusal::Unmovable) => {
-            PolicyViolation
-        }
+        Failure::Refused(
+            Refusal::TooManyTags | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,
+        ) => PolicyViolation,
     };
     Complaint::new(code, failure)
 }

@@ -25,6 +25,7 @@ pub(super) enum Purpose {
     Join { tags: Vec<Tag> },
     Nudge,
     Move,
+    Withdrawal(Refusal),
 }
 
 impl Session {
@@ -39,6 +40,7 @@ impl Session {
 
     /// Takes a move through its three steps, however far an earlier attempt came. Until one has
     /// got to the end, its writers and producers may have to wait. Ends with [`Event::Answered`].
+    /// A move that is refused is refused to everyone from then on, and leaves nothing behind.
     pub fn relocate(&mut self, what: Move) -> CallId {
         let (to, expect) = (what.to, Command::Expect(what).into());
         self.refuse_invalid(&expect).unwrap_or_else(|| self.start_call(to, expect, Purpose::Move))
@@ -119,10 +121,10 @@ impl Session {
         result: Result<Answer, Failure>,
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        if let (Purpose::Move, Some(done), Ok(answer)) = (&call.purpose, &call.operation, &result)
-            && let Some((shard, next)) = next_step(done, answer)
+        if let (Purpose::Move, Some(done)) = (&call.purpose, &call.operation)
+            && let Some((shard, next, purpose)) = next_step(done, &result)
         {
-            (call.shard, call.operation) = (shard, Some(next.into()));
+            (call.shard, call.operation, call.purpose) = (shard, Some(next.into()), purpose);
             return self.retry(Work::Call(id), true);
         }
         if let Some(operation) = &call.operation {
@@ -152,6 +154,9 @@ impl Session {
                 let result = result.map_err(|it| if doubtful { Failure::Unknown } else { it });
                 self.events.push_back(Event::Answered { call: id, result });
             }
+            Purpose::Withdrawal(refusal) => {
+                self.events.push_back(Event::Answered { call: id, result: Err(refusal.into()) });
+            }
             Purpose::Fence(writer) => self.handle_fence_result(writer, shard, result),
             Purpose::Survey { tags } => self.handle_survey(shard, tags, result),
             Purpose::Admit { guest, tags } => self.handle_admission(guest, tags, result),
@@ -161,11 +166,20 @@ impl Session {
     }
 }
 
-fn next_step(done: &Operation, answer: &Answer) -> Option<(ShardId, Command)> {
-    match (done, answer) {
-        (Operation::Command(Command::Expect(it)), _) => Some((it.from, Command::Seal(it.clone()))),
-        (Operation::Command(Command::Seal(it)), Answer::Sealed(handover)) => {
-            Some((it.to, Command::Adopt(handover.clone())))
+fn next_step(
+    done: &Operation,
+    result: &Result<Answer, Failure>,
+) -> Option<(ShardId, Command, Purpose)> {
+    use Refusal::{GivenUp, TooManyTags, Unmovable};
+    let Operation::Command(done) = done else { return None };
+    match (done, result) {
+        (Command::Expect(it), Ok(_)) => Some((it.from, Command::Seal(it.clone()), Purpose::Move)),
+        (Command::Seal(it), Ok(Answer::Sealed(handover))) => {
+            Some((it.to, Command::Adopt(handover.clone()), Purpose::Move))
+        }
+        // These are the shard's own verdicts, so no attempt has sealed it or ever will.
+        (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | TooManyTags | Unmovable)))) => {
+            Some((it.to, Command::Withdraw(it.number), Purpose::Withdrawal(*why)))
         }
         _ => None,
     }

@@ -185,6 +185,7 @@ impl Pipeline {
             | Refusal::Retired(_)
             | Refusal::Invalid(_)
             | Refusal::Unmovable
+            | Refusal::GivenUp
             | Refusal::Forbidden => true,
         }
     }

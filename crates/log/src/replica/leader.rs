@@ -209,8 +209,8 @@ fn weight(operation: &Operation, tuning: &Tuning) -> usize {
             Command::Trim(trims) => 20 * trims.len(),
             Command::Expect(it) | Command::Seal(it) => 10 * (it.writers.len() + it.tags.len()),
             Command::Adopt(handover) => 200 * handover.len(),
-            Command::Retire(spaces) => 10 * spaces.ranges().len(),
-            Command::Fence { .. } | Command::Advance(_) => 0,
+            Command::Retire(spaces) | Command::RetireWriters(spaces) => 10 * spaces.ranges().len(),
+            Command::Fence { .. } | Command::Advance(_) | Command::Withdraw(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
         // Its answer can be megabytes, and a proposal's answers are all in memory at once.

@@ -15,6 +15,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use members::{Change, Members};
+use moves::GivenUp;
 pub use moves::Handover;
 use serials::{Serials, Verdict};
 pub(crate) use tags::Tags;
@@ -61,6 +62,7 @@ pub(crate) struct ShardState {
     pub tags: Tags,
     writers: Writers,
     serials: Serials,
+    given_up: GivenUp,
     pub counters: Counters,
 }
 
@@ -76,6 +78,7 @@ impl ShardState {
             tags: Tags::default(),
             writers: Writers::default(),
             serials: Serials::default(),
+            given_up: GivenUp::default(),
             counters: Counters::default(),
         }
     }
@@ -158,6 +161,8 @@ impl ShardState {
                 self.tags.retire(&spaces, stamp)?;
                 effects(Effect::Retired(spaces));
             }
+            Command::Withdraw(number) => self.withdraw(number),
+            Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }
         Ok(Answer::Done)
     }

@@ -4,7 +4,12 @@
 //! wait. The old home *seals* them, and from then on says where they went. The new home *adopts*
 //! what the seal returned, and carries on above it. Each can be repeated at any later time without
 //! effect, so whoever finds a move unfinished simply starts it again.
+//!
+//! A refusal is for good, even if its reason passes. Otherwise one mover could give up while another
+//! seals, and nobody would adopt. If it was the seal that was refused, the new home is told to
+//! *withdraw* what it expects.
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
@@ -20,6 +25,8 @@ use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 const MAX_STAYS: usize = 100_000;
 /// So many writers, tags and holds fit in one message, with room for holds that come after the seal.
 const MAX_MOVED: usize = 100_000;
+/// A shard remembers so many moves that were given up, and takes all older ones for given up too.
+pub(super) const MAX_GIVEN_UP: usize = 1000;
 
 /// All that a shard knew of the writers and tags that it has sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +54,29 @@ impl Handover {
     }
 }
 
+/// The numbers of the moves that can no longer begin on a shard. None ever leaves it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct GivenUp(BTreeSet<u64>);
+
+impl GivenUp {
+    fn has(&self, number: u64) -> bool {
+        self.0.contains(&number) || self.0.len() >= MAX_GIVEN_UP && Some(&number) < self.0.first()
+    }
+
+    fn add(&mut self, number: u64) {
+        self.0.insert(number);
+        if self.0.len() > MAX_GIVEN_UP {
+            self.0.pop_first();
+        }
+    }
+
+    /// Makes the verdict on a step that has not been taken before a lasting one.
+    fn judge(&mut self, number: u64, verdict: Result<(), Refusal>) -> Result<(), Refusal> {
+        let verdict = if self.has(number) { Err(Refusal::GivenUp) } else { verdict };
+        verdict.inspect_err(|_| self.add(number))
+    }
+}
+
 /// The writers, or the tags, that have come to a shard or left it. None comes twice.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Register<K: Eq + Hash>(FxHashMap<K, Stay>);
@@ -55,6 +85,8 @@ pub(super) struct Register<K: Eq + Hash>(FxHashMap<K, Stay>);
 pub(super) struct Stay {
     pub from: Option<ShardId>,
     is_awaited: bool,
+    /// The move that brings it, unless several have tried. Only that one can withdraw it.
+    expected_by: Option<u64>,
     /// Where it went, and the stamp of the seal.
     pub left: Option<(ShardId, Stamp)>,
 }
@@ -90,14 +122,23 @@ impl<K: Copy + Eq + Hash> Register<K> {
         self.0.retain(|key, _| !is_forgotten(key));
     }
 
-    /// A repeated step always finds room.
+    fn all(&self, keys: &[K], holds: impl Fn(Stay) -> bool) -> bool {
+        keys.iter().all(|&key| self.get(key).is_some_and(&holds))
+    }
+
     fn check_room(&self, keys: &[K]) -> Result<(), Refusal> {
         let new = keys.iter().filter(|key| !self.0.contains_key(key)).count();
         (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::TooManyTags)
     }
 
-    fn expect(&mut self, key: K, from: ShardId) {
-        self.0.entry(key).or_insert(Stay { from: Some(from), is_awaited: true, left: None });
+    fn expect(&mut self, key: K, from: ShardId, number: u64) {
+        let (from, expected_by) = (Some(from), Some(number));
+        let new = Stay { from, is_awaited: true, expected_by, left: None };
+        self.0.entry(key).or_insert(new).expected_by.take_if(|it| *it != number);
+    }
+
+    fn withdraw(&mut self, number: u64) {
+        self.0.retain(|_, stay| !(stay.is_awaited && stay.expected_by == Some(number)));
     }
 
     /// True the first time.
@@ -114,14 +155,31 @@ impl<K: Copy + Eq + Hash> Register<K> {
 }
 
 impl ShardState {
-    /// What is known of a retired tag is gone, and that must not make a repeated step fail.
+    /// What is known of the retired is gone, and that must not make a repeated step fail.
     fn without_retired(&self, mut what: Move) -> Move {
+        what.writers.retain(|&writer| !self.writers.is_retired(writer));
         what.tags.retain(|&tag| !self.tags.retired().has(tag));
         what
     }
 
+    fn is_so_of_all(&self, what: &Move, holds: impl Fn(Stay) -> bool) -> bool {
+        self.writers.stays.all(&what.writers, &holds) && self.tags.stays.all(&what.tags, &holds)
+    }
+
     pub(super) fn expect(&mut self, what: Move) -> Result<(), Refusal> {
-        let Move { from, to, writers, tags } = self.without_retired(what);
+        let what = self.without_retired(what);
+        // A repeat may come after the seal, when it is too late to refuse.
+        if !self.is_so_of_all(&what, |stay| stay.expected_by == Some(what.number)) {
+            self.given_up.judge(what.number, self.check_arrival(&what))?;
+        }
+        let Move { number, from, writers, tags, .. } = what;
+        writers.into_iter().for_each(|writer| self.writers.stays.expect(writer, from, number));
+        tags.into_iter().for_each(|tag| self.tags.stays.expect(tag, from, number));
+        Ok(())
+    }
+
+    fn check_arrival(&self, what: &Move) -> Result<(), Refusal> {
+        let &Move { from, to, ref writers, ref tags, .. } = what;
         let is_welcome =
             |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
         let is_possible = to == self.shard
@@ -133,21 +191,19 @@ impl ShardState {
                 is_welcome(self.tags.stays.get(it), !it.is_shared() && it.anchor() != to)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
-        self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
-        // A repeat may come after the seal, when it is too late to refuse.
+        self.writers.stays.check_room(writers).and(self.tags.stays.check_room(tags))?;
         let mut new = tags.iter().filter(|&&tag| self.tags.stays.get(tag).is_none());
-        new.try_for_each(|&tag| self.tags.check_room(tag))?;
-        writers.into_iter().for_each(|writer| self.writers.stays.expect(writer, from));
-        tags.into_iter().for_each(|tag| self.tags.stays.expect(tag, from));
-        Ok(())
+        new.try_for_each(|&tag| self.tags.check_room(tag))
     }
 
-    pub(super) fn seal<'a>(
-        &mut self,
-        what: Move,
-        effects: &mut impl FnMut(Effect<'a>),
-    ) -> Result<Handover, Refusal> {
-        let Move { from, to, writers, mut tags } = self.without_retired(what);
+    pub(super) fn withdraw(&mut self, number: u64) {
+        self.given_up.add(number);
+        self.writers.stays.withdraw(number);
+        self.tags.stays.withdraw(number);
+    }
+
+    fn check_departure(&self, what: &Move) -> Result<(), Refusal> {
+        let &Move { from, to, ref writers, ref tags, .. } = what;
         let may_leave =
             |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
         let is_possible = from == self.shard
@@ -157,14 +213,25 @@ impl ShardState {
                 may_leave(self.tags.stays.get(it), !it.is_shared() && it.anchor() == from)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
-        self.writers.stays.check_room(&writers).and(self.tags.stays.check_room(&tags))?;
-        // What is sealed and cannot be adopted would wait for ever. A repeat is never refused.
+        self.writers.stays.check_room(writers).and(self.tags.stays.check_room(tags))?;
+        // What is sealed and cannot be adopted would wait for ever.
         let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
         let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
-        if writers.len() + size > MAX_MOVED {
-            return Err(Refusal::TooManyTags);
+        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::TooManyTags)
+    }
+
+    pub(super) fn seal<'a>(
+        &mut self,
+        what: Move,
+        effects: &mut impl FnMut(Effect<'a>),
+    ) -> Result<Handover, Refusal> {
+        let what = self.without_retired(what);
+        let has_left = |stay: Stay| stay.left.is_some_and(|(to, _)| to == what.to);
+        if !self.is_so_of_all(&what, has_left) {
+            self.given_up.judge(what.number, self.check_departure(&what))?;
         }
 
+        let (Move { to, writers, mut tags, .. }, from) = (what, self.shard);
         tags.sort_unstable();
         tags.dedup();
         let serials = self.serials.pack(&tags, self.logged_ms)?;

@@ -6,7 +6,7 @@ use crate::{Fence, HolderId, Move, Record, Serial, WriterId};
 const HERE: ShardId = ShardId(1);
 const LOCAL: Tag = Tag::local(HERE, 100, 0);
 const FOREIGN: Tag = Tag::shared(ShardId(2), 100, 0);
-const WRITER: WriterId = WriterId(7);
+const WRITER: WriterId = WriterId(7 << 32);
 
 struct Shard {
     state: ShardState,
@@ -262,7 +262,8 @@ fn a_move_waits_rather_than_leave_behind_a_source_that_may_still_retry() {
     shard.publish_as(first_of(0), 1).unwrap();
     shard.propose(Proposal { time_ms: serials::IDLE_MS / 2, ..empty() });
     (1..=most).for_each(|source| assert_eq!(shard.publish_as(first_of(source), 1), Ok(source)));
-    let what = Move { from: HERE, to: ShardId(9), writers: Vec::new(), tags: vec![LOCAL] };
+    let what =
+        Move { number: 1, from: HERE, to: ShardId(9), writers: Vec::new(), tags: vec![LOCAL] };
     assert_eq!(shard.run(Command::Seal(what.clone())), Err(Refusal::Busy));
     assert_eq!(shard.publish_as(first_of(0), 1), Ok(0), "nothing was sealed");
 
@@ -281,4 +282,54 @@ fn the_sources_of_a_retired_tag_make_room_at_once() {
     let item = Item { tag, count: 1, time_ms: 0, serial, is_repeat: false, data: &b"x"[..] };
     let answer = shard.run(Command::Publish(vec![item]));
     assert!(matches!(answer, Ok(Answer::Published(fates)) if fates[0].is_ok()));
+}
+
+/// A move of one tag to this shard.
+fn arrival(number: u64, tag: Tag) -> Command<&'static [u8]> {
+    let (from, writers) = (tag.anchor(), Vec::new());
+    Command::Expect(Move { number, from, to: HERE, writers, tags: vec![tag] })
+}
+
+#[test]
+fn a_move_that_found_no_room_stays_refused_when_there_is_some() {
+    let (mut shard, tag) = (Shard::new(), Tag::local(ShardId(2), 100, 0));
+    for space in 200..205 {
+        let tags = (0..50_000).map(|index| Tag::local(HERE, space, index));
+        shard.run(Command::Hold(tags.map(|it| (HolderId(1), it, Stamp::ZERO)).collect())).unwrap();
+    }
+    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::TooManyTags));
+    shard.run(retire(200..205)).unwrap();
+    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::GivenUp));
+    assert_eq!(shard.run(arrival(2, tag)), Ok(Answer::Done));
+    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::GivenUp), "even in the wake of another");
+}
+
+#[test]
+fn a_move_stays_given_up_however_many_follow_it_and_one_that_was_begun_goes_on() {
+    let (mut shard, tag) = (Shard::new(), |index| Tag::local(ShardId(2), 100, index));
+    shard.run(arrival(1, tag(1))).unwrap();
+    for number in 2..=3 * moves::MAX_GIVEN_UP as u64 {
+        shard.run(Command::Withdraw(number)).unwrap();
+    }
+    assert_eq!(shard.run(arrival(2, tag(2))), Err(Refusal::GivenUp));
+    assert_eq!(shard.run(arrival(1, tag(1))), Ok(Answer::Done));
+    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < 3 * moves::MAX_GIVEN_UP);
+}
+
+#[test]
+fn retired_writers_are_forgotten_whether_they_stayed_or_left_and_their_zombies_stay_refused() {
+    let mut shard = Shard::new();
+    let empty_bytes = postcard::to_stdvec(&shard.state).unwrap().len();
+    shard.fence(1, 1).unwrap();
+    let writers = Vec::from_iter((100..200).map(|index| WriterId(WRITER.0 + index)));
+    let what = Move { number: 1, from: HERE, to: ShardId(9), writers, tags: Vec::new() };
+    shard.run(Command::Seal(what.clone())).unwrap();
+
+    assert!(shard.run(Command::RetireWriters(vec![0..1, 7..8].into())).is_err());
+    shard.run(Command::RetireWriters(vec![3..5, 7..8].into())).unwrap();
+    assert_eq!(shard.append(1, 1, &[LOCAL]), Err(Refusal::Replaced));
+    assert_eq!(shard.fence(2, 2), Err(Refusal::Replaced));
+    assert!(shard.run(Command::Seal(what)).is_ok(), "a repeat is never refused");
+    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
+    assert!(shard.run(Command::Fence { writer: WriterId(1 << 32), claim: 1, token: 1 }).is_ok());
 }

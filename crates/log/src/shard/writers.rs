@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::moves::{Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
 use crate::vetting::MAX_COUNT;
-use crate::{Append, Counters, Fence, Position, Refusal, Stamp, WriterId};
+use crate::{Append, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId};
 
 /// Beyond this many writers, the idler half of those without a claim is forgotten.
 const MAX_WRITERS: usize = 50_000;
@@ -21,6 +21,7 @@ pub(super) struct Writers {
     /// a forgotten one's zombie cannot pass for its successor.
     forgotten_instance: u64,
     pub stays: Register<WriterId>,
+    retired: Spaces,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,22 @@ impl Writers {
         self.writers.contains_key(&id)
     }
 
+    pub fn is_retired(&self, id: WriterId) -> bool {
+        self.retired.contains(id.space())
+    }
+
+    /// Their zombies stay refused: none is known any more, and none can be fenced.
+    pub fn retire(&mut self, spaces: &Spaces) -> Result<(), Refusal> {
+        let retired = self.retired.union(spaces);
+        if retired.ranges().len() > MAX_WRITERS {
+            return Err(Refusal::TooManyTags);
+        }
+        self.retired = retired;
+        self.writers.retain(|id, _| !spaces.contains(id.space()));
+        self.stays.forget(|id| spaces.contains(id.space()));
+        Ok(())
+    }
+
     pub fn fence(
         &mut self,
         id: WriterId,
@@ -54,6 +71,9 @@ impl Writers {
         position: Position,
         counters: &mut Counters,
     ) -> Result<Fence, Refusal> {
+        if self.is_retired(id) {
+            return Err(Refusal::Replaced);
+        }
         self.stays.get(id).map_or(Ok(()), Stay::check)?;
         if self.writers.len() >= MAX_WRITERS {
             self.forget_idle();
@@ -130,7 +150,7 @@ impl Writers {
         self.writers.insert(id, writer);
     }
 
-    /// A writer with a claim is never forgotten: its successor relies on [`Fence::last`].
+    /// A writer with a claim is kept until it is retired: its successor relies on [`Fence::last`].
     fn forget_idle(&mut self) {
         let unclaimed = self.writers.iter().filter(|(_, writer)| writer.claim == 0);
         let activity = |writer: &Writer| writer.last.max(Some(writer.fence.position));

@@ -25,7 +25,8 @@ impl Stage {
 
     /// Moves the clerk and its orders.
     fn try_move(&mut self, from: ShardId, to: ShardId) -> Result<Answer, Failure> {
-        self.carry(Move { from, to, writers: vec![CLERK], tags: vec![ORDERS] })
+        let number = u64::from(10 * from.0 + to.0 + 1000);
+        self.carry(Move { number, from, to, writers: vec![CLERK], tags: vec![ORDERS] })
     }
 
     fn carry(&mut self, what: Move) -> Result<Answer, Failure> {
@@ -237,7 +238,13 @@ fn a_hold_goes_along_and_no_read_skips_the_gap_that_a_trim_of_the_new_home_leave
 #[test]
 fn a_move_can_be_finished_although_one_of_its_tags_was_retired_after_the_seal() {
     let (mut stage, notes) = (three_shards(), Tag::local(HOME, 102, 0));
-    let hop = |from, to| Move { from, to, writers: vec![CLERK], tags: vec![ORDERS, notes] };
+    let hop = |from: ShardId, to| Move {
+        number: from.0.into(),
+        from,
+        to,
+        writers: vec![CLERK],
+        tags: vec![ORDERS, notes],
+    };
     let clerk = stage.clerk(1);
     assert_eq!(stage.carry(hop(HOME, SECOND)), Ok(Answer::Done));
     stage.command(THIRD, Command::Expect(hop(SECOND, THIRD)));
@@ -253,7 +260,7 @@ fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed()
     let mut stage = three_shards();
     let clerk = stage.clerk(1);
     let tags = |count| Vec::from_iter((0..count).map(|index| Tag::local(HOME, 100, index)));
-    let of = |tags| Move { from: HOME, to: SECOND, writers: vec![CLERK], tags };
+    let of = |tags| Move { number: 1, from: HOME, to: SECOND, writers: vec![CLERK], tags };
     let refusal = Refusal::Invalid(Violation::TooManyTags);
     assert_eq!(stage.carry(of(tags(100_000))), Err(refusal.into()));
 
@@ -263,6 +270,58 @@ fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed()
     }
     assert_eq!(stage.carry(of(tags(6))), Err(Refusal::TooManyTags.into()));
     assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
+}
+
+impl Stage {
+    /// Has a move to the second shard refused at the seal, and then takes the reason away.
+    fn give_up_a_move(&mut self) -> Move {
+        let mut tags = Vec::from_iter((0..6).map(|index| Tag::local(HOME, 102, index)));
+        for &tag in &tags {
+            let holds = (0..20_000).map(|holder| (HolderId(holder), tag, Stamp::ZERO));
+            self.command(HOME, Command::Hold(holds.collect()));
+        }
+        tags.push(ORDERS);
+        let what = Move { number: 1, from: HOME, to: SECOND, writers: vec![CLERK], tags };
+        assert_eq!(self.carry(what.clone()), Err(Refusal::TooManyTags.into()));
+        self.command(HOME, Command::Retire(vec![90..91, 102..103].into()));
+        what
+    }
+}
+
+#[test]
+fn a_deposed_controller_cannot_seal_a_move_that_its_successor_has_given_up() {
+    let mut stage = three_shards();
+    let clerk = stage.clerk(1);
+    let what = stage.give_up_a_move();
+    stage.command(HOME, Command::Seal(what));
+    assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
+}
+
+#[test]
+fn a_move_that_was_given_up_leaves_nothing_expected_even_if_its_first_step_comes_again() {
+    let mut stage = three_shards();
+    let clerk = stage.clerk(1);
+    let what = stage.give_up_a_move();
+    stage.command(SECOND, Command::Expect(what));
+    stage.relocate(HOME, THIRD);
+    stage.relocate(THIRD, SECOND);
+    assert_eq!(stage.save(clerk, ORDERS).shard, SECOND);
+}
+
+#[test]
+fn a_late_withdrawal_takes_nothing_from_a_later_move_between_the_same_shards() {
+    let mut stage = three_shards();
+    let clerk = stage.clerk(1);
+    let old = stage.give_up_a_move();
+    let new = Move { number: old.number + 1, ..old.clone() };
+    stage.command(SECOND, Command::Expect(new.clone()));
+    assert_eq!(stage.carry(old.clone()), Err(Refusal::GivenUp.into()));
+    stage.command(HOME, Command::Seal(new));
+    let answer = stage.history.borrow().calls.last().unwrap().answer.clone();
+    let Some((_, Ok(Answer::Sealed(handover)))) = answer else { panic!("it was not sealed") };
+    stage.command(SECOND, Command::Withdraw(old.number));
+    stage.command(SECOND, Command::Adopt(handover));
+    assert_eq!(stage.save(clerk, ORDERS).shard, SECOND);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a running cluster trims, and what it must keep.
 
-use tagline_control::{Admin, Edit, Retention, TaskId};
-use tagline_log::{Command, NodeId, Seek, Stamp, Tag};
+use tagline_control::{Admin, Edit, JobId, Retention, TaskId};
+use tagline_log::{Command, NodeId, Refusal, Seek, Stamp, Tag};
 
 use crate::rig::{cluster, connect, eventually, hundred_bytes, plan};
 
@@ -92,4 +92,12 @@ async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
     wait_until_kept(&admin, state, 0).await;
     let forgotten = admin.client().describe(shard, vec![state]).await.unwrap().remove(0);
     assert_eq!((forgotten.last, forgotten.holds), (None, vec![]));
+    let fence =
+        |job| Command::Fence { writer: TaskId { job, index: 0 }.writer(), claim: 1, token: 1 };
+    let refusal = async |job| admin.client().call(shard, fence(job)).await.err();
+    assert_eq!(
+        eventually("it has no writers", async || refusal(job.id).await).await,
+        Refusal::Replaced.into()
+    );
+    assert_eq!([refusal(JobId(0)).await, refusal(JobId(job.id.0 + 1)).await], [None; 2]);
 }

@@ -78,7 +78,7 @@ async fn a_move_whose_controller_died_after_the_seal_is_finished_by_the_next() {
     run(&cluster, "stream write notes -p 0 a").unwrap();
     let tag = admin.catalog().await.unwrap().stream("notes").unwrap().tag(0).unwrap();
     let (from, to) = (tag.anchor(), ShardId(2));
-    let what = Move { from, to, writers: Vec::new(), tags: vec![tag] };
+    let what = Move { number: 0, from, to, writers: Vec::new(), tags: vec![tag] };
     admin.client().call(to, Command::Expect(what.clone())).await.unwrap();
     admin.client().call(from, Command::Seal(what)).await.unwrap();
 
