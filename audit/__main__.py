@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import random
 import re
 import shlex
@@ -16,12 +17,16 @@ from pathlib import Path
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from . import doctor, run
+from .ailments import AILMENTS
+from .ambushes import AMBUSHES, HASTES
 from .changes import CHANGES
-from .clients import settings
-from .cluster import Cluster, Hang, LocalCluster
+from .clients import LOGIN, settings
+from .cluster import PASSWORD, Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
 from .history import INPUTS, OUTPUTS, History
+from .neighbours import NEIGHBOURS
 from .network import Network
+from .past import live_through
 from .starts import start_roughly, writing_outputs
 
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
@@ -29,7 +34,8 @@ UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charge
 
 def some_of(everything, *extras):
     def names(text):
-        chosen = {"all": list(everything), "none": []}.get(text, text.split(","))
+        sets = {"all": everything, "none": (), "ambushes": AMBUSHES, "ailments": AILMENTS}
+        chosen = [name for word in text.split(",") for name in sets.get(word, [word])]
         if unknown := set(chosen) - {*everything, *extras}:
             raise argparse.ArgumentTypeError(f"there is no {unknown}")
         return chosen
@@ -46,32 +52,47 @@ def arguments():
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
     add("--job", default="", help="options for `tagline job start billing`, as one string")
-    add("--faults", type=some_of(KINDS + CUTS, "fill_disk"), default="all", help=f"all, none, or some of {KINDS + CUTS} and fill_disk")
+    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS), default="all",
+        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk and {AMBUSHES + HASTES + AILMENTS}")
+    add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
+    add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
+    add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
     add("--speed", type=int, default=30, help="of event time; at 1 it is the real time, and some clocks are ahead")
+    add("--cores", type=int, help="keep the clients and the cluster to so many")
     add("--seed", type=int, default=random.randrange(10**6))
     add("--doctor", action="store_true", help="then show that the judges catch each of a list of forgeries")
     add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
     add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
     options = parser.parse_args()
-    if options.rough_start and options.cluster:
-        parser.error("--rough-start makes faults, so it needs a cluster of its own")
+    if (options.rough_start or options.past) and options.cluster:
+        parser.error("--rough-start and --past make faults, so they need a cluster of their own")
     return options
+
+
+def log_in(cluster):
+    cluster.add_user("auditor", "--admin", "*")
+    LOGIN.update({"security.protocol": "SASL_SSL", "sasl.mechanism": "SCRAM-SHA-512", "sasl.username": "auditor", "sasl.password": PASSWORD,
+                  "ssl.ca.location": f"{os.environ['TAGLINE_TLS']}/ca.pem"})
 
 
 def prepare(cluster, options):
     """Returns an empty history, and what is to be done once traffic flows."""
+    if options.secure:
+        log_in(cluster)
     times = {"attribution": 600_000, "lateness": 5000}
     for name, number, unit in re.findall(r"(attribution|lateness)=(\d+)(ms|s|m|h)", options.job):
         times[name] = int(number) * {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}[unit]
     if options.speed == 1 and times["lateness"] > 20 * 60_000:
         sys.exit("in real time, no heartbeat can be far enough ahead to end a run with over 20m of lateness")
     history = History({}, times["attribution"], times["lateness"], options.clock_error_ms)
+    if options.past:
+        live_through(cluster, history, options.seed, options.past)
     words = ["job", "start", "billing", *shlex.split(options.job)]
 
     def start_job():
@@ -118,8 +139,10 @@ def audit_given(options):
 
 def audit_own(options, folder):
     network = Network() if set(options.faults) & set(CUTS) else None
-    cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up), options.log_nodes, network)
+    cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up) + ["--secure"] * options.secure, options.log_nodes, network)
     try:
+        if options.secure:
+            os.environ["TAGLINE_TLS"] = str(cluster.folder / "tls" / "localhost")
         history, start_job = prepare(cluster, options)
         faults = Faults(cluster, history, options.seed)
         with noting_hangs(history):
@@ -155,11 +178,16 @@ def report(history):
 
 def main():
     options = arguments()
+    if options.cores:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     if options.judge:
         history = History.load(options.judge)
         if options.cluster:
             with noting_hangs(history):
-                run.reread(Cluster(options.tagline, options.cluster), history)
+                cluster = Cluster(options.tagline, options.cluster)
+                if options.secure:
+                    log_in(cluster)
+                run.reread(cluster, history)
         return report(history) and (not options.doctor or doctor.all_caught(history))
     folder = Path(tempfile.mkdtemp(prefix="audit-"))
     print(f"seed {options.seed}; the evidence is in {folder}, and stays there if anything is wrong", flush=True)

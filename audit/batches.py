@@ -1,7 +1,6 @@
 """The headers of stored batches, which say how their producers numbered them. No client shows these, so this speaks Fetch itself."""
 
 import contextlib
-import socket
 import struct
 
 from confluent_kafka import KafkaException
@@ -10,6 +9,7 @@ from confluent_kafka.admin import AdminClient
 from .clients import settings
 from .cluster import wait_for
 from .history import Batch
+from .wire import Connection
 
 HEADER = struct.Struct(">qi11xi16xqhi")  # first offset, length, last offset's delta, producer, epoch, first sequence
 MOST_BYTES = 4 << 20
@@ -30,15 +30,13 @@ def read_batches(address, ends):
 def _fetch(admin, stream, partition, offset):
     """Some batches, or none if anything is amiss."""
     topic = struct.pack(">ih", 1, len(stream)) + stream.encode()
-    request = struct.pack(">hhih", 1, 4, 0, -1) + struct.pack(">iiiib", -1, 500, 1, MOST_BYTES, 1)
-    request += topic + struct.pack(">iiqi", 1, partition, offset, MOST_BYTES)
+    request = struct.pack(">iiiib", -1, 500, 1, MOST_BYTES, 1) + topic + struct.pack(">iiqi", 1, partition, offset, MOST_BYTES)
     with contextlib.suppress(OSError, KeyError, KafkaException, struct.error):
         metadata = admin.list_topics(stream, timeout=5)
         leader = metadata.brokers[metadata.topics[stream].partitions[partition].leader]
-        with socket.create_connection((leader.host, leader.port), timeout=10) as connection, connection.makefile("rb") as answers:
-            connection.sendall(struct.pack(">i", len(request)) + request)
-            answer = answers.read(*struct.unpack(">i", answers.read(4)))
-        before_records = struct.Struct(f">8x{len(topic)}x8xh16x8x")  # of all that, only the error matters
+        with Connection(leader.host, leader.port) as connection:
+            answer = connection.ask(1, 4, request)
+        before_records = struct.Struct(f">4x{len(topic)}x8xh16x8x")  # of all that, only the error matters
         if before_records.unpack_from(answer) == (0,):
             return list(_headers(answer, before_records.size))
     return []

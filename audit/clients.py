@@ -20,10 +20,11 @@ PRODUCERS = [
     {"compression.type": "snappy", "linger.ms": 0, "request.timeout.ms": 1000, "socket.timeout.ms": 1500},
     {"compression.type": "none", "linger.ms": 2, "message.timeout.ms": 2500},  # gives up, which leaves unknowns
 ]
+LOGIN = {}  # on a secured cluster, the settings by which every client logs in
 
 
 def settings(address):
-    return {"bootstrap.servers": address, "logger": QUIET, "reconnect.backoff.max.ms": 500}
+    return {"bootstrap.servers": address, "logger": QUIET, "reconnect.backoff.max.ms": 500} | LOGIN
 
 
 class Writers:

@@ -11,6 +11,8 @@ import threading
 import time
 from pathlib import Path
 
+PASSWORD = "correct horse battery staple"
+
 
 class Hang(Exception):
     """Something that should happen by itself did not."""
@@ -53,14 +55,17 @@ class Cluster:
         except subprocess.TimeoutExpired as error:
             raise Hang(str(error)) from None
 
-    def insist(self, *words, unless=()):
+    def insist(self, *words, unless=(), **options):
         """Repeats a command until it works, or is refused with one of the given phrases. Returns the last answer."""
         deadline = time.time() + 120
-        while (answer := self.command(*words)).returncode and not any(phrase in answer.stderr for phrase in unless):
+        while (answer := self.command(*words, **options)).returncode and not any(phrase in answer.stderr for phrase in unless):
             if time.time() > deadline or "panicked" in answer.stderr:
                 raise Hang(f"{words}: {answer.stderr}")
             time.sleep(0.5)
         return answer
+
+    def add_user(self, name, *rights):
+        self.insist("user", "add", name, *rights, unless=["exists", "already"], env=os.environ | {"TAGLINE_NEW_PASSWORD": PASSWORD})
 
     def widths(self):
         """Each stream's number of partitions."""
@@ -132,6 +137,16 @@ class LocalCluster(Cluster):
             yield
         finally:
             self.signal(names, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def paused_pid(self, pid):
+        """Quicker than by name, for when the millisecond matters. The process may be killed meanwhile."""
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            if pid in self.children().values():
+                os.kill(pid, signal.SIGCONT)
 
     @contextlib.contextmanager
     def dead(self, *names):

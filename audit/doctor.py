@@ -90,6 +90,11 @@ def _written_to_output(outcome, stored, sent=0):
     return forge
 
 
+def _wrong_state(history):
+    charge = json.loads(history.rows("charges")[0][1].value)
+    history.accounts = [(charge["advertiser"], charge["seq"], charge["total"] + 1)]
+
+
 def _lose(row):
     return []
 
@@ -123,6 +128,7 @@ FORGERIES = [
     ("lost charge", "rule 2 outcomes", _rewrite("charges", _lose)),
     ("doubled charge", "rule 2 outcomes", _rewrite("charges", _double)),
     ("wrong total", "rule 3 ledger", _rewrite("charges", _edit(total=lambda n: n + 1))),
+    ("state that the charges never had", "rule 3 state", _wrong_state),
     ("wrong reason", "rule 2 outcomes", _rewrite("unbilled", _edit(reason=lambda _: "duplicate"), lambda f: f["ts"] == 0 and f["reason"] != "duplicate")),
     ("hasty no_impression", "rule 2 too early", _rewrite("unbilled", _hasten, lambda f: f["reason"] == "no_impression")),
     ("lost cutoff", "rule 4 cutoffs", _rewrite("cutoffs", _lose, lambda f: f["budget"] == 0)),

@@ -10,6 +10,8 @@ import time
 
 from confluent_kafka import KafkaException, Producer
 
+from .ailments import Ailments
+from .ambushes import Ambushes
 from .clients import settings
 from .cluster import Hang, free_ports, running, wait_for
 
@@ -19,7 +21,7 @@ KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controll
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 
 
-class Faults:
+class Faults(Ambushes, Ailments):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]

@@ -65,6 +65,7 @@ class History:
     appends: list = field(default_factory=list)  # to the raw log: the position of each, or None if unknown
     tag_readings: list = field(default_factory=list)  # of (position, append); the last two are of both tags, at the end
     commits: list = field(default_factory=list)  # of a group: (offset, whether it was saved, the offset fetched afterwards)
+    accounts: list = field(default_factory=list)  # (advertiser, seq, total), as `job state` showed them
     outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
     troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors
 

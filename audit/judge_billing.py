@@ -31,6 +31,9 @@ def judge(history):
             yield "rule 7 rejects", f"{rejects[place]} rows for {place}: {value!r:.300}"
     charged = yield from _join(history, inputs, out)
     yield from _ledgers(history, inputs, out)
+    for advertiser, seq, total in history.accounts:
+        if [row["total"] for row in out["charges"][advertiser][seq - 1 : seq]] != [total]:
+            yield "rule 3 state", f"{advertiser!r} was shown with {total} at charge {seq}"
     yield from _windows(history, inputs, charged, out["spend"])
 
 

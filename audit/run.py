@@ -8,6 +8,7 @@ from .batches import read_batches
 from .changes import Changes
 from .clients import Reader, Writers
 from .history import INPUTS, OUTPUTS
+from .neighbours import Neighbours
 from .probes import Probes, in_background, read_tag
 from .workload import Lulls, Workload
 
@@ -26,7 +27,7 @@ def record(cluster, history, options, start_job, make_faults):
     reader = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live)
     writers = Writers(cluster.address, history)
     workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds)
-    probes, began = Probes(cluster, history), time.time()
+    probes, neighbours, began = Probes(cluster, history), Neighbours(cluster, history, options), time.time()
 
     def disturb():
         start_job()
@@ -49,6 +50,7 @@ def record(cluster, history, options, start_job, make_faults):
         time.sleep(0.002)
     print("traffic has ended", flush=True)
     probes.stop()
+    neighbours.stop()
     for items in (workload.rest, workload.closing):
         for item in items():
             writers.send(*item)

@@ -1,0 +1,74 @@
+"""Just enough of Kafka's protocol to say what no client will, and to see what none shows."""
+
+import socket
+import ssl
+import struct
+
+from .clients import LOGIN
+
+_CRC_TABLE = list(range(256))
+for _ in range(8):
+    _CRC_TABLE = [crc >> 1 ^ 0x82F63B78 * (crc & 1) for crc in _CRC_TABLE]
+
+
+class Connection:
+    """To one node. On a secured cluster it logs in as the clients do."""
+
+    def __init__(self, host, port, seconds=10):
+        self.socket = socket.create_connection((host, port), timeout=seconds)
+        if LOGIN:
+            self.socket = ssl.create_default_context(cafile=LOGIN["ssl.ca.location"]).wrap_socket(self.socket, server_hostname=host)
+        self.answers = self.socket.makefile("rb")
+        if LOGIN:
+            self.ask(17, 1, string("PLAIN"))
+            self.ask(36, 0, blob(f"\0{LOGIN['sasl.username']}\0{LOGIN['sasl.password']}".encode()))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.answers.close()
+        self.socket.close()
+
+    def ask(self, api, version, body):
+        """The answer, without its header."""
+        self.socket.sendall(blob(struct.pack(">hhih", api, version, 0, -1) + body))
+        return self.answers.read(*struct.unpack(">i", self.answers.read(4)))[4:]
+
+    def produce(self, stream, partition, batches):
+        """The error code, and the first offset."""
+        topic = struct.pack(">i", 1) + string(stream)
+        answer = self.ask(0, 7, struct.pack(">hhi", -1, -1, 10_000) + topic + struct.pack(">ii", 1, partition) + blob(batches))
+        return struct.unpack_from(">hq", answer, len(topic) + 8)
+
+
+def string(text):
+    return struct.pack(">h", len(text)) + text.encode()
+
+
+def blob(data):
+    return struct.pack(">i", len(data)) + data
+
+
+def varint(number):
+    rest, out = number << 1 ^ number >> 63, b""
+    while rest > 127:
+        rest, out = rest >> 7, out + bytes([rest & 127 | 128])
+    return out + bytes([rest])
+
+
+def record(number, value, key=None, time_delta=0, headers=()):
+    def field(data):
+        return varint(-1) if data is None else varint(len(data)) + data
+
+    named = b"".join(field(name) + field(data) for name, data in headers)
+    return field(b"\0" + varint(time_delta) + varint(number) + field(key) + field(value) + varint(len(headers)) + named)
+
+
+def batch(payload, count, attributes=0, producer=-1, epoch=-1, sequence=-1, time=0, offset=0):
+    """The payload is its records, compressed as the attributes say."""
+    checked = struct.pack(">hiqqqhii", attributes, count - 1, time, time, producer, epoch, sequence, count) + payload
+    crc = 0xFFFFFFFF
+    for byte in checked:
+        crc = crc >> 8 ^ _CRC_TABLE[(crc ^ byte) & 255]
+    return struct.pack(">qiibI", offset, 9 + len(checked), -1, 2, crc ^ 0xFFFFFFFF) + checked
