@@ -5,7 +5,7 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Ticket};
-use crate::{Answer, NodeId, Query, Refusal, Stamp, Tag};
+use crate::{Answer, Failure, NodeId, Query, Refusal, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -68,7 +68,10 @@ impl Replica {
         }
         let answer = match query {
             Query::Describe(wanted) => {
-                Answer::Tags(wanted.into_iter().map(|it| tags.describe(it)).collect())
+                return cx.answer(
+                    asker,
+                    tags.describe_all(&wanted).map(Answer::Tags).map_err(Failure::from),
+                );
             }
             Query::Time => Answer::Time(self.state.logged_ms),
             Query::List => Answer::Tags(tags.list()),

@@ -128,6 +128,14 @@ impl Tags {
         }
     }
 
+    /// Refuses if a tag is named so often that the answer would have more ties than a shard can.
+    pub fn describe_all(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Refusal> {
+        let ties: usize =
+            tags.iter().filter_map(|it| self.states.get(it)).map(TagState::ties).sum();
+        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::TooManyTags)?;
+        Ok(tags.iter().map(|&tag| self.describe(tag)).collect())
+    }
+
     pub fn list(&self) -> Vec<TagInfo> {
         let retained = self.extents().filter(|&(_, trimmed, last)| trimmed < last);
         let mut tags: Vec<_> = retained.map(|(tag, ..)| self.describe(tag)).collect();

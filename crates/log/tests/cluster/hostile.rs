@@ -258,3 +258,18 @@ async fn a_read_of_too_many_tags_is_refused_and_the_clients_other_reads_go_on() 
     save(&cluster.writer(1, SHARDS[0]).await, Record::new().with(TAG, "x")).await.unwrap();
     read(&mut modest, 1).await;
 }
+
+#[tokio::test]
+async fn a_short_question_that_would_take_gigabytes_to_answer_is_refused() {
+    let cluster = Cluster::start().await;
+    let holds = (0..20_000).map(|holder| (HolderId(holder), TAG, Stamp::ZERO));
+    cluster.client.call(SHARDS[0], Command::Hold(holds.collect())).await.unwrap();
+    let describe = |times| cluster.client.call(SHARDS[0], Query::Describe(vec![TAG; times]));
+    assert!(describe(2).await.is_ok());
+    let refusal = async || match describe(100_000).await {
+        Err(Failure::Unknown) => None,
+        result => Some(result.err()),
+    };
+    assert_eq!(eventually(refusal).await, Some(Refusal::TooManyTags.into()));
+    assert_serves(&cluster).await;
+}
