@@ -32,7 +32,8 @@ The cap was wrong at first, in both directions. Reading found it, and `control/t
   delete something. A full catalog also took no new workers, so its jobs could not recover.
 
 Now the sum only says when to look. If it is near the cap, the catalog is measured with the edit applied. Workers may fill it to 7 MB.
-Assignments are still never refused. By arithmetic, 200,000 tasks that were all accepted before any had a worker could overflow it.
+Assignments are never refused. By arithmetic, 200,000 tasks that were all accepted before any had a worker could have overflowed it,
+so a cluster now runs at most 40,000.
 
 ## Placement moves as little as it can
 

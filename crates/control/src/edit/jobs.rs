@@ -11,6 +11,8 @@ use crate::{
 
 const MAX_JOB_SPACES: u32 = 4096;
 const MAX_STANDBYS: u32 = 4;
+/// Assignments are never refused, so those of all running jobs must fit in what edits leave free.
+const MAX_RUNNING_TASKS: usize = 40_000;
 
 impl Catalog {
     pub(super) fn start_job(
@@ -89,8 +91,12 @@ impl Catalog {
         let homes = plan.streams.iter().flat_map(|used| &used.homes);
         let mut homes = homes.chain(plan.tasks.iter().map(|task| &task.home));
         let unknown: Option<&ShardId> = homes.find(|&home| !self.shards.contains_key(home));
+        let others = self.jobs.values().filter(|job| job.running && job.plan.name != plan.name);
+        let running: usize = others.map(|job| job.plan.tasks.len()).sum();
         let reason = if !(1..=MAX_TASKS as usize).contains(&plan.tasks.len()) {
             format!("it needs between 1 and {MAX_TASKS} tasks")
+        } else if running + plan.tasks.len() > MAX_RUNNING_TASKS {
+            format!("a cluster runs at most {MAX_RUNNING_TASKS} tasks; stop another job")
         } else if tasks.len() < plan.tasks.len() {
             "two of its tasks have the same name".into()
         } else if streams.len() < plan.streams.len() {

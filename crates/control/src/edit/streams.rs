@@ -40,6 +40,13 @@ impl Catalog {
                 stream.partitions()
             )));
         }
+        if let Some((job, _)) = self.users(&stream).next() {
+            let job = &job.plan.name;
+            return Err(Rejection::InvalidPartitions(format!(
+                "job {job} could not resume if stream {name} had more partitions; \
+                 `tagline job remove {job}` discards its state"
+            )));
+        }
         stream.homes.extend(&self.spread(partitions)[stream.homes.len()..]);
         Ok(stream.into())
     }

@@ -1,7 +1,7 @@
 //! Edits of the catalog: each is made once, or refused for a reason, whoever is the controller.
 
 use tagline_control::protocol::decode;
-use tagline_control::{Catalog, Edit, Plan, Rejection, Retention};
+use tagline_control::{Catalog, Edit, MAX_TASKS, Plan, Rejection, Retention};
 
 use crate::world::{World, plan};
 
@@ -71,8 +71,21 @@ fn a_stopped_job_resumes_only_in_its_old_shape_on_its_old_streams() {
     assert_eq!(world.catalog.jobs[&first.id].spaces(), first.spaces());
 
     world.edit(Edit::StopJob("count".into())).unwrap();
+    let grown = world.edit(Edit::GrowStream { name: "in".into(), partitions: 9 });
+    assert!(grown.unwrap_err().to_string().contains("job count could not resume"));
     world.edit(Edit::DeleteStream("in".into())).unwrap();
     assert!(world.start(plan(2, 0)).unwrap_err().to_string().contains("in was deleted"));
+}
+
+#[test]
+fn no_more_tasks_are_started_than_the_catalog_has_room_to_assign() {
+    let mut world = World::new(0);
+    let job = |name: &str, tasks| Plan { name: name.into(), streams: Vec::new(), ..plan(tasks, 0) };
+    ["a", "b"].into_iter().for_each(|name| world.start(job(name, MAX_TASKS)).map(drop).unwrap());
+    assert!(world.start(job("c", 1)).unwrap_err().to_string().contains("stop another job"));
+    world.start(job("a", MAX_TASKS)).unwrap();
+    world.edit(Edit::StopJob("a".into())).unwrap();
+    world.start(job("c", 1)).unwrap();
 }
 
 #[test]
