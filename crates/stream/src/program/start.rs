@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tagline_control::{Admin, Catalog, Edit, Retention};
+use tagline_control::{Admin, AdminError, Catalog, Edit, Plan, Retention};
 
 use crate::{Definition, JobSpec};
 
@@ -49,35 +49,63 @@ pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
 impl StartArgs {
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.
     pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
-        let Self { kind, name, partitions, tasks, standbys, params, input_retention, wait } = self;
+        let name = self.name.as_ref().unwrap_or(&self.kind);
+        let revision = |catalog: &Catalog| catalog.job(name).map(|job| job.revision);
+        let mut catalog = admin.catalog().await?;
+        // What the job had is filled in here, so an upgrade in between makes the plan out of date.
+        let plan = loop {
+            let planned_from = revision(&catalog);
+            match self.submit(name, admin, definitions, catalog).await {
+                Ok(plan) => break plan,
+                Err(error) if matches!(error.downcast_ref(), Some(AdminError::Rejected(_))) => {
+                    catalog = admin.catalog().await?;
+                    if revision(&catalog) == planned_from {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let tasks = plan.tasks.len();
+        let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
+        let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
+        let bar = ProgressBar::new(tasks as u64);
+        admin.await_job(name, *self.wait, |running| bar.set_position(running as u64)).await?;
+        bar.finish_and_clear();
+        let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
+        let plural = if partitions == "1" { "" } else { "s" };
+        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}"))
+    }
+
+    /// Plans the job from `catalog`, and gives the plan once the controller has taken it.
+    async fn submit(
+        &self,
+        name: &str,
+        admin: &Admin,
+        definitions: &[Definition],
+        catalog: Catalog,
+    ) -> anyhow::Result<Plan> {
+        let Self { kind, partitions, tasks, standbys, params, input_retention, wait, .. } =
+            self.clone();
         let newest = Definition::find(definitions, &kind, None).with_context(|| {
             let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
             let kinds = Vec::from_iter(kinds).join(", ");
             format!("this program has no job of the kind {kind}; it has {kinds}")
         })?;
-        let (catalog, name) = (admin.catalog().await?, name.unwrap_or(kind));
-        let earlier = catalog.job(&name).map(|job| job.plan.clone()).unwrap_or_default();
+        let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let standbys = standbys.unwrap_or(earlier.standbys);
         let params = earlier.release.params.into_iter().chain(params).collect();
-        let spec = JobSpec { name: Some(name.clone()), partitions, tasks, standbys, params };
+        let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
-        let tasks = plan.tasks.len();
-        let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
-        let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
         let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
         let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
-        admin.edit(Edit::StartJob { plan, input_retention }).await?;
-        let bar = ProgressBar::new(tasks as u64);
-        admin.await_job(&name, *wait, |running| bar.set_position(running as u64)).await?;
-        bar.finish_and_clear();
-        let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
-        let plural = if partitions == "1" { "" } else { "s" };
-        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}"))
+        admin.edit(Edit::StartJob { plan: plan.clone(), input_retention }).await?;
+        Ok(plan)
     }
 }
 

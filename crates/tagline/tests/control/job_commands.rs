@@ -49,6 +49,21 @@ fn a_stopped_job_resumes_as_it_was_and_must_be_removed_to_change() {
 }
 
 #[test]
+fn a_job_resumes_although_it_is_upgraded_at_that_moment() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    run("job start billing --tasks 2").unwrap();
+    for round in 1..=20 {
+        run("job stop billing").unwrap();
+        std::thread::scope(|scope| {
+            scope
+                .spawn(|| run(&format!("job upgrade billing --param lateness={round}ms")).unwrap());
+            run("job start billing").unwrap();
+        });
+    }
+}
+
+#[test]
 fn everything_that_lists_can_list_as_json() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
