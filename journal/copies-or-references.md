@@ -48,6 +48,21 @@ We keep copies. We expected references to write less, and they do not: what they
 tables, 52 bytes once where a copy is about 26 twice. They keep that much more for the whole attribution, which by our estimate is 27 GB
 at ten minutes and would fill the disk again. We do not know the cause of the second of 371 ms.
 
+### On separate machines
+
+Each node has its own disk there, and a takeover reads over the network. 13 machines of 2 cores, 100 tasks, 520,000 events/s for 45 s with an
+attribution of 30 s; at 38 s a rack's workers and a log node are killed. `238d5dd` against its parent, three rounds in turn. Every answer was right.
+
+| | copies | references |
+| --- | --- | --- |
+| p50, ms | 17.9, 16.6, 19.5 | 19.3, 19.1, 21.4 |
+| p99, ms | 50, 62, 58 | 90, 206, 53 |
+| the longest that a charge waited, ms | **356, 713, 557** | 659, 1,081, 762 |
+| cores busy on a machine | 1.25, 1.26, 1.27 | 1.27, 1.25, 1.20 |
+
+Copies had the shorter longest wait in every round. We would not trust the gap in p50: by chance, the hosts took more of the machines' time
+during the runs with references.
+
 ## Not built
 
 A tag of their own for window counters, trimmed sooner, would save about a quarter of what is kept (an estimate). A replay would then
