@@ -1,13 +1,17 @@
 """Input that is legal but that no usual client makes, and promises about *when* a row is out. TAGLINE names the program."""
 
+import contextlib
 import gzip
 import json
+import random
 import struct
 
 import cramjam
 import lz4.frame
 import zstandard
+from confluent_kafka import Consumer, TopicPartition
 
+from .clients import settings
 from .cluster import wait_for
 from .test_avalanches import Billing, T
 from .wire import Connection, batch, blob, record
@@ -120,3 +124,27 @@ class Edges(Billing):
             self.cluster.start()
             self.advance(T + 60_007 + late * 60_000)
             self.expect(unbilled=1, spend=1 + 2 * late)
+
+    def test_records_keep_their_parts_and_are_found_by_time_across_moves(self):
+        self.start()
+        self.cluster.insist("stream", "create", "t", "--partitions", 1)
+        self.cluster.insist("shard", "add", 2)
+        chance, sent = random.Random(1), []
+        for shard in (3, 4, None):
+            for _ in range(20):
+                for _ in range(50):
+                    odd = [None, b"", b"\0", chance.randbytes(300)]
+                    sent.append((chance.choice(odd), chance.choice(odd), T + len(sent) + chance.randrange(200), [("h", chance.choice(odd))] * 2))
+                    self.producer.produce("t", sent[-1][1], sent[-1][0], timestamp=sent[-1][2], headers=sent[-1][3])
+                self.producer.flush(60)
+            if shard:
+                self.cluster.insist("shard", "move", "--stream", "t", "--partition", 0, "--to", shard)
+        self.cluster.stop()
+        self.cluster.start()
+        own = {"group.id": "audit", "max.partition.fetch.bytes": 1}
+        with contextlib.closing(Consumer(settings(self.cluster.address) | own)) as consumer:
+            consumer.assign([TopicPartition("t", 0, 7)])
+            self.assertTrue([(m.key(), m.value(), m.timestamp()[1], m.headers()) for m in consumer.consume(len(sent) - 7, 60)] == sent[7:])
+            for time in [0, *range(T, T + len(sent) + 300, 37)]:
+                first = next((offset for offset, it in enumerate(sent) if it[2] >= time), -1)
+                self.assertEqual(consumer.offsets_for_times([TopicPartition("t", 0, time)], 30)[0].offset, first, time)
