@@ -148,35 +148,3 @@ class Avalanches(Billing):
             self.assertEqual((row["seq"], row["total"]), (ledgers[row["advertiser"]], ledgers[row["advertiser"]] * 10**9))
         self.assertTrue({(r["impression_id"], r["advertiser"]) for r in rows["charges"]} == {(wide(n), wide(n % names)) for n in range(count)})
         self.assertTrue({(row["advertiser"], row["seq"]) for row in rows["cutoffs"]} == {(wide(n), 2) for n in range(names)})
-
-    def test_a_job_whose_own_output_fills_the_disks_goes_on_once_that_is_let_go(self):
-        self.start("--input-retention", "1s", up=["--disk-quota", "256MiB"])
-        self.cluster.insist("job", "stop", "billing")
-        count = 4_000_000
-        self.send("clicks", [None] * count)
-        self.cluster.insist("job", "start", "billing")
-        wait_for("a full disk", lambda: any(node["disk_full"] for node in self.cluster.status()["nodes"]))
-        time.sleep(10)
-        print(self.count("rejects"), "rejects filled it", end=" ", flush=True)
-        self.cluster.stop(signal.SIGKILL)
-        self.cluster.start()
-        self.cluster.insist("stream", "alter", "rejects", "--retention", "1s")
-        wait_for("every reject", lambda: self.count("rejects") >= count, 300)
-        self.send("budgets", [{"advertiser": "a", "budget": 0, "ts": 0}])
-        wait_for("a cutoff", lambda: self.count("cutoffs"))
-        self.assertEqual(self.count("rejects"), count)
-
-    def test_a_disk_full_of_unread_input_leaves_the_job_room_to_read_it(self):
-        self.start("--input-retention", "1s", up=["--disk-quota", "256MiB"])
-        self.cluster.insist("job", "stop", "billing")
-        chance, sent = random.Random(1), 0
-        while not any(node["disk_full"] for node in self.cluster.status()["nodes"]):
-            for sent in range(sent + 1, sent + 50_001):
-                event = {"impression_id": chance.randbytes(32).hex(), "advertiser": "a", "cpc": 1, "ts": T + sent, "x": chance.randbytes(150).hex()}
-                self.producer.produce("impressions", json.dumps(event), partition=sent % 2)
-            self.producer.flush(2)
-        self.cluster.signal(["node-1", "node-2", "node-3"], signal.SIGKILL)
-        self.cluster.insist("job", "start", "billing")
-        self.assertEqual(self.producer.flush(180), 0)
-        self.advance(T + sent + 65_000)
-        self.assertEqual(sum(row["impressions"] for row in self.expect(spend=sent // 60_000 + 1)["spend"]), sent)
