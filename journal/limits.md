@@ -78,6 +78,12 @@ Three more were found by reading. In each, text of any length went into a messag
 - **A group's protocol type** could take megabytes in the newer versions of JoinGroup. Its roster might then not fit in a record, which
   ends the coordinator of every group on the shard. Such names are now refused above 1 KiB.
 
+## A job's output could take the catalog's room
+
+Markers and the catalog shared one reserve. The audit had a job work off a backlog whose output was larger than its input, which used that reserve up.
+Then the catalog could not be written, so nobody could shorten a retention or remove the job, and the cluster stood still for good. A third threshold
+could be overshot by the markers that are in flight. So the catalog, which is small and trims itself, is now no more refused for room than a trim is.
+
 ## Outlines grow with the log
 
 This is left as it is. By arithmetic, not measurement: a table covers 64 MiB, and its outline takes about 300 bytes and 56 more for each 256 blocks.

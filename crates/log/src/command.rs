@@ -15,6 +15,10 @@ use crate::{
 pub struct WriterId(pub u64);
 
 impl WriterId {
+    /// On [`ShardId::CONTROL`], the writer of what governs the cluster. Trims follow from what it
+    /// saves, so a full disk no more refuses it than them. It must keep what it has saved small.
+    pub const CONTROL: Self = Self(0);
+
     /// The family that it is [retired](Command::RetireWriters) with: the upper half of its name.
     pub const fn space(self) -> u32 {
         (self.0 >> 32) as u32

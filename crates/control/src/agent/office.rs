@@ -18,9 +18,6 @@ use crate::controller::Controller;
 use crate::protocol::decode;
 use crate::{CATALOG_TAG, Catalog, Entry, Settings};
 
-/// Job ids start at 1, so no task has this name.
-const WRITER: WriterId = WriterId(0);
-
 pub(super) struct Office {
     pub controller: Controller,
     client: Client,
@@ -36,7 +33,8 @@ impl Office {
     /// Becomes the controller for this term of the control shard, trying for as long as it takes.
     /// The controller's time counts from `epoch`.
     pub async fn take(client: Client, cluster: String, term: u64, epoch: Instant) -> Self {
-        let spec = WriterSpec { id: WRITER, home: ShardId::CONTROL, claim: term, reserved: true };
+        let (id, home) = (WriterId::CONTROL, ShardId::CONTROL);
+        let spec = WriterSpec { id, home, claim: term, reserved: true };
         loop {
             if let Ok(writer) = client.writer(spec).await
                 && let Some((catalog, last_snapshot)) = inherit(&client, &cluster, &writer).await

@@ -13,7 +13,9 @@ use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::Proposal;
 use crate::store::Space;
-use crate::{Answer, Command, Failure, Operation, Query, Refusal, Stamp, Tuning};
+use crate::{
+    Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
+};
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
@@ -76,7 +78,9 @@ impl Replica {
         let refusal = match &mut self.leadership {
             None => Refusal::NotLeader(leader),
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
-            Some(_) if !fits(&operation, cx.space(&self.state.members.voters)) => Refusal::DiskFull,
+            Some(_) if !fits(&operation, self.shard, cx.space(&self.state.members.voters)) => {
+                Refusal::DiskFull
+            }
             Some(leadership) => {
                 leadership.queued_bytes += weight(&operation, &cx.tuning);
                 return leadership.queue.push_back((asker, operation));
@@ -188,10 +192,13 @@ impl Replica {
     }
 }
 
-/// Producers are refused first, so that there is room for the writes that lead to trimming.
-fn fits(operation: &Operation, space: Space) -> bool {
+/// Producers are refused first and markers next, so that there is room for what leads to trimming.
+fn fits(operation: &Operation, shard: ShardId, space: Space) -> bool {
     match operation {
-        Operation::Command(Command::Append(append)) if append.reserved => space < Space::Critical,
+        Operation::Command(Command::Append(append)) if append.reserved => {
+            space < Space::Critical
+                || (shard, append.writer) == (ShardId::CONTROL, WriterId::CONTROL)
+        }
         Operation::Command(Command::Append(_) | Command::Publish(_)) => space < Space::Low,
         _ => true,
     }

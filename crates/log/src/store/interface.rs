@@ -100,7 +100,7 @@ pub enum Space {
     Plenty,
     /// Producers should be refused, to leave room for markers.
     Low,
-    /// All but trims should be refused, to leave room for the store's own rewrites.
+    /// All but trims and the catalog should be refused, to leave room for the store's own rewrites.
     Critical,
 }
 

@@ -46,8 +46,12 @@ impl Agent {
         let catalog = Catalog::founded("simulated", &topology, Settings::default());
         let (mut session, now) = (Session::new(topology, seed), Duration::ZERO);
         let office = (id == controller_node).then(|| {
-            let spec =
-                WriterSpec { id: WriterId(0), home: ShardId::CONTROL, claim: 1, reserved: true };
+            let spec = WriterSpec {
+                id: WriterId::CONTROL,
+                home: ShardId::CONTROL,
+                claim: 1,
+                reserved: true,
+            };
             let writer = session.open_writer(spec);
             Office { controller: Controller::new(now, catalog.clone()), writer, next_tick: now }
         });

@@ -149,6 +149,29 @@ fn a_disk_full_of_unread_input_still_takes_the_markers_and_trims_that_free_it() 
 }
 
 #[test]
+fn a_disk_that_markers_have_filled_still_takes_the_catalog_that_decides_to_trim_them() {
+    let (mut stage, catalog) = (Stage::group(3), Tag::local(HOME, 101, 0));
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let spec = |id| WriterSpec { id, home: HOME, claim: 1, reserved: true };
+    let (task, controller) = (stage.open(spec(WriterId(7))), stage.open(spec(WriterId::CONTROL)));
+    let marker = loop {
+        let marker = stage.client(task.user).append(task.instance, &[(ORDERS, 1, 1000)]);
+        let is_saved = |it: &Stage| it.fate(marker) != Fate::Unknown;
+        let deadline = stage.now() + ms(2000);
+        stage.step_until(|it| is_saved(it) || it.now() > deadline);
+        if !is_saved(&stage) {
+            break marker;
+        }
+    };
+
+    stage.save(controller, catalog);
+    assert_eq!(stage.fate(marker), Fate::Unknown);
+    stage.client(controller.user).call(HOME, Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    assert!(matches!(stage.outcome(marker), Fate::Saved(_)));
+    stage.finish();
+}
+
+#[test]
 fn a_follower_too_full_to_store_a_trim_is_freed_by_it_all_the_same() {
     let (mut stage, small) = (Stage::group(3), NODES[2]);
     stage.disk(small).set_capacity(400 << 10);
