@@ -56,6 +56,7 @@ A seed replays a run only on the commit that it was found on. Each fix names its
 | 4418 | Three vouched replicas waited for a doubtful one with the best log, and it for them. Brought in by the fixes for 4090 and 8288. | A vouched replica's answer counts. |
 | 18622 | A candidate needed the vote of a replica that had lost it, and that ignored it instead of saying so. | A shorter log is refused aloud, with what has committed. |
 | job 107, 121, 290 | A zombie whose successor had trimmed its input reported that data was lost. | It fences again first, and learns that it was replaced. |
+| job 100186 | A successor reported that its changelog was lost. Its predecessor's last trim had overtaken its replay twice, on two followers that had yet to apply it. One seed in 5,000. | A replay that is overtaken starts again. Only one that has ended can show a loss. |
 
 Nearly all are in the rule for returning replicas, in catching up, or where those meet a change of members. None was in the store or
 the client, and no seed made a job give a wrong answer. The last two bugs came only after a run of 40,000 seeds had passed, so a

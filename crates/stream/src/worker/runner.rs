@@ -221,11 +221,11 @@ impl Runner {
     ) -> Option<Duration> {
         match catch_unwind(AssertUnwindSafe(|| self.advance(now, link, unpacker))) {
             Ok(Ok(())) => {}
-            // A standby that the task has trimmed past is only slow. An instance may have been
-            // replaced without knowing, which fencing again will show.
-            Ok(Err(Fault::Lost(tag))) if self.is_following() || !self.has_met_gap => {
+            // A replay that a trim has overtaken was only slow, or began on a replica that was. An
+            // instance may have been replaced without knowing, which fencing again will show.
+            Ok(Err(Fault::Lost(tag))) if self.is_replaying() || !self.has_met_gap => {
                 tracing::info!(task = ?link.task, %tag, "trimmed past; starting again");
-                self.has_met_gap |= !self.is_following();
+                self.has_met_gap |= !self.is_replaying();
                 self.discard(link);
                 (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
             }
@@ -241,8 +241,12 @@ impl Runner {
         }
     }
 
-    fn is_following(&self) -> bool {
-        matches!(self.state, State::Following(..) | State::Fencing(_))
+    fn is_replaying(&self) -> bool {
+        match &self.state {
+            State::Following(..) | State::Fencing(_) => true,
+            State::Restoring(replay, _) => !replay.is_over(),
+            State::Waiting(_) | State::Running(..) => false,
+        }
     }
 
     fn advance(
