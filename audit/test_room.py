@@ -11,7 +11,7 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from .clients import settings
 from .cluster import wait_for
-from .test_avalanches import Billing, T
+from .test_avalanches import Billing, T, wide
 
 QUOTA = ["--disk-quota", "256MiB"]
 
@@ -99,3 +99,21 @@ class Room(Billing):
         self.assertEqual(self.producer.flush(180), 0)
         self.advance(T + sent + 65_000)
         self.assertEqual(sum(row["impressions"] for row in self.expect(spend=sent // 60_000 + 1)["spend"]), sent)
+
+    def test_disks_that_a_job_has_filled_to_the_brim_have_room_to_rewrite_what_is_kept(self):
+        self.start("--input-retention", "1s", "--param", "pace-above=1GiB", up=QUOTA)
+        self.cluster.insist("job", "stop", "billing")
+        count = 1_300_000
+        for first in range(0, count, 10_000):
+            self.send("clicks", [None] * 8000)
+            self.send("impressions", ({"impression_id": wide(n), "advertiser": wide(n), "cpc": 1, "ts": T} for n in range(first, first + 10_000)))
+        self.cluster.insist("job", "start", "billing")
+        wait_for("a full disk", self.is_full)
+        time.sleep(10)
+        self.assertTrue(self.cluster.status()["jobs"][0]["lag"], "the job has run out of room")
+        self.cluster.signal(["node-1", "node-2", "node-3", "worker-1"], signal.SIGKILL)
+        for words in (["job", "stop", "billing"], ["job", "remove", "billing"], ["stream", "delete", "impressions"]):
+            self.cluster.insist(*words, unless=["there is no"])
+        rejects = self.count("rejects")
+        wait_for("room", lambda: not self.is_full(), 120)
+        self.assertEqual(len(self.read(rejects=rejects)["rejects"]), rejects)
