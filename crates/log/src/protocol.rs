@@ -51,6 +51,9 @@ pub enum Response {
     Ended(RequestId, End),
     /// The node is alive.
     Pong,
+    /// The node has begun to lead this shard. Told unasked to each client that has a subscription
+    /// to any shard there, so that those need not keep pinging the leaders that they read from.
+    Leading(ShardId),
 }
 
 /// A wish for the slices of some tags on one shard, in stamp order.

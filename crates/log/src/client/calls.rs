@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::session::Work;
+use super::vigil::Debt;
 use super::{CallId, Event, Session, WriterKey};
 use crate::protocol::{Inquiry, Request};
 use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
@@ -69,6 +70,15 @@ impl Session {
     /// Puts a question to the program that embeds `node`, once. Ends with [`Event::Told`].
     pub fn ask(&mut self, node: NodeId, question: Bytes) -> CallId {
         self.inquire(node, Inquiry::Owner(question))
+    }
+
+    /// As [`Session::inquire`], for a caller that decides for itself when a node has taken too long.
+    /// While the node has only such questions, its connection is kept through ten seconds of silence.
+    pub fn linger(&mut self, node: NodeId, inquiry: Inquiry) -> CallId {
+        let call = CallId(self.next_key());
+        let id = self.router.open_as(node, Debt::Held, |id| Request::Inquire(id, inquiry));
+        self.attempts.insert(id, (node, Work::Inquiry(call)));
+        call
     }
 
     /// Stops retrying a call. It may still take effect.

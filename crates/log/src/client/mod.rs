@@ -14,6 +14,7 @@ mod router;
 mod session;
 mod task;
 mod trails;
+mod vigil;
 mod writes;
 
 use std::ops::Range;

@@ -1,8 +1,11 @@
 //! Reads: keeping each shard's subscription alive, fed with credit, and nudged.
 
+use std::collections::BTreeMap;
+
 use super::calls::Purpose;
 use super::merge::Merge;
 use super::session::Work;
+use super::vigil::Debt;
 use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
 use crate::protocol::{Delivery, End, Request};
 use crate::{Command, NodeId, ShardId};
@@ -58,7 +61,8 @@ impl Session {
         };
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };
-        let id = self.router.open(node, |id| Request::Subscribe(id, subscription));
+        let debt = if subscription.leader_only { Debt::Feed(shard) } else { Debt::Answer };
+        let id = self.router.open_as(node, debt, |id| Request::Subscribe(id, subscription));
         merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
         self.attempts.insert(id, (node, work));
     }
@@ -85,6 +89,20 @@ impl Session {
         };
         self.resubscribe(read, shard, at_once);
         self.review(read);
+    }
+
+    /// Brings the shard's reads over from an earlier leader, which may be in no state to say so.
+    pub(super) fn handle_new_leader(&mut self, shard: ShardId, leader: NodeId) {
+        self.router.follow(shard, leader);
+        let live = self.reads.iter().filter(|(_, merge)| merge.spec.source == Source::Leader);
+        let stranded = live.filter_map(|(&read, merge)| {
+            Some((read, merge.inlets.get(&shard)?.subscription.filter(|it| it.0 != leader)?))
+        });
+        for (read, (node, id)) in BTreeMap::from_iter(stranded) {
+            self.finish(id);
+            self.router.send(node, Request::Unsubscribe(id));
+            self.resubscribe(read, shard, true);
+        }
     }
 
     pub(super) fn resubscribe(&mut self, read: ReadKey, shard: ShardId, at_once: bool) {

@@ -1,51 +1,29 @@
 //! Which node to send to, and which nodes to avoid.
 //!
-//! A wrong guess here costs time only. Silence is counted in ticks rather than by a clock, so a
-//! client that was itself paused does not wake up blaming every node.
+//! A wrong guess here costs time only.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Transmit;
+use super::vigil::{Debt, Step, Vigil};
 use crate::protocol::{Request, RequestId};
 use crate::{NodeId, ShardId, Topology};
-
-/// A node that owes us something is pinged after this many silent ticks.
-const PING_TICKS: i32 = 12;
-/// After a pong it may be silent this much longer, unless it is sent something new.
-const RESPITE_TICKS: i32 = 18;
-/// It is suspected if the ping stays unanswered for this long, or for a few of its round trips if
-/// that is longer. Each time, the wait doubles, so that a very slow network still works.
-const PATIENCE_TICKS: i32 = 20;
-const MAX_PATIENCE_TICKS: i32 = 320;
-/// The pause before a node whose connection broke is tried again.
-const REDIAL_TICKS: i32 = 5;
 
 pub(super) struct Router {
     topology: Topology,
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
-    links: BTreeMap<NodeId, Link>,
+    links: BTreeMap<NodeId, Vigil>,
+    /// Whether feeds or the topology have changed since it was worked out which links are covered.
+    is_cover_stale: bool,
     outbox: VecDeque<Transmit>,
     last_id: u64,
-}
-
-#[derive(Default)]
-struct Link {
-    /// Requests and subscriptions that are open on it.
-    open: usize,
-    silent_ticks: i32,
-    /// The age of the ping that is on its way.
-    ping_ticks: Option<i32>,
-    /// How long an answer is thought to take at worst.
-    slowness_ticks: i32,
-    /// It gets nothing but pings until it answers one.
-    suspect: bool,
 }
 
 impl Router {
     pub fn new(topology: Topology) -> Self {
         let (leaders, links, outbox) = Default::default();
-        Self { topology, leaders, links, outbox, last_id: 0 }
+        Self { topology, leaders, links, is_cover_stale: false, outbox, last_id: 0 }
     }
 
     pub fn topology(&self) -> &Topology {
@@ -55,7 +33,8 @@ impl Router {
     pub fn learn(&mut self, topology: &Topology) {
         if topology.version > self.topology.version {
             self.topology = topology.clone();
-            self.links.retain(|node, link| link.open > 0 || topology.nodes.contains_key(node));
+            self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
+            self.is_cover_stale = true;
         }
     }
 
@@ -90,6 +69,11 @@ impl Router {
         false
     }
 
+    /// Takes a node's word that it leads the shard.
+    pub fn follow(&mut self, shard: ShardId, leader: NodeId) {
+        self.leaders.insert(shard, leader);
+    }
+
     /// Any usable node, a different one for each `turn`.
     pub fn any(&self, turn: u64) -> Option<NodeId> {
         let nodes = self.topology.nodes.keys().copied();
@@ -107,21 +91,33 @@ impl Router {
     }
 
     fn is_usable(&self, node: NodeId) -> bool {
-        self.topology.nodes.contains_key(&node) && !self.links.get(&node).is_some_and(|l| l.suspect)
+        self.topology.nodes.contains_key(&node)
+            && !self.links.get(&node).is_some_and(|it| it.is_suspect)
     }
 
     /// Sends a request that stays open until [`Router::close`].
     pub fn open(&mut self, node: NodeId, request: impl FnOnce(RequestId) -> Request) -> RequestId {
+        self.open_as(node, Debt::Answer, request)
+    }
+
+    /// The same for one that may rightly get nothing for a long time.
+    pub fn open_as(
+        &mut self,
+        node: NodeId,
+        debt: Debt,
+        request: impl FnOnce(RequestId) -> Request,
+    ) -> RequestId {
         self.last_id += 1;
         let id = RequestId(self.last_id);
-        let link = self.links.entry(node).or_default();
-        (link.open, link.silent_ticks) = (link.open + 1, link.silent_ticks.max(0));
+        self.links.entry(node).or_default().open(id, debt);
+        self.is_cover_stale |= matches!(debt, Debt::Feed(_));
         self.send(node, request(id));
         id
     }
 
-    pub fn close(&mut self, node: NodeId) {
-        self.links.get_mut(&node).expect("a link outlives its requests").open -= 1;
+    pub fn close(&mut self, node: NodeId, id: RequestId) {
+        let link = self.links.get_mut(&node).expect("a link outlives its requests");
+        self.is_cover_stale |= link.close(id);
     }
 
     pub fn send(&mut self, node: NodeId, request: Request) {
@@ -133,46 +129,52 @@ impl Router {
     }
 
     pub fn heard(&mut self, node: NodeId, is_pong: bool) {
-        let Some(link) = self.links.get_mut(&node) else { return };
-        link.silent_ticks = if is_pong { -RESPITE_TICKS } else { 0 };
-        if let Some(round_trip_ticks) = link.ping_ticks.take_if(|_| is_pong) {
-            link.slowness_ticks = 4 * round_trip_ticks;
-        }
-        // That round trip may have been the end of an outage, so another is timed.
-        if std::mem::take(&mut link.suspect) && link.ping_ticks.is_none() {
-            link.ping_ticks = Some(0);
+        if self.links.get_mut(&node).is_some_and(|link| link.heard(is_pong)) {
             self.send(node, Request::Ping);
         }
+    }
+
+    /// Has the connection closed. It must then be reported as [lost](Router::lost).
+    pub fn hang_up(&mut self, node: NodeId) {
+        self.outbox.push_back(Transmit::HangUp(node));
     }
 
     /// Notes a broken connection. What was queued for it must not reach the next one.
     pub fn lost(&mut self, node: NodeId) {
         self.outbox.retain(|transmit| !matches!(transmit, Transmit::Send(to, _) if *to == node));
-        let link = self.links.entry(node).or_default();
-        (link.suspect, link.ping_ticks) = (true, None);
-        link.silent_ticks = PING_TICKS - REDIAL_TICKS;
+        self.links.entry(node).or_default().lost();
     }
 
-    /// Pings quiet nodes, and hangs up on silent ones, which it returns.
+    /// Pings quiet nodes, and returns those that have been silent for too long.
     pub fn tick(&mut self) -> Vec<NodeId> {
+        if std::mem::take(&mut self.is_cover_stale) {
+            self.review_cover();
+        }
         let mut silent = Vec::new();
         for (&node, link) in &mut self.links {
-            if link.open == 0 && !link.suspect && link.ping_ticks.is_none() {
-                link.silent_ticks = 0;
-                continue;
-            }
-            link.silent_ticks += 1;
-            link.ping_ticks = link.ping_ticks.map(|ticks| ticks + 1);
-            let patience = link.slowness_ticks.clamp(PATIENCE_TICKS, MAX_PATIENCE_TICKS);
-            if link.silent_ticks >= PING_TICKS && link.ping_ticks.is_none() {
-                link.ping_ticks = Some(0);
-                self.outbox.push_back(Transmit::Send(node, Request::Ping));
-            } else if link.silent_ticks >= PING_TICKS + patience {
-                link.slowness_ticks = 2 * patience;
-                self.outbox.push_back(Transmit::HangUp(node));
-                silent.push(node);
+            match link.tick() {
+                Some(Step::Ping) => self.outbox.push_back(Transmit::Send(node, Request::Ping)),
+                Some(Step::HangUp) => silent.push(node),
+                None => {}
             }
         }
         silent
+    }
+
+    /// How many ticks may come at once, if there is a limit.
+    pub fn stride(&self) -> Option<u32> {
+        self.links.values().filter_map(Vigil::stride).chain(self.is_cover_stale.then_some(1)).min()
+    }
+
+    /// A new leader tells all whom its node feeds. So a node need not be watched closely if, of each
+    /// shard that it feeds us, there are other replicas, and all are on nodes that feed us too.
+    fn review_cover(&mut self) {
+        let is_feeding = |node| self.links.get(&node).is_some_and(|it| it.feeds().next().is_some());
+        let has_heralds = |shard| {
+            let place = self.topology.shards.get(&shard);
+            place.is_some_and(|it| it.replicas.len() > 1 && it.holders().all(is_feeding))
+        };
+        let covered = Vec::from_iter(self.links.values().map(|it| it.feeds().all(has_heralds)));
+        self.links.values_mut().zip(covered).for_each(|(link, it)| link.is_covered = it);
     }
 }

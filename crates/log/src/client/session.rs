@@ -107,9 +107,10 @@ impl Session {
         !self.events.is_empty()
     }
 
-    /// In how many ticks something is to be tried again. Until then they may come several at a time.
-    pub fn ticks_to_retry(&self) -> Option<u32> {
-        self.parked.next_due().map(|due| due.saturating_sub(self.ticks).max(1) as u32)
+    /// How many ticks may come at once, if there is a limit. Only the last of them can lead to anything.
+    pub fn stride(&self) -> Option<u32> {
+        let retry = self.parked.next_due().map(|due| due.saturating_sub(self.ticks).max(1) as u32);
+        retry.into_iter().chain(self.router.stride()).min()
     }
 
     /// The next thing to do on the network. Appends made since the last call travel together.
@@ -135,6 +136,7 @@ impl Session {
     pub(crate) fn dispatch(&mut self, node: NodeId, response: Response) {
         match response {
             Response::Pong => {}
+            Response::Leading(shard) => self.handle_new_leader(shard, node),
             Response::Deliver(id, delivery) => {
                 if let Some(&(_, Work::Read(read, shard))) = self.attempts.get(&id) {
                     self.parked.relieve(self.ticks, shard);
@@ -168,6 +170,12 @@ impl Session {
         }
     }
 
+    /// Closes the connection to `node`, with the same effect as if it had broken.
+    pub fn hang_up(&mut self, node: NodeId) {
+        self.router.hang_up(node);
+        self.handle_disconnect(node);
+    }
+
     /// Notes that the connection to `node` broke or could not be made.
     pub fn handle_disconnect(&mut self, node: NodeId) {
         self.router.lost(node);
@@ -194,7 +202,7 @@ impl Session {
     pub fn handle_tick(&mut self) {
         self.ticks += 1;
         for node in self.router.tick() {
-            self.handle_disconnect(node);
+            self.hang_up(node);
         }
         let due = self.parked.take_due(self.ticks);
         if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
@@ -225,7 +233,7 @@ impl Session {
     /// Forgets an attempt, so that anything more that comes for it is ignored.
     pub(super) fn finish(&mut self, id: RequestId) -> Option<Work> {
         let (node, work) = self.attempts.remove(&id)?;
-        self.router.close(node);
+        self.router.close(node, id);
         Some(work)
     }
 

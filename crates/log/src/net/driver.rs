@@ -19,8 +19,8 @@ use super::peers::Peers;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
-    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Question, Route,
-    ShardId, TICK, Topology,
+    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Presence,
+    Question, Route, ShardId, TICK, Topology,
 };
 
 /// Frames that may wait for the loop.
@@ -82,6 +82,8 @@ struct Guest {
     from: String,
     /// Tasks that wait for the owner's replies. They end with the connection.
     questions: JoinSet<()>,
+    /// What each question's [`Presence`] watches.
+    presence: Arc<()>,
 }
 
 pub(super) fn now(started: Instant) -> Now {
@@ -217,7 +219,8 @@ impl Driver {
             report(&name, &error);
             drop(door.arrivals.send(Arrival::Disconnected(connection)).await);
         });
-        self.clients.insert(connection, Guest { link, from, questions: JoinSet::new() });
+        let (questions, presence) = Default::default();
+        self.clients.insert(connection, Guest { link, from, questions, presence });
     }
 
     fn disconnect(&mut self, connection: ConnectionId) {
@@ -274,7 +277,8 @@ impl Driver {
         let Some(client) = self.clients.get_mut(&connection) else { return };
         while client.questions.try_join_next().is_some() {}
         let (reply, answer) = oneshot::channel();
-        let question = Question { connection, body, reply };
+        let presence = Presence::of(&client.presence);
+        let question = Question { connection, presence, body, reply };
         if client.questions.len() >= MAX_QUESTIONS
             || self.wiring.questions.try_send(question).is_err()
         {

@@ -8,26 +8,25 @@ use tokio::time::{Instant, Sleep};
 use crate::TICK;
 
 /// The most ticks that a session sleeps through.
-const LONGEST_STRIDE: u32 = 6;
+const LONGEST_STRIDE: u32 = 100;
 
 pub(super) struct Metronome {
     /// The time of the last tick that was counted.
     counted: Instant,
-    /// How many ticks the session meant to sleep through.
-    stride: u32,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Metronome {
     pub fn new() -> Self {
-        Self { counted: Instant::now(), stride: 1, timer: Box::pin(tokio::time::sleep(TICK)) }
+        let counted = Instant::now();
+        Self { counted, timer: Box::pin(tokio::time::sleep_until(counted + TICK)) }
     }
 
-    /// Waits until there are so many ticks to count, or the longest stride of them. Cancel-safe.
-    pub async fn wait(&mut self, ticks: Option<u32>) {
-        self.stride = ticks.unwrap_or(LONGEST_STRIDE).min(LONGEST_STRIDE);
-        let due = self.counted + TICK * self.stride;
-        if due != self.timer.deadline() {
+    /// Waits until there is a stride of ticks to count, or less. Cancel-safe.
+    pub async fn wait(&mut self, stride: Option<u32>) {
+        let due = self.counted + TICK * limit(stride);
+        // Bringing a timer forward takes a system call, so it is never put back while it runs.
+        if due < self.timer.deadline() || self.timer.deadline() <= self.counted {
             self.timer.as_mut().reset(due);
         }
         self.timer.as_mut().await;
@@ -36,9 +35,13 @@ impl Metronome {
     }
 
     /// The ticks since the last count. Those beyond the stride were missed, and are not made up for.
-    pub fn count(&mut self) -> u32 {
+    pub fn count(&mut self, stride: impl FnOnce() -> Option<u32>) -> u32 {
         let ticks = (self.counted.elapsed().as_nanos() / TICK.as_nanos()) as u32;
         self.counted += TICK * ticks;
-        ticks.min(self.stride)
+        if ticks > 1 { ticks.min(limit(stride())) } else { ticks }
     }
+}
+
+fn limit(stride: Option<u32>) -> u32 {
+    stride.unwrap_or(LONGEST_STRIDE).min(LONGEST_STRIDE)
 }

@@ -20,7 +20,7 @@ pub use door::MAX_REQUEST_BYTES;
 pub use frame::WireError;
 pub use guard::ADMISSION_TIME;
 pub use link::ConnectError;
-pub use server::{Question, Server, ServerConfig};
+pub use server::{Presence, Question, Server, ServerConfig};
 pub use socket::Socket;
 pub use strangers::{MAX_STRANGERS_PER_HOST, Stranger};
 pub use tls::*;

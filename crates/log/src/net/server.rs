@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
@@ -39,10 +39,28 @@ pub struct ServerConfig {
 pub struct Question {
     /// The connection that it came on.
     pub connection: ConnectionId,
+    /// Outlasts the answer, so that the end of that connection can be noticed between questions.
+    pub presence: Presence,
     /// What was asked.
     pub body: Bytes,
     /// For the answer. It reports as closed once the client's connection has.
     pub reply: oneshot::Sender<Bytes>,
+}
+
+/// Shows whether a client is still connected.
+#[derive(Clone, Debug)]
+pub struct Presence(Weak<()>);
+
+impl Presence {
+    /// It lasts as long as `token`.
+    pub(super) fn of(token: &Arc<()>) -> Self {
+        Self(Arc::downgrade(token))
+    }
+
+    /// Whether its connection has closed.
+    pub fn is_over(&self) -> bool {
+        self.0.strong_count() == 0
+    }
 }
 
 /// A log node on its own threads: one for all logic and sockets, and a few for the disk.

@@ -50,8 +50,6 @@ struct Line {
     unused_ticks: u32,
     /// For how long its replays have heard nothing.
     silent_ticks: u32,
-    /// The calls that it has carried and that have no answer yet.
-    unanswered: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -101,22 +99,18 @@ impl Transport {
         self.shortcut = Some(shortcut);
     }
 
-    /// Sends what the session has to send, then waits until something has come in or some ticks have
-    /// passed, and hands that to the session. Does not wait if the session has events already.
+    /// Sends what the session has to send, then waits until something has come in or the session
+    /// needs a tick, at most a second, and hands that to the session. Does not wait if the session has events already.
     ///
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
-        if !self.awaits_answers() {
-            // What was slept through must not count against a request that is sent only now.
-            let ticks = self.metronome.count();
-            self.pass_ticks(ticks, session);
-        }
+        // What was slept through must not count against a request that is sent only now.
+        let ticks = self.metronome.count(|| session.stride());
+        self.pass_ticks(ticks, session);
         self.flush(session);
-        // A call's time is counted tick by tick, so that a process that is held up waits longer.
-        let ticks = if self.awaits_answers() { Some(1) } else { session.ticks_to_retry() };
         let news = tokio::select! {
             biased;
-            () = self.metronome.wait(ticks) => None,
+            () = self.metronome.wait(session.stride()) => None,
             news = self.inbox.1.recv() => news,
             () = tokio::task::yield_now(), if session.has_events() => None,
         };
@@ -134,7 +128,7 @@ impl Transport {
 
     /// All but the last tick passed before the news came. That one may judge by it.
     fn catch_up(&mut self, first: Option<News>, session: &mut Session) {
-        let ticks = self.metronome.count();
+        let ticks = self.metronome.count(|| session.stride());
         self.pass_ticks(ticks.saturating_sub(1), session);
         first.into_iter().for_each(|news| self.pass_on(news, session));
         self.take_news(session);
@@ -151,10 +145,6 @@ impl Transport {
             self.close_unused();
             self.watch_replays(session);
         }
-    }
-
-    fn awaits_answers(&self) -> bool {
-        self.lines.values().any(|line| line.unanswered > 0)
     }
 
     fn take_news(&mut self, session: &mut Session) {
@@ -175,9 +165,6 @@ impl Transport {
         };
         line.silent_ticks = 0;
         for response in responses {
-            if matches!(response, Response::Answer(..)) {
-                line.unanswered = line.unanswered.saturating_sub(1);
-            }
             if route == Route::Live {
                 session.handle_response(node, response);
                 continue;
@@ -235,7 +222,6 @@ impl Transport {
         }
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
         line.link.push(request);
-        line.unanswered += usize::from(matches!(request, Request::Call(..)));
         match (route, request) {
             (Route::Bulk, Request::Subscribe(id, _)) => line.replays.insert(*id),
             (Route::Bulk, Request::Unsubscribe(id)) => line.replays.remove(id),
@@ -282,14 +268,8 @@ impl Transport {
             }
             drop(inbox.send(News { origin, responses: None }).await);
         });
-        let line = Line {
-            link,
-            serial,
-            replays: FxHashSet::default(),
-            unused_ticks: 0,
-            silent_ticks: 0,
-            unanswered: 0,
-        };
+        let line =
+            Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0, silent_ticks: 0 };
         self.lines.insert((node, route), line);
     }
 }

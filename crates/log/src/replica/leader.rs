@@ -22,6 +22,8 @@ const CEILING_MARGIN: u64 = 2_000_000_000;
 
 pub(super) struct Leadership {
     pub term: u64,
+    /// Whether clients have been told of it.
+    is_proclaimed: bool,
     queue: VecDeque<(Asker, Operation)>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
@@ -46,6 +48,7 @@ impl Leadership {
     fn new(term: u64) -> Self {
         Self {
             term,
+            is_proclaimed: false,
             queue: VecDeque::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
@@ -123,6 +126,14 @@ impl Replica {
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
             leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
+        }
+    }
+
+    /// Tells clients of a new leadership, once it can serve them.
+    pub(super) fn proclaim(&mut self, cx: &mut Context) {
+        let leadership = self.leadership.as_mut().filter(|it| it.term == self.applied.term);
+        if leadership.is_some_and(|it| !std::mem::replace(&mut it.is_proclaimed, true)) {
+            cx.proclaim(self.shard);
         }
     }
 

@@ -143,6 +143,7 @@ impl Replica {
             self.handle_ready(cx);
         }
         self.copy(cx);
+        self.proclaim(cx);
         self.serve_readers(cx);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tagline_log::{Command, Cursor, Event, Order, Position, ReadSpec, Session, Slice, Tag};
@@ -35,9 +35,9 @@ pub(super) async fn run(run: &Run<'_>, nth: usize) {
     };
     let mut readers: FxHashMap<_, _> =
         run.tags.iter().skip(nth).step_by(run.traffic.threads).map(follow).collect();
-    let connected = Instant::now();
-    while connected.elapsed() < SETTLING_TIME {
-        transport.exchange(&mut session).await;
+    let settled = tokio::time::Instant::now() + SETTLING_TIME;
+    while tokio::time::Instant::now() < settled {
+        _ = tokio::time::timeout_at(settled, transport.exchange(&mut session)).await;
     }
 
     let (started, mut latencies, mut next_trim) = (run.start(), Latencies::default(), TRIM_EVERY);
