@@ -3,8 +3,11 @@
 //! The controller keeps each beat until it has news or wants the next, so the controller sets the
 //! pace, news arrives at once, and a dead worker's closed connection is noticed. While there is no
 //! controller, duties stay as they were.
+//!
+//! A worker that finds the controller slow looks for another, but does not hang up until it has
+//! one. So a closed connection means a dead worker, and a slow node is not dialled by a thousand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -12,11 +15,16 @@ use futures::FutureExt;
 use tagline_log::protocol::{self as log, Inquiry};
 use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::controller::SLOW_BEAT;
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
 use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
+/// A search begins when the controller has kept a beat for this much longer than the last.
+const OVERDUE: Duration = Duration::from_millis(220);
+/// A node that has kept a beat for this long is gone or very slow.
+const STALE: Duration = Duration::from_secs(1);
 /// The pause before a node that gave no useful answer is called on again.
 const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a search goes beyond the control shard's replicas.
@@ -41,12 +49,22 @@ pub struct Attendant {
     reports: BTreeMap<TaskId, TaskReport>,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
+    /// How long it kept the last beat.
+    pace: Duration,
     search_at: Duration,
     wide_search_at: Duration,
     searches: usize,
     /// The unanswered beats: at most one for each node.
-    beats: BTreeMap<CallId, NodeId>,
-    topology_call: Option<CallId>,
+    beats: BTreeMap<CallId, Beat>,
+    /// Each goes ahead of a beat, on the same connection.
+    topology_calls: BTreeSet<CallId>,
+}
+
+struct Beat {
+    node: NodeId,
+    sent_at: Duration,
+    /// If so, it may wait for a controller to take office, and says nothing of the pace.
+    is_searching: bool,
 }
 
 impl Attendant {
@@ -60,11 +78,12 @@ impl Attendant {
             leave_at: None,
             reports: BTreeMap::new(),
             controller: None,
+            pace: SLOW_BEAT,
             search_at: now,
             wide_search_at: now,
             searches: 0,
             beats: BTreeMap::new(),
-            topology_call: None,
+            topology_calls: BTreeSet::new(),
         }
     }
 
@@ -91,11 +110,14 @@ impl Attendant {
         let start = Instant::now();
         let mut attendant = Self::new(Duration::ZERO, worker);
         while !reports.is_closed() && !attendant.may_go(start.elapsed()) {
-            if stop.as_mut().now_or_never().is_some() {
-                attendant.leave(start.elapsed());
+            let alarm = start + attendant.poll(start.elapsed(), &mut session);
+            tokio::select! {
+                biased;
+                () = transport.exchange(&mut session) => {}
+                // An answer may be waiting, if it is this process that was held up.
+                () = sleep_until(alarm) => transport.exchange_now(&mut session).await,
+                () = &mut stop => attendant.leave(start.elapsed()),
             }
-            attendant.poll(start.elapsed(), &mut session);
-            transport.exchange(&mut session).await;
             while let Ok((task, report)) = reports.try_recv() {
                 attendant.report(task, report);
             }
@@ -133,8 +155,8 @@ impl Attendant {
     /// Takes an event of the session, and says whether it was meant for the attendant.
     pub fn handle_event(&mut self, now: Duration, event: &Event) -> bool {
         let Event::Told { call, reply } = event else { return false };
-        let Some(node) = self.beats.remove(call) else {
-            let is_ours = self.topology_call.take_if(|it| it == call).is_some();
+        let Some(Beat { node, sent_at, is_searching }) = self.beats.remove(call) else {
+            let is_ours = self.topology_calls.remove(call);
             if is_ours && reply.is_none() {
                 self.wide_search_at = now;
             }
@@ -150,7 +172,11 @@ impl Attendant {
         }
         match reply {
             Some(Reply::Dismissed) => self.leave_at = self.leave_at.and(Some(now)),
-            Some(Reply::Noted) => self.controller = Some(node),
+            Some(Reply::Noted) if is_searching => self.controller = Some(node),
+            Some(Reply::Noted) => {
+                self.controller = Some(node);
+                self.pace = SLOW_BEAT.min(now - sent_at);
+            }
             Some(Reply::Duties { version, duties }) => {
                 self.controller = Some(node);
                 self.accept(version, duties);
@@ -163,47 +189,80 @@ impl Attendant {
         true
     }
 
-    /// Sends what is due. Call it after every event and tick.
-    pub fn poll(&mut self, now: Duration, session: &mut Session) {
-        match self.controller {
-            Some(node) => self.beat(node, session),
-            None if now >= self.search_at => self.search(now, session),
-            None => {}
+    /// Sends what is due. Call it after every event, and by the time that it returns.
+    pub fn poll(&mut self, now: Duration, session: &mut Session) -> Duration {
+        let alarm = self.controller.and_then(|node| self.keep_in_touch(now, node, session));
+        let alarm = alarm.unwrap_or_else(|| self.search(now, session));
+        self.leave_at.map_or(alarm, |at| at.min(alarm))
+    }
+
+    /// Beats at the controller, and says when its answer is overdue, unless it is already.
+    fn keep_in_touch(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        session: &mut Session,
+    ) -> Option<Duration> {
+        if self.sent_at(node).is_none() {
+            // If one of these is the controller later, it will be on a connection that works.
+            let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
+            stale.for_each(|it| session.hang_up(it.node));
+            self.beat(now, node, session);
         }
+        let overdue_at = self.sent_at(node)? + self.pace + OVERDUE;
+        if now >= overdue_at {
+            // Most often it is only slow, and then the rest of the cluster is best left alone.
+            (self.controller, self.search_at, self.wide_search_at) = (None, now, now + STALE);
+        }
+        self.controller.and(Some(overdue_at))
     }
 
     /// Leaves a beat with each replica of the control shard, for whichever becomes the controller.
     /// Now and then it calls on one node more, which may know that the shard has moved, and can
-    /// speak for this worker in `status` if all the replicas are down.
-    fn search(&mut self, now: Duration, session: &mut Session) {
-        self.search_at = now + SEARCH_PAUSE;
+    /// speak for this worker in `status` if all the replicas are down. Says when to look again.
+    fn search(&mut self, now: Duration, session: &mut Session) -> Duration {
+        if now < self.search_at {
+            return self.search_at;
+        }
         let topology = session.topology();
         let control = topology.shards.get(&ShardId::CONTROL);
-        let mut nodes: Vec<_> = control.into_iter().flat_map(|it| it.holders()).collect();
-        let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
-        let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
-        if let Some(node) = other.filter(|_| now >= self.wide_search_at) {
-            self.wide_search_at = now + WIDE_SEARCH_PAUSE;
-            self.searches += 1;
-            self.topology_call.get_or_insert_with(|| session.inquire(node, Inquiry::Topology));
-            nodes.push(node);
+        let mut nodes: BTreeSet<_> = control.into_iter().flat_map(|it| it.holders()).collect();
+        if now >= self.wide_search_at {
+            let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
+            let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
+            (self.wide_search_at, self.searches) = (now + WIDE_SEARCH_PAUSE, self.searches + 1);
+            if let Some(node) = other.filter(|&it| self.sent_at(it).is_none()) {
+                self.topology_calls.insert(session.linger(node, Inquiry::Topology));
+                nodes.insert(node);
+            }
         }
-        nodes.into_iter().for_each(|node| self.beat(node, session));
+        nodes.retain(|&node| self.sent_at(node).is_none());
+        if nodes.is_empty() {
+            return self.wide_search_at;
+        }
+        nodes.into_iter().for_each(|node| self.beat(now, node, session));
+        self.search_at = now + SEARCH_PAUSE;
+        self.search_at
     }
 
-    fn beat(&mut self, node: NodeId, session: &mut Session) {
-        if self.beats.values().any(|&it| it == node) {
-            return;
-        }
+    /// When the beat that the node has yet to answer was sent.
+    fn sent_at(&self, node: NodeId) -> Option<Duration> {
+        self.beats.values().find(|it| it.node == node).map(|it| it.sent_at)
+    }
+
+    fn beat(&mut self, now: Duration, node: NodeId, session: &mut Session) {
+        let is_searching = self.controller.is_none();
         let beat = WorkerBeat {
             worker: self.worker.clone(),
-            searching: self.controller.is_none(),
+            searching: is_searching,
             version: self.version,
             leaving: self.leave_at.is_some(),
             jobs: self.duties.jobs.values().map(|job| (job.id, job.revision)).collect(),
             reports: self.abridged_reports(),
         };
-        self.beats.insert(session.ask(node, encode(&Request::Worker(beat))), node);
+        let question = Inquiry::Owner(encode(&Request::Worker(beat)));
+        let call = session.linger(node, question);
+        self.beats.insert(call, Beat { node, sent_at: now, is_searching });
     }
 
     fn abridged_reports(&self) -> Vec<(TaskId, TaskReport)> {

@@ -1,13 +1,13 @@
 //! Where a node's questions are answered: by the controller if the node is that, and otherwise
 //! with what the node knows for itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
-use tagline_log::{Client, Failure, Question, ShardId};
+use tagline_log::{Client, ConnectionId, Failure, Presence, Question, ShardId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -33,6 +33,8 @@ pub(super) struct Desk {
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
     /// Beats that wait for this node to become the controller, oldest first.
     parked: VecDeque<(Instant, Asker, WorkerBeat)>,
+    /// The controller's last question on each connection, whether or not it has been answered.
+    lines: BTreeMap<ConnectionId, (Asker, Presence)>,
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
@@ -48,6 +50,7 @@ impl Desk {
             office: None,
             open: BTreeMap::new(),
             parked: VecDeque::new(),
+            lines: BTreeMap::new(),
             askers: 0,
             sightings: BTreeMap::new(),
         }
@@ -109,9 +112,12 @@ impl Desk {
         self.office = Some(office);
     }
 
-    fn handle(&mut self, Question { body, reply, .. }: Question) {
+    fn handle(&mut self, Question { connection, presence, body, reply }: Question) {
         self.askers += 1;
         let asker = Asker(self.askers);
+        if self.office.is_some() {
+            self.lines.insert(connection, (asker, presence));
+        }
         match self.answer(asker, &body) {
             Some(answer) => drop(reply.send(encode(&answer))),
             None => drop(self.open.insert(asker, reply)),
@@ -188,12 +194,14 @@ impl Desk {
     }
 
     fn notice_hangups(&mut self) {
-        let closed: BTreeMap<_, _> = self.open.extract_if(.., |_, it| it.is_closed()).collect();
+        let lines = self.lines.extract_if(.., |_, it| it.1.is_over()).map(|(_, (asker, _))| asker);
+        let open = self.open.extract_if(.., |_, it| it.is_closed()).map(|(asker, _)| asker);
+        let closed: BTreeSet<_> = lines.chain(open).collect();
         if let Some(office) = &mut self.office {
-            closed.keys().for_each(|&it| office.controller.handle_hangup(self.epoch.elapsed(), it));
+            closed.iter().for_each(|&it| office.controller.handle_hangup(self.epoch.elapsed(), it));
         }
         if !closed.is_empty() {
-            self.sightings.retain(|_, (_, asker, _)| !closed.contains_key(asker));
+            self.sightings.retain(|_, (_, asker, _)| !closed.contains(asker));
         }
     }
 

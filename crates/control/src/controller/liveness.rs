@@ -2,25 +2,23 @@
 //!
 //! A false suspicion costs a takeover and nothing more, so deadlines are short. But silence counts
 //! against a worker only while the controller can be sure that it would have heard: it is running,
-//! and it is hearing from somebody else. And each false alarm makes it more patient for a while,
-//! because on overloaded machines takeovers would add to the load that caused them.
+//! and it is hearing from somebody else. And how much silence is too much [depends](super::patience)
+//! on how the others are doing, because on overloaded machines takeovers would add to the load that
+//! caused them. A closed connection gets no such benefit: a worker that lives does not hang up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::patience::{self, Patience};
 use crate::WorkerId;
 
-/// How late a beat may be, unless there have been false alarms.
-const PATIENCE: Duration = Duration::from_millis(250);
-const MAX_PATIENCE: Duration = Duration::from_secs(4);
-/// A worker that is heard again this soon after being given up was only slow.
-const FALSE_ALARM: Duration = Duration::from_secs(1);
-/// Patience is halved after this long without a false alarm.
-const RELAX: Duration = Duration::from_secs(10);
-/// How long a worker has to find a controller that is new, or that was deaf for a while.
-const GRACE: Duration = Duration::from_millis(600);
+/// How long a worker needs to find a controller that is new, or that was deaf for a while. Only
+/// after that is it late.
+const GRACE: Duration = Duration::from_millis(350);
 /// How long a worker has to connect again after its connection closed.
 const RECONNECT: Duration = Duration::from_millis(40);
+/// A beat is missed only if another has come when it was this late. Else the way here may be blocked.
+const WITNESS: Duration = Duration::from_millis(125);
 /// A longer gap between ticks means that the controller itself was not running.
 const STALL: Duration = Duration::from_millis(120);
 
@@ -37,33 +35,56 @@ pub(crate) enum Standing {
 
 struct Watch {
     standing: Standing,
-    /// When its next beat is overdue.
-    due: Duration,
+    /// When its next beat should come.
+    expected: Duration,
+    /// When its connection closed, unless it has called since.
+    hung_up: Option<Duration>,
+    /// The patience under which it was last given up.
+    given_up_under: Duration,
+}
+
+impl Watch {
+    fn awaited(now: Duration) -> Self {
+        let standing = Standing::Awaited;
+        Self { standing, expected: now, hung_up: None, given_up_under: Duration::ZERO }
+    }
+
+    /// When it is given up, if no beat is late before `excused_until`.
+    fn due(&self, excused_until: Duration, patience: Duration) -> Duration {
+        match self.hung_up {
+            Some(at) => (at + RECONNECT).max(excused_until + patience::LEAST),
+            None => self.expected.max(excused_until) + patience,
+        }
+    }
 }
 
 pub(crate) struct Liveness {
     workers: BTreeMap<WorkerId, Watch>,
-    /// Nobody is given up before this.
-    unsure_until: Duration,
+    /// No beat is late before this.
+    excused_until: Duration,
+    /// When anybody was last heard.
+    heard_at: Duration,
     /// If nobody has been heard by then, the fault is probably the controller's.
     deaf_at: Duration,
     ticked: Duration,
-    patience: Duration,
-    patience_changed: Duration,
+    patience: Patience,
 }
 
 impl Liveness {
     pub fn new(now: Duration, workers: impl Iterator<Item = WorkerId>) -> Self {
-        let awaited = |id| (id, Watch { standing: Standing::Awaited, due: now });
-        let workers = workers.map(awaited).collect();
         Self {
-            workers,
-            unsure_until: now + GRACE,
+            workers: workers.map(|id| (id, Watch::awaited(now))).collect(),
+            excused_until: now + GRACE,
+            heard_at: now,
             deaf_at: now,
             ticked: now,
-            patience: PATIENCE,
-            patience_changed: now,
+            patience: Patience::new(now),
         }
+    }
+
+    /// How late a beat may be at present.
+    pub fn patience(&self) -> Duration {
+        self.patience.get()
     }
 
     pub fn standing(&self, id: WorkerId) -> Standing {
@@ -72,23 +93,25 @@ impl Liveness {
 
     /// Whether the worker is connected and its last beat is still fresh.
     pub fn is_beating(&self, now: Duration, id: WorkerId) -> bool {
-        self.workers.get(&id).is_some_and(|watch| now < watch.due)
+        let is_fresh = |watch: &Watch| now < watch.due(Duration::ZERO, self.patience());
+        self.workers
+            .get(&id)
+            .is_some_and(|it| matches!(it.standing, Standing::Up(_)) && is_fresh(it))
     }
 
     /// Notes a beat, whose successor should come in `interval`. Says whether the worker is back.
     pub fn heard(&mut self, now: Duration, id: WorkerId, interval: Duration) -> bool {
         self.doubt_self(now);
-        self.deaf_at = now + interval + PATIENCE / 2;
-        let watch =
-            self.workers.entry(id).or_insert(Watch { standing: Standing::Awaited, due: now });
-        // Workers that were given up under the same patience raise it only once between them.
-        if let Standing::Down(since) = watch.standing
-            && since >= self.patience_changed
-            && now < since + FALSE_ALARM.max(self.patience)
-        {
-            (self.patience, self.patience_changed) = (MAX_PATIENCE.min(2 * self.patience), now);
+        (self.heard_at, self.deaf_at) = (now, now + interval + WITNESS);
+        let watch = self.workers.entry(id).or_insert(Watch::awaited(now));
+        match watch.standing {
+            Standing::Down(at) => self.patience.note_return(now, at, watch.given_up_under),
+            _ => {
+                let lateness = now.saturating_sub(watch.expected.max(self.excused_until));
+                self.patience.note_beat(now, id, lateness);
+            }
         }
-        watch.due = now + interval + self.patience;
+        (watch.expected, watch.hung_up) = (now + interval, None);
         let back = !matches!(watch.standing, Standing::Up(_));
         if back {
             watch.standing = Standing::Up(now);
@@ -96,11 +119,14 @@ impl Liveness {
         back
     }
 
+    /// Notes that a worker cannot have sent its next beat before now.
+    pub fn prompted(&mut self, now: Duration, id: WorkerId) {
+        self.workers.entry(id).and_modify(|watch| watch.expected = watch.expected.max(now));
+    }
+
     pub fn hung_up(&mut self, now: Duration, id: WorkerId) {
-        // A worker also hangs up on a node that is slow, so false alarms lengthen this wait too.
-        let wait = RECONNECT + (self.patience - PATIENCE);
         if let Some(watch) = self.workers.get_mut(&id) {
-            watch.due = watch.due.min(now + wait);
+            watch.hung_up.get_or_insert(now);
         }
     }
 
@@ -112,14 +138,13 @@ impl Liveness {
     pub fn tick(&mut self, now: Duration) -> Vec<WorkerId> {
         self.doubt_self(now);
         self.ticked = now;
-        if self.patience > PATIENCE && now >= self.patience_changed + RELAX {
-            (self.patience, self.patience_changed) = (self.patience / 2, now);
-        }
-        let mut lost = Vec::new();
+        self.patience.tick(now);
+        let (patience, mut lost) = (self.patience(), Vec::new());
         for (&id, watch) in &mut self.workers {
-            let overdue = now >= watch.due.max(self.unsure_until);
+            let is_missed = watch.hung_up.is_some() || self.heard_at >= watch.expected + WITNESS;
+            let overdue = is_missed && now >= watch.due(self.excused_until, patience);
             if overdue && !matches!(watch.standing, Standing::Down(_)) {
-                watch.standing = Standing::Down(now);
+                (watch.standing, watch.given_up_under) = (Standing::Down(now), patience);
                 lost.push(id);
             }
         }
@@ -128,7 +153,7 @@ impl Liveness {
 
     fn doubt_self(&mut self, now: Duration) {
         if now > self.ticked + STALL || now > self.deaf_at {
-            self.unsure_until = now + GRACE.max(self.patience);
+            self.excused_until = now + GRACE;
         }
     }
 }

@@ -8,12 +8,13 @@ mod duties;
 mod healing;
 mod liveness;
 mod moves;
+mod patience;
 mod placement;
 mod pool;
 mod scribe;
 mod word;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,9 +35,11 @@ pub const TICK: Duration = Duration::from_millis(25);
 /// The time between a worker's beats while jobs run.
 const BEAT: Duration = Duration::from_millis(100);
 /// The longest time between a worker's beats.
-const SLOW_BEAT: Duration = Duration::from_millis(500);
+pub(crate) const SLOW_BEAT: Duration = Duration::from_millis(500);
 /// In a large cluster beats are spaced out, to keep to this many a second in all.
 const BEATS_PER_SECOND: u32 = 5000;
+/// So many beats may always be answered in one tick.
+const MIN_PROMPTS: usize = 32;
 /// How long workers must have stopped coming and going before load is evened out.
 const CALM: Duration = Duration::from_secs(2);
 /// How often placing is looked at again while something is unsettled.
@@ -68,8 +71,12 @@ pub struct Controller {
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
+    /// Each worker's last beat, answered or not, and the same the other way round.
+    last_beats: BTreeMap<WorkerId, Asker>,
     askers: BTreeMap<Asker, WorkerId>,
     replies: VecDeque<(Asker, Reply)>,
+    /// When held beats were last looked at.
+    prompted: Duration,
     /// When a worker last came or went.
     stirred: Duration,
     /// When to look at placement next. Never, in a settled cluster.
@@ -88,8 +95,10 @@ impl Controller {
             healer: Healer::new(now),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
+            last_beats: BTreeMap::new(),
             askers: BTreeMap::new(),
             replies: VecDeque::new(),
+            prompted: now,
             stirred: now,
             place_at: Some(now),
         }
@@ -161,6 +170,7 @@ impl Controller {
         let (incarnation, version) = (beat.worker.incarnation, beat.version);
         let until = now + interval - TICK / 2;
         self.held.insert(id, Held { asker, until, incarnation, version, jobs: beat.jobs.clone() });
+        self.last_beats.insert(id, asker).and_then(|earlier| self.askers.remove(&earlier));
         self.askers.insert(asker, id);
         self.send_news(id);
     }
@@ -184,7 +194,7 @@ impl Controller {
         self.stir(now);
     }
 
-    /// Notes that the connection on which a request came has closed.
+    /// Notes that the connection on which a request came has closed, before or after its reply.
     pub fn handle_hangup(&mut self, now: Duration, asker: Asker) {
         if let Some(id) = self.askers.remove(&asker) {
             self.held.remove(&id);
@@ -199,15 +209,15 @@ impl Controller {
             let ids = Vec::from_iter(lost.iter().map(|it| it.0));
             match lost.iter().all(|id| self.words.get(id).is_some_and(|word| word.is_leaving)) {
                 true => tracing::info!(workers = ?ids, "stopped"),
-                false => tracing::warn!(workers = ?ids, "gone silent"),
+                false => {
+                    let patience = self.liveness.patience();
+                    tracing::warn!(workers = ?ids, ?patience, "gone silent");
+                }
             }
             self.words.retain(|id, _| !lost.contains(id));
             self.stir(now);
         }
-        let due = self.held.iter().filter(|(_, held)| held.until <= now).map(|(&id, _)| id);
-        for id in due.collect::<Vec<_>>() {
-            self.answer(id, Reply::Noted);
-        }
+        self.prompt(now);
         if self.scribe.is_backlogged() {
             return;
         }
@@ -276,6 +286,7 @@ impl Controller {
     fn drop_worker(&mut self, id: WorkerId) {
         self.names.retain(|_, it| *it != id);
         self.words.remove(&id);
+        self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
         self.roll.forget(id);
     }
@@ -296,13 +307,29 @@ impl Controller {
         (Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND).clamp(BEAT, SLOW_BEAT)
     }
 
+    /// Answers the beats that are due, but not many more than are on average. News for everyone puts
+    /// all workers in step, and their beats would go on coming as a wall.
+    fn prompt(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.prompted, now);
+        let mean = self.names.len() as f64 * elapsed.div_duration_f64(self.beat_interval());
+        let due = self.held.iter().filter(|(_, held)| held.until <= now);
+        let due = BTreeSet::from_iter(due.map(|(&id, held)| (held.until, id)));
+        for (turn, (_, id)) in due.into_iter().enumerate() {
+            self.liveness.prompted(now, id);
+            if turn < MIN_PROMPTS.max((1.25 * mean) as usize) {
+                self.answer(id, Reply::Noted);
+            }
+        }
+    }
+
     fn stir(&mut self, now: Duration) {
         self.stirred = now;
         self.place_at = Some(now);
     }
 
     fn place(&mut self, now: Duration) {
-        let calm = now >= self.stirred + CALM;
+        // Evening out and building standbys are work too, which a strained cluster can do without.
+        let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
         let changes = self.placer.place(&Scene { now, catalog, liveness, words, calm });
         let settled = calm && changes.is_empty() && !self.placer.is_moving();
@@ -323,7 +350,6 @@ impl Controller {
 
     fn answer(&mut self, id: WorkerId, reply: Reply) {
         if let Some(held) = self.held.remove(&id) {
-            self.askers.remove(&held.asker);
             self.replies.push_back((held.asker, reply));
         }
     }

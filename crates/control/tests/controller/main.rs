@@ -1,5 +1,6 @@
 //! The controller's decisions, with no sockets and no real time.
 
+mod attending;
 mod edits;
 mod rollouts;
 mod shards;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tagline_control::controller::TICK;
 use tagline_control::{Code, Edit, Plan, Release, Settings};
 use tagline_log::ShardId;
 
@@ -92,19 +93,36 @@ fn a_worker_that_keeps_stalling_is_soon_left_alone_and_later_watched_closely_aga
 }
 
 #[test]
-fn after_a_false_alarm_a_worker_that_hangs_up_has_longer_to_call_again() {
+fn a_killed_worker_is_replaced_at_once_even_after_a_false_alarm() {
     let mut world = World::with_job(4, 12, 0);
-    world.workers[0].frozen = true;
-    world.run(millis(700));
-    world.workers[0].frozen = false;
+    world.stall(0..1, 700);
     world.run(millis(4000));
 
-    let before = world.catalog.assignments.clone();
     world.kill(1);
-    world.run(millis(200));
+    world.run(millis(75));
+    assert_eq!(world.loads(), [4, 0, 4, 4]);
+}
+
+#[test]
+fn when_several_workers_have_been_late_the_others_may_be_later_still() {
+    let mut world = World::with_job(8, 16, 0);
+    let before = world.catalog.assignments.clone();
+    for (workers, stall_ms) in [(0..2, 225), (2..4, 450), (4..6, 1000), (6..8, 2500)] {
+        world.stall(workers, stall_ms);
+    }
     assert_eq!(world.catalog.assignments, before);
-    world.run(millis(200));
-    assert_ne!(world.catalog.assignments, before);
+}
+
+#[test]
+fn a_rack_that_freezes_is_replaced_within_400_ms_whatever_one_straggler_or_the_controller_did() {
+    let mut world = World::with_job(8, 24, 0);
+    (0..5).for_each(|_| world.stall(7..8, 225));
+    world.now += millis(5000);
+    world.run(millis(1000));
+
+    (0..4).for_each(|at| world.workers[at].frozen = true);
+    world.run(millis(400));
+    assert_eq!(world.loads()[4..], [6; 4]);
 }
 
 #[test]
@@ -225,6 +243,29 @@ fn a_thousand_workers_lose_a_tenth_and_settle_on_a_bounded_number_of_beats() {
     let beats = world.beats;
     world.run(millis(2000));
     assert!(world.beats - beats <= 10_000);
+}
+
+#[test]
+fn a_thousand_workers_that_got_their_duties_together_soon_beat_in_turn() {
+    let mut world = World::with_job(1000, 1000, 0);
+    for _ in 0..16 {
+        let beats = world.beats;
+        world.run(TICK);
+        assert!(world.beats - beats <= 160);
+    }
+}
+
+#[test]
+fn a_thousand_workers_keep_their_tasks_however_long_the_way_to_the_controller_is_blocked() {
+    let mut world = World::with_job(1000, 1000, 0);
+    let before = world.catalog.version;
+    (200..=500).step_by(50).for_each(|time_ms| {
+        world.replace_controller();
+        world.run(millis(1000));
+        world.stall(0..1000, time_ms);
+        world.run(millis(200));
+    });
+    assert!(world.catalog.assignments.values().all(|it| it.claim <= before));
 }
 
 /// Eight workers on machines of their own, six of them beside log nodes, and 48 tasks at home on

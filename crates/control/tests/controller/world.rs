@@ -1,6 +1,7 @@
 //! A controller among scripted workers and nodes, on a clock that the test turns.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,6 +119,14 @@ impl World {
         if let Some(asker) = self.workers[at].waiting.take() {
             self.controller.handle_hangup(self.now, asker);
         }
+    }
+
+    /// Freezes some workers for a while, and lets them beat again.
+    pub fn stall(&mut self, workers: Range<usize>, time_ms: u64) {
+        self.workers[workers.clone()].iter_mut().for_each(|it| it.frozen = true);
+        self.run(millis(time_ms));
+        self.workers[workers].iter_mut().for_each(|it| it.frozen = false);
+        self.run(TICK);
     }
 
     pub fn restart(&mut self, at: usize) {

@@ -29,6 +29,8 @@ pub(super) struct Agent {
     office: Option<Office>,
     /// The questions that have no reply yet.
     open: BTreeMap<Asker, (ConnectionId, RequestId)>,
+    /// The last question on each connection.
+    lines: BTreeMap<ConnectionId, Asker>,
     last_asker: u64,
     replies: VecDeque<(Asker, Reply)>,
 }
@@ -64,6 +66,7 @@ impl Agent {
             next_beat: now,
             office,
             open: BTreeMap::new(),
+            lines: BTreeMap::new(),
             last_asker: OPERATOR.0,
             replies: VecDeque::new(),
         }
@@ -125,17 +128,19 @@ impl Program for Agent {
                 self.last_asker += 1;
                 let asker = Asker(self.last_asker);
                 self.open.insert(asker, (connection, id));
+                self.lines.insert(connection, asker);
                 match (decode(&body), controller) {
                     (Some(Request::Worker(beat)), Some(it)) => it.handle_worker(now, asker, &beat),
                     (Some(Request::Node(beat)), Some(it)) => it.handle_node(asker, &beat),
                     _ => self.replies.push_back((asker, Reply::NotController)),
                 }
             }
-            (Visit::HangUp(connection), Some(controller)) => {
-                let closed = self.open.extract_if(.., |_, it| it.0 == connection);
-                closed.for_each(|(asker, _)| controller.handle_hangup(now, asker));
+            (Visit::HangUp(connection), controller) => {
+                self.open.retain(|_, it| it.0 != connection);
+                if let (Some(asker), Some(it)) = (self.lines.remove(&connection), controller) {
+                    it.handle_hangup(now, asker);
+                }
             }
-            (Visit::HangUp(_), None) => {}
         }
     }
 

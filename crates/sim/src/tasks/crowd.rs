@@ -24,6 +24,8 @@ const RUN_IN: Duration = ms(2000);
 const MEASURED: Duration = ms(10_000);
 /// Event time runs this much slower than the clock, so that one window closes in [`MEASURED`].
 const SLOWDOWN: u32 = 40;
+/// The stalls of a starved worker take this long to reach their full length, and keep it as long.
+const ONSET: Duration = ms(4000);
 
 /// One run: the job is started, measured under load, and loses a tenth of its workers.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +49,15 @@ pub struct Needs {
     pub most: BTreeMap<&'static str, Usage>,
 }
 
+/// What became of a [`Crowd`] whose workers were starved.
+#[derive(Clone, Copy, Debug)]
+pub struct Starved {
+    /// Tasks that were taken from workers that lived.
+    pub needless_takeovers: usize,
+    /// From a crash at the worst of it, until every lost task had been given to another worker.
+    pub replacement: Duration,
+}
+
 struct Cluster {
     world: World,
     deployment: Deployment,
@@ -54,6 +65,8 @@ struct Cluster {
     workers: Vec<WorkerId>,
     partitions: u32,
     payments: u32,
+    /// When each starved worker next gets a moment on a core.
+    turns: BTreeMap<WorkerId, Duration>,
 }
 
 impl Crowd {
@@ -72,6 +85,31 @@ impl Crowd {
             Some(breach) => Err(breach),
             None => Ok(Needs { start, recovery, start_messages, most }),
         }
+    }
+
+    /// Makes a run in which every worker comes to stall again and again, for anything up to
+    /// `longest`, and a tenth then crash. Fails if any output is wrong, or the job stays stalled.
+    pub fn starve(self, longest: Duration) -> Result<Starved, Breach> {
+        let mut cluster = Cluster::gather(self)?;
+        cluster.start_job()?;
+        cluster.work_for(RUN_IN);
+        let (before, began_at) = (cluster.claims(), cluster.world.now());
+        while cluster.world.now() < began_at + 2 * ONSET {
+            let severity = (cluster.world.now() - began_at).div_duration_f64(ONSET).min(1.0);
+            cluster.work_starved(longest.mul_f64(severity));
+        }
+        let held = cluster.claims();
+        let needless_takeovers = before.iter().filter(|&(task, it)| held[task] != *it).count();
+
+        let (lost, killed_at) = (cluster.kill_a_tenth(), cluster.world.now());
+        let is_orphaned = |now: BTreeMap<_, _>| lost.iter().any(|it| now[it] == held[it]);
+        while is_orphaned(cluster.claims()) && cluster.world.now() < killed_at + PATIENCE {
+            cluster.work_starved(longest);
+        }
+        let replacement = cluster.world.now() - killed_at;
+        cluster.workers.iter().for_each(|&it| cluster.world.resume(it));
+        let breach = cluster.deployment.finish(&mut cluster.world).pop();
+        breach.map_or(Ok(Starved { needless_takeovers, replacement }), Err)
     }
 }
 
@@ -92,7 +130,15 @@ impl Cluster {
             agents.values().all(|&it| world.client(it).catalog().workers.len() == workers.len())
         })?;
         world.run_for(ms(1000));
-        Ok(Self { world, deployment, agents, workers, partitions, payments: 0 })
+        Ok(Self {
+            world,
+            deployment,
+            agents,
+            workers,
+            partitions,
+            payments: 0,
+            turns: BTreeMap::new(),
+        })
     }
 
     fn start_job(&mut self) -> Result<(), Breach> {
@@ -125,11 +171,36 @@ impl Cluster {
         self.world.run_for(TICK);
     }
 
-    fn lose_a_tenth(&mut self) -> Result<Duration, Breach> {
+    /// A tick's worth of load, for workers that each run for a tick and then stall.
+    fn work_starved(&mut self, longest: Duration) {
+        for &worker in &self.workers {
+            let turn = self.turns.entry(worker).or_default();
+            if *turn <= self.world.now() {
+                *turn = self.world.now() + self.world.up_to(longest);
+                self.world.resume(worker);
+            } else {
+                self.world.pause(worker);
+            }
+        }
+        self.work();
+    }
+
+    /// The claim under which each task has been given to its worker.
+    fn claims(&mut self) -> BTreeMap<TaskId, u64> {
+        let assignments = &self.world.client(self.agents[&NodeId(1)]).catalog().assignments;
+        assignments.iter().map(|(&task, it)| (task, it.claim)).collect()
+    }
+
+    /// Returns the tasks that they had.
+    fn kill_a_tenth(&mut self) -> Vec<TaskId> {
         let victims = Vec::from_iter(self.workers.extract_if(.., |it| it.number() % 10 == 0));
         let lost = Vec::from_iter(reports(&mut self.world, &victims).map(|(task, _)| task));
         victims.into_iter().for_each(|victim| self.world.kill(victim));
-        let killed_at = self.world.now();
+        lost
+    }
+
+    fn lose_a_tenth(&mut self) -> Result<Duration, Breach> {
+        let (lost, killed_at) = (self.kill_a_tenth(), self.world.now());
         while self.world.now() < killed_at + PATIENCE {
             self.work();
             let heirs = reports(&mut self.world, &self.workers).filter(|it| lost.contains(&it.0));

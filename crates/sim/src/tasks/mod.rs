@@ -21,7 +21,7 @@ use tagline_log::{Source, Tag};
 use tagline_stream::JobSpec;
 
 use consumer::Consumer;
-pub use crowd::{Crowd, Needs};
+pub use crowd::{Crowd, Needs, Starved};
 use producer::Producer;
 pub(crate) use trial::play;
 pub use worker::WorkerProcess;

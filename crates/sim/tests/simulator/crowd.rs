@@ -1,6 +1,6 @@
 //! What keeps a large cluster's messages in step with its size. `simulate --crowd` runs larger ones.
 
-use tagline_log::{ShardId, Tag};
+use tagline_log::{Order, ReadSpec, ShardId, Tag};
 use tagline_sim::{Crowd, Program, Shape, ms};
 
 use crate::stage::{HOME, NODES, Stage};
@@ -18,6 +18,34 @@ fn no_process_needs_to_grow_faster_than_the_cluster() {
             && more.bytes <= 2 * less.bytes;
         assert!(is_in_step, "{kind} grew too fast\n{small}{large}");
     }
+}
+
+#[test]
+fn starved_workers_keep_their_tasks_and_dead_ones_are_still_replaced_at_once() {
+    for seed in 1..=3 {
+        let starved = Crowd { workers: 60, seed }.starve(ms(2000)).unwrap();
+        assert!(starved.needless_takeovers == 0 && starved.replacement < ms(150), "{starved:?}");
+    }
+}
+
+#[test]
+fn a_reader_of_every_node_seldom_pings_and_yet_follows_a_frozen_leaders_heir_at_once() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None);
+    let (reader, tags) = (stage.user(), [0, 1, 2].map(|it| Tag::local(ShardId(it), 100, 0)));
+    let spec = ReadSpec { order: Order::Ahead, ..ReadSpec::new(tags) };
+    let read = stage.client(reader).read(spec);
+    stage.run_for(ms(100));
+    let before = stage.census()[&reader.into()].messages;
+    stage.run_for(ms(10_000));
+    assert!(stage.census()[&reader.into()].messages - before <= 3 * 2 * 5);
+
+    let writer = stage.writer(HOME);
+    stage.pause(NODES[0]);
+    let position = stage.save(writer, tags[0]);
+    stage.run_for(ms(20));
+    assert_eq!(stage.seen(read), [position]);
+    stage.resume(NODES[0]);
+    stage.finish();
 }
 
 #[test]

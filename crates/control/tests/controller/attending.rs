@@ -1,0 +1,104 @@
+//! What a worker does when the controller's node stops answering.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_control::protocol::{Reply, encode};
+use tagline_control::{Attendant, Founder, Worker, genesis};
+use tagline_log::protocol::{self as log, Inquiry, Request, RequestId, Response};
+use tagline_log::{NodeId, Session, TICK, Transmit};
+
+use crate::world::millis;
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// A worker, and all that it has done on the network.
+struct Caller {
+    now: Duration,
+    attendant: Attendant,
+    session: Session,
+    beats: BTreeMap<NodeId, RequestId>,
+    pings: usize,
+    hung_up: Vec<NodeId>,
+}
+
+impl Caller {
+    /// One whose beats the first node has been keeping for so long each.
+    fn paced(hold_ms: u64) -> Self {
+        let founders = NODES.map(|id| format!("{id}=host:{id}").parse::<Founder>().unwrap());
+        let mut caller = Self {
+            now: Duration::ZERO,
+            attendant: Attendant::new(Duration::ZERO, Worker::default()),
+            session: Session::new(genesis(&founders, 1, 3).unwrap(), 1),
+            beats: BTreeMap::new(),
+            pings: 0,
+            hung_up: Vec::new(),
+        };
+        caller.run(10);
+        caller.answer(NODES[0], &Reply::Noted);
+        NODES[1..].iter().for_each(|&node| caller.answer(node, &Reply::NotController));
+        for _ in 0..10 {
+            caller.run(hold_ms);
+            caller.answer(NODES[0], &Reply::Noted);
+        }
+        caller
+    }
+
+    fn answer(&mut self, node: NodeId, reply: &Reply) {
+        let (id, body) = (self.beats.remove(&node).unwrap(), Some(encode(reply)));
+        self.session.handle_response(node, Response::Reply(id, log::Reply::Owner(body)));
+    }
+
+    fn run(&mut self, time_ms: u64) {
+        let end = self.now + millis(time_ms);
+        while self.now < end {
+            while let Some(event) = self.session.poll_event() {
+                self.attendant.handle_event(self.now, &event);
+            }
+            self.attendant.poll(self.now, &mut self.session);
+            while let Some(transmit) = self.session.poll_transmit() {
+                self.carry_out(transmit);
+            }
+            self.now += TICK;
+            self.session.handle_tick();
+        }
+    }
+
+    fn carry_out(&mut self, transmit: Transmit) {
+        match transmit {
+            Transmit::HangUp(node) => self.hung_up.push(node),
+            Transmit::Send(_, Request::Ping) => self.pings += 1,
+            Transmit::Send(node, Request::Inquire(id, Inquiry::Owner(_))) => {
+                self.beats.insert(node, id);
+            }
+            Transmit::Send(node, Request::Inquire(id, _)) => {
+                let topology = log::Reply::Topology(self.session.topology().clone());
+                self.session.handle_response(node, Response::Reply(id, topology));
+            }
+            Transmit::Send(..) => {}
+        }
+    }
+}
+
+#[test]
+fn a_beat_that_is_kept_is_not_pinged() {
+    for hold_ms in [100, 200, 500] {
+        let caller = Caller::paced(hold_ms);
+        assert_eq!((caller.pings, caller.beats.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_worker_soon_looks_beyond_a_silent_controller_but_hangs_up_only_when_it_has_another() {
+    let mut caller = Caller::paced(100);
+    caller.run(330);
+    assert!(caller.beats.keys().eq(&NODES));
+
+    caller.run(8500);
+    assert_eq!(caller.hung_up, []);
+
+    caller.answer(NODES[2], &Reply::NotController);
+    caller.answer(NODES[1], &Reply::Noted);
+    caller.run(10);
+    assert_eq!(caller.hung_up, [NODES[0]]);
+}
