@@ -42,6 +42,10 @@ pub struct WorkerArgs {
     /// Threads that run tasks [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Lower those threads' priority by this much, so that log nodes on this machine go first
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..20))]
+    nice: u8,
     /// Where to serve /metrics, /healthz and /readyz [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -85,7 +89,8 @@ impl WorkerArgs {
         let (reports, all_reports) = mpsc::channel(REPORTS);
         let threads = (0..self.threads.map_or_else(cores, usize::from))
             .map(|number| {
-                spawn(number, cluster.clone(), definitions.into(), reports.clone(), board.clone())
+                let (reports, board) = (reports.clone(), board.clone());
+                spawn(number, self.nice, cluster.clone(), definitions.into(), reports, board)
             })
             .collect::<std::io::Result<Vec<_>>>()?;
         tracing::info!(name = worker.name, threads = threads.len(), "worker started");
@@ -137,14 +142,20 @@ fn share(duties: &Duties, seats: &mut BTreeMap<TaskId, usize>, threads: usize) -
 
 fn spawn(
     number: usize,
+    nice: u8,
     cluster: Contact,
     definitions: Vec<Definition>,
     reports: Reports,
     board: Board,
 ) -> std::io::Result<watch::Sender<Duties>> {
     let (runtime, (duties, news)) = (super::runtime()?, watch::channel(Duties::default()));
-    let run =
-        move || runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports, board));
+    let run = move || {
+        // A priority belongs to one thread, so the attendant keeps its own.
+        if let Err(error) = rustix::process::nice(nice.into()) {
+            tracing::warn!(%error, "cannot lower a thread's priority");
+        }
+        runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports, board))
+    };
     std::thread::Builder::new().name(format!("tasks-{number}")).spawn(run)?;
     Ok(duties)
 }

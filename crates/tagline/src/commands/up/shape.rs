@@ -202,6 +202,8 @@ impl Shape {
         // that keep waking.
         let share = cores() / 4 / usize::from(self.workers).max(1);
         let threads = threads.unwrap_or(share.clamp(1, 4));
+        // Cores are shared out by the thread, and every task waits for the log's few.
+        let nice = if usize::from(self.workers) * threads > cores() { 10 } else { 0 };
         (0..self.workers).map(move |index| {
             let name = format!("worker-{}", index + 1);
             let options = vec![
@@ -210,6 +212,7 @@ impl Shape {
                 ("--rack", self.rack(index)),
                 ("--dir", dir.join(&name).display().to_string()),
                 ("--threads", threads.to_string()),
+                ("--nice", nice.to_string()),
                 ("--listen", self.metrics_address(index)),
             ];
             (name, arguments("worker", options))
