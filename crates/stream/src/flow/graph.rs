@@ -28,6 +28,8 @@ pub(crate) struct Step {
     pub fuel: usize,
     /// When an operator that left work undone wants to go on.
     pub wake: Option<Duration>,
+    /// How long this task puts off what all of its stage would otherwise send at once.
+    pub stagger: Duration,
     pub outbox: Outbox,
 }
 

@@ -144,9 +144,19 @@ struct Pace {
     next: Duration,
     /// What is left of the current one.
     rows: usize,
+    /// Panes that end by this time have had their [stagger](Step::stagger).
+    staggered_through: Option<Time>,
 }
 
 impl Pace {
+    /// Puts off a pane that has just closed. All that are due share one wait, however many they are.
+    fn stagger(&mut self, step: &Step, end: Time, watermark: Time) {
+        if Some(end) > self.staggered_through && !step.stagger.is_zero() {
+            self.staggered_through = Some(watermark);
+            (self.next, self.rows) = (self.next.max(step.now + step.stagger), 0);
+        }
+    }
+
     /// Pieces grow with the `backlog`, so that pacing never limits throughput.
     fn allows(&mut self, step: &mut Step, backlog: usize) -> bool {
         if step.now >= self.next {
@@ -175,6 +185,7 @@ impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
         while let Some(end) = agenda.due_by(watermark) {
             let last = end.saturating_sub(1);
             self.output.raise(last);
+            self.pace.iter_mut().for_each(|pace| pace.stagger(step, end, watermark));
             let paced = self.pace.as_mut().is_none_or(|pace| pace.allows(step, agenda.len()));
             if !(paced && step.spend(2)) {
                 return;

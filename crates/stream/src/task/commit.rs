@@ -23,6 +23,9 @@ pub(super) struct Cadence {
     next_watermark: Duration,
     /// Since when there have been changes that no marker has.
     changed_at: Option<Duration>,
+    /// The job is new and the task has had no watermark yet. All get their first at once, so that
+    /// is staggered like the end of a window.
+    pub is_opening: bool,
     /// The task does nothing more until it has committed.
     pub is_forced: bool,
 }
@@ -30,7 +33,14 @@ pub(super) struct Cadence {
 impl Cadence {
     pub fn new(interval: Option<Duration>) -> Self {
         let (next_commit, next_watermark) = (Duration::ZERO, Duration::ZERO);
-        Self { interval, next_commit, next_watermark, changed_at: None, is_forced: false }
+        Self {
+            interval,
+            next_commit,
+            next_watermark,
+            changed_at: None,
+            is_opening: false,
+            is_forced: false,
+        }
     }
 }
 
@@ -39,6 +49,10 @@ impl Task {
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
         if self.has_changes() {
             self.cadence.changed_at.get_or_insert(now);
+        }
+        if self.cadence.is_opening && self.announcers.iter().any(|it| it.has_news()) {
+            (self.cadence.is_opening, self.cadence.next_watermark) =
+                (false, now + self.step.stagger);
         }
         if !self.markers.has_queued() && self.commit_due().is_some_and(|due| due <= now) {
             self.commit(now);

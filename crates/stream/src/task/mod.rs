@@ -32,7 +32,7 @@ pub(crate) use outbox::Outbox;
 use pins::Pinning;
 pub(crate) use pins::Pins;
 pub(crate) use trail::Trail;
-use watermarks::{Announcer, Gatherer};
+use watermarks::{Announcer, Gatherer, stagger};
 
 use crate::encoding::Misfit;
 use crate::flow::{Feed, Graph, NamedStore, Output, Step};
@@ -142,6 +142,7 @@ impl Task {
             }
         }
         let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
+        let mut wait = Duration::ZERO;
         for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
             let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
             if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
@@ -159,6 +160,9 @@ impl Task {
             if let (false, Some(grain)) = (sent.is_empty(), grain) {
                 let (clock, announced) = (Clock::least(sent), Time::MIN);
                 announcers.push(Announcer { tag, sender: number, clock, grain, announced });
+                let [senders, receivers] =
+                    [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
+                wait = wait.max(stagger(number, senders, receivers));
             }
         }
 
@@ -172,7 +176,14 @@ impl Task {
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {
             id: TaskId { job: wiring.job.id, index },
-            step: Step { time: Time::MIN, now: Duration::ZERO, fuel: 0, wake: None, outbox },
+            step: Step {
+                time: Time::MIN,
+                now: Duration::ZERO,
+                fuel: 0,
+                wake: None,
+                stagger: wait,
+                outbox,
+            },
             markers: Markers::new(wiring.changelog(index)),
             cadence: Cadence::new(lanes[0].graph.marker_interval),
             pinning: Pinning::default(),
@@ -211,6 +222,7 @@ impl Task {
         });
         self.inputs.regroup();
         self.suspect = suspect;
+        self.cadence.is_opening = instance == 1;
         Ok(())
     }
 

@@ -9,6 +9,7 @@
 //! ```
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tagline_log::Tag;
 
@@ -17,6 +18,17 @@ use crate::encoding::{Misfit, put, take};
 use crate::state::SharedStore;
 use crate::time::{Clock, floor};
 use crate::{Table, Time};
+
+/// What a stage's senders allow for each pair of a sender and a receiver, and the most in all.
+const PAIR_TIME: Duration = Duration::from_micros(20);
+const MAX_STAGGER: Duration = Duration::from_secs(2);
+
+/// How long a sender waits before it passes on the end of a window. Each has a message for every
+/// receiver then, so in a large job they go one after another. A small job does not wait.
+pub(super) fn stagger(sender: u32, senders: u32, receivers: u32) -> Duration {
+    let all = MAX_STAGGER.min(PAIR_TIME * senders * receivers);
+    Duration::from_millis((all * sender / senders).as_millis() as u64)
+}
 
 /// One task's watermark for one shuffle. It is not saved: a new instance just says it again.
 pub(super) struct Announcer {
