@@ -25,8 +25,11 @@ trim, and never served wrong.
 | Reads pin nothing | Counting references to files | A reused file fails its checksums, and the read is planned again. |
 
 A slice is moved when its segments are under half live and 15 s old, or when it is small and far from its neighbours. A table is
-rewritten when under a quarter live (half, after ten minutes or when space is short), so a changelog is moved about once; a test holds
+rewritten when under a quarter live (half, after ten minutes), so a changelog is moved about once; a test holds
 it to 1.25 times. Rewriting is synced every megabyte and gets 64 MiB/s beside a busy stream, 192 beside a quiet one.
+
+When space is short, an eighth of waste is enough for either. At first it took half even then, and the audit found that deleting one of four streams that
+had been written together freed nothing on a full disk. To take any waste at all would write a whole table for each small trim.
 
 ## Torn or damaged
 

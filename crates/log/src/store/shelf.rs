@@ -131,7 +131,8 @@ impl Shelf {
         self.shelved.values().filter(move |it| now >= it.born + wait)
     }
 
-    /// Tables that are mostly dead, or that keep mostly dead segments.
+    /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an eighth
+    /// will do: whoever has just deleted something to make room must get it.
     fn wasteful(&self, situation: &Situation) -> Vec<&Shelved> {
         let mut live_in = BTreeMap::<u32, u64>::new();
         for Shelved { table, live, .. } in self.shelved.values() {
@@ -144,11 +145,13 @@ impl Shelf {
             let segments = || it.table.segments.keys();
             let kept: u64 = segments().map(|&segment| (situation.segment_bytes)(segment)).sum();
             let needed: u64 = segments().map(|segment| live_in[segment]).sum();
+            let own_waste = it.table.weights.moved.saturating_sub(it.live.moved);
+            if situation.is_short_of_space {
+                return 8 * needed < 7 * kept || 7 * own_waste > it.live.total();
+            }
             // Slices that were moved once are likely to die before a second move would pay.
             let is_old = situation.now >= it.born + 40 * situation.config.settle_time;
-            let tolerance = if is_old || situation.is_short_of_space { 2 } else { 4 };
-            let own_waste = it.table.weights.moved.saturating_sub(it.live.moved);
-            2 * needed < kept || own_waste > (tolerance - 1) * it.live.total()
+            2 * needed < kept || own_waste > if is_old { 1 } else { 3 } * it.live.total()
         };
         self.settled(situation).filter(is_wasteful).collect()
     }

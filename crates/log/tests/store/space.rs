@@ -96,6 +96,28 @@ fn space_goes_low_then_critical_within_an_allowance_and_a_trim_restores_it() {
 }
 
 #[test]
+fn a_full_disk_gets_room_from_each_of_several_mingled_tags_that_goes_and_then_rests() {
+    let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..StoreConfig::default() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    let record = [0, 1, 2, 3, 4, 5].map(|index| (tag(index), 20_000));
+    // The first goes from where it was written, and the second from where it was moved to.
+    for index in [0, 1] {
+        while rig.store.space() < Space::Critical {
+            rig.write(&record[index as usize..]);
+        }
+        rig.wait(Duration::from_secs(30));
+        let before = rig.store.usage();
+        assert!(rig.store.space() > Space::Plenty, "{before:?}");
+        rig.store.trim(SHARD, tag(index), Stamp(rig.applied));
+        rig.wait(Duration::from_secs(30));
+        let after = rig.store.usage();
+        assert!(after.free_bytes > before.free_bytes + (3 << 20), "{before:?} {after:?}");
+        rig.wait(Duration::from_secs(30));
+        assert_eq!(rig.store.usage().rewritten_bytes, after.rewritten_bytes);
+    }
+}
+
+#[test]
 fn a_write_to_a_full_disk_is_not_acknowledged_until_there_is_room() {
     let disk = MemoryDisk::new(0);
     let mut rig = Rig::on(&disk);
