@@ -27,6 +27,7 @@ from .history import INPUTS, OUTPUTS, History
 from .neighbours import NEIGHBOURS
 from .network import Network
 from .past import live_through
+from .sieges import SIEGES
 from .starts import start_roughly, writing_outputs
 
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
@@ -34,7 +35,7 @@ UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charge
 
 def some_of(everything, *extras):
     def names(text):
-        sets = {"all": everything, "none": (), "ambushes": AMBUSHES, "ailments": AILMENTS}
+        sets = {"all": everything, "none": (), "ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES}
         chosen = [name for word in text.split(",") for name in sets.get(word, [word])]
         if unknown := set(chosen) - {*everything, *extras}:
             raise argparse.ArgumentTypeError(f"there is no {unknown}")
@@ -52,8 +53,8 @@ def arguments():
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
     add("--job", default="", help="options for `tagline job start billing`, as one string")
-    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS), default="all",
-        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk and {AMBUSHES + HASTES + AILMENTS}")
+    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS, *SIEGES), default="all",
+        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk and {AMBUSHES + HASTES + AILMENTS + SIEGES}")
     add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
@@ -138,7 +139,7 @@ def audit_given(options):
 
 
 def audit_own(options, folder):
-    network = Network() if set(options.faults) & set(CUTS) else None
+    network = Network() if set(options.faults) & {*CUTS, "outlast_cut"} else None
     cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up) + ["--secure"] * options.secure, options.log_nodes, network)
     try:
         if options.secure:

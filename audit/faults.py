@@ -14,6 +14,7 @@ from .ailments import Ailments
 from .ambushes import Ambushes
 from .clients import settings
 from .cluster import Hang, free_ports, running, wait_for
+from .sieges import Sieges
 
 KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controller", "pause_controller", "kill_all", "pause_all",
          "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry",
@@ -21,7 +22,7 @@ KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controll
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 
 
-class Faults(Ambushes, Ailments):
+class Faults(Ambushes, Ailments, Sieges):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]
