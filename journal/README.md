@@ -51,6 +51,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [stampede.md](stampede.md): what a takeover does to the tasks around it
 - [overload.md](overload.md): overload should be plain lag
 - [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
+- [a-starved-crowd.md](a-starved-crowd.md): why overload fed on itself, and telling it from failure
 
 **Knowing that it is right**
 

@@ -81,6 +81,8 @@ alarms had made the controller. That wait now grows with its patience (`a07cc8e`
 seems to need a starved machine. It was not clean, though: 89 needless takeovers, a p99 of 212 ms, and one charge that took a second. The machine's cores waited
 139 s in all for their host during the four minutes of the three sizes. Such waits could silence a worker, but we did not show that they were the cause.
 
+The overload did feed itself. [a-starved-crowd.md](a-starved-crowd.md) has the causes and their cures.
+
 ## What would break first at 20 million events a second
 
 Take ten times the cluster that holds 2 million: 1,000 machines with a node, a worker and a shard each; 3,000 joins and 1,000 ledgers, since
@@ -90,11 +92,10 @@ on the counts above, not measurement.
 1. **The top advertiser's ledger.** It has 15% of all clicks, and one `seq` cannot be split: 60,000 charges a second through one thread. Each shard sends
    it 60 a second, too few to share a packet. That is three cores' worth, and the thread is full **before 7 million events a second**. Counting before
    the shuffle cannot help, as it does for windows. Charges would have to be gathered on the way, by a few relays.
-2. **The mesh.** Every ledger reads from every shard: a million subscriptions, and 1,000 connections at each end. They are cheap until they are quiet. A
-   quiet link is pinged every 300 ms, which is 6,700 messages a second for each worker and each node, a third of a thread. Chores add 250. In the
-   crowd, a receiver's messages rise by about 12 a second for each node, while a sender's stay at 37. Relays would cure this too.
+2. **The mesh.** Every ledger reads from every shard: a million subscriptions, and 1,000 connections at each end. A quiet link is pinged every 2 s, which is
+   1,000 messages a second for each worker and each node. Chores add 250. Relays would cure this too.
 3. **Closing a window.** Each of 3,000 joins has a slice and a watermark for each of 1,000 ledgers: 6 million slices, with up to 27 million partial rows,
    wanted within 5 s. Each ledger gets 6,000 slices, so it fits, but charges wait behind them. Ten times larger again, it needs a second level of sums.
 4. **Starting the job.** Every shard joins every anchor: 2 million commands, or 2,000 for each shard. Once only, and seconds.
-5. **The controller's node.** Beats are held to 5,000 a second up to 2,500 workers. With their answers and pings, that is 19,000 messages a second more than
+5. **The controller's node.** Beats are held to 5,000 a second up to 2,500 workers. With their answers, that is 10,000 messages a second more than
    other nodes have, and the thread that carries them also serves a data shard. The controller itself is nowhere near a core. That node should hold no data.

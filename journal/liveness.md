@@ -50,7 +50,8 @@ its leaders and had not won them back when the run was stopped. Whether that col
 The first of those runs logged 10,383 suspicions of workers that were all alive, and led to three changes:
 
 - **Patience adapts.** A worker heard again within a second of being given up doubles everyone's allowance, up to 4 s. It halves after
-  each ten quiet seconds. The 40 ms that a closed connection is given grow by as much.
+  each ten quiet seconds. The 40 ms that a closed connection is given grew by as much. Both rules have since been
+  [replaced](a-starved-crowd.md).
 - **Searching does not poll.** A worker without a controller asked four nodes every 50 ms, which for 1,000 workers would be 80,000 questions
   a second at the nodes that are trying to hold an election. Now each replica of the control shard keeps the beat, and hands it to the
   controller if it becomes that.
