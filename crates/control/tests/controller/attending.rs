@@ -102,3 +102,12 @@ fn a_worker_soon_looks_beyond_a_silent_controller_but_hangs_up_only_when_it_has_
     caller.run(10);
     assert_eq!(caller.hung_up, [NODES[0]]);
 }
+
+#[test]
+fn a_worker_that_hears_from_nobody_gives_up_its_connection_after_ten_seconds() {
+    let mut caller = Caller::paced(100);
+    caller.run(10_000);
+    assert_eq!(caller.hung_up, []);
+    caller.run(800);
+    assert_eq!(caller.hung_up, [NODES[0]]);
+}

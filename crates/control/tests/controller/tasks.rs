@@ -105,9 +105,10 @@ fn a_killed_worker_is_replaced_at_once_even_after_a_false_alarm() {
 
 #[test]
 fn when_several_workers_have_been_late_the_others_may_be_later_still() {
-    let mut world = World::with_job(8, 16, 0);
+    let mut world = World::with_job(10, 20, 0);
     let before = world.catalog.assignments.clone();
-    for (workers, stall_ms) in [(0..2, 225), (2..4, 450), (4..6, 1000), (6..8, 2500)] {
+    for (workers, stall_ms) in [(0..2, 225), (2..4, 300), (4..6, 600), (6..8, 1400), (8..10, 3000)]
+    {
         world.stall(workers, stall_ms);
     }
     assert_eq!(world.catalog.assignments, before);
