@@ -16,6 +16,8 @@ use crate::load::{Load, Mess};
 use crate::trial::{Plan, Report, Trial};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// The load is planned for this long, and ended once the changes are over.
+const OPEN_END: Duration = Duration::from_secs(24 * 3600);
 
 /// Changes a cluster under the billing load, one way after another, and times every charge.
 #[derive(Debug, clap::Args)]
@@ -24,7 +26,7 @@ pub struct BenchMoves {
     /// Events a second
     #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(100..))]
     rate: u64,
-    /// How long to send. The changes must fit in it
+    /// How long to send at least. The load goes on until the last change is over
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// The job's attribution. The first change comes after it, when state is at full size
@@ -87,7 +89,7 @@ impl BenchMoves {
     pub fn run(self, tagline: &Path) -> Result<bool> {
         let load = Load {
             rate: self.rate,
-            duration: Duration::from_secs(self.seconds),
+            duration: OPEN_END,
             seed: fresh_seed(),
             attribution: self.attribution,
             lateness: Duration::from_secs(5),
@@ -96,7 +98,7 @@ impl BenchMoves {
         let mut operator = Operator::new(tagline, &self.setup)?;
         self.setup.start_billing(&operator.cli, &load)?;
         operator.wait()?;
-        let mut trial = Trial::start(operator.cli.address(), Plan::new(load.clone()))?;
+        let mut trial = Trial::start(operator.cli.address(), Plan::new(load))?;
         follow(&trial, self.attribution);
 
         let changes =
@@ -107,11 +109,11 @@ impl BenchMoves {
             let start = Duration::from_secs(trial.now().as_secs() + 1);
             trial.sleep_until(start);
             operator.make(change).with_context(|| format!("making the change {change:?}"))?;
-            ensure!(trial.is_sending(), "the load ended during {change:?}; give more --seconds");
+            ensure!(trial.is_sending(), "a sender gave up during {change:?}");
             spans.push((change, start, trial.now()));
         }
         bar.finish_and_clear();
-        follow(&trial, load.duration);
+        follow(&trial, trial.wind_down(Duration::from_secs(self.seconds)));
 
         let (report, oracle) = (trial.finish(), trial.oracle());
         let cost = |(change, start, end): (Change, Duration, Duration)| {

@@ -118,6 +118,12 @@ impl Script {
         self.last_beat
     }
 
+    /// Moves the last beat, to a time that has not been played yet. A load with orphans or early
+    /// clicks must keep its end, since those depend on it.
+    pub fn end_at(&mut self, time: Duration) {
+        self.last_beat = (time.as_secs_f64() * self.beats_per_second) as u64;
+    }
+
     /// When a beat is to be sent, from the start of the run.
     pub fn due(&self, beat: u64) -> Duration {
         Duration::from_micros((beat as f64 * 1e6 / self.beats_per_second) as u64)

@@ -26,6 +26,7 @@ pub(super) fn run(shared: &Shared, inbox: &Receiver<(Stream, Delivery)>) {
             Err(RecvTimeoutError::Timeout) => (shared.now().saturating_sub(IDLE_LAG), None),
             Err(RecvTimeoutError::Disconnected) => return,
         };
+        script.end_at(shared.end());
         let mut oracle = shared.oracle.lock();
         while beat <= script.last_beat() && script.due(beat) <= at + skew {
             oracle.play(&mut script, beat);

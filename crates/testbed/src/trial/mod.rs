@@ -93,6 +93,9 @@ struct Shared {
     /// As it is before the first beat.
     script: Script,
     start: Instant,
+    /// When the load ends. It is only ever moved to the future, so whoever reads the clock and then
+    /// this may play the script up to that reading.
+    end: Mutex<Duration>,
     stop: AtomicBool,
     acknowledged: AtomicU64,
     /// The most that a sender has been behind its script since the meter last looked.
@@ -105,6 +108,10 @@ struct Shared {
 impl Shared {
     fn now(&self) -> Duration {
         self.start.elapsed()
+    }
+
+    fn end(&self) -> Duration {
+        *self.end.lock()
     }
 
     fn is_stopped(&self) -> bool {
@@ -142,6 +149,7 @@ impl Trial {
             oracle: Mutex::new(Oracle::new(&script)),
             history: Mutex::default(),
             meter: Mutex::default(),
+            end: Mutex::new(plan.load.duration),
             plan,
             script,
             start,
@@ -198,7 +206,15 @@ impl Trial {
 
     /// Whether events are still falling due, and no sender has given up.
     pub fn is_sending(&self) -> bool {
-        self.now() < self.shared.plan.load.duration && !self.shared.is_stopped()
+        self.now() < self.shared.end() && !self.shared.is_stopped()
+    }
+
+    /// Ends the load sooner than was planned, and says when: after the next whole second, but not
+    /// before `earliest`. Only for the standard load, from one machine and without an audit.
+    pub fn wind_down(&self, earliest: Duration) -> Duration {
+        let mut end = self.shared.end.lock();
+        *end = Duration::from_secs(self.now().as_secs() + 2).max(earliest).min(*end);
+        *end
     }
 
     /// What has been read so far. Judging waits while this is held.
@@ -218,7 +234,7 @@ impl Trial {
                 self.oracle().findings.add(Rule::Durability, format!("{error:#}"));
             }
         }
-        let sent_at = self.now().max(self.shared.plan.load.duration);
+        let sent_at = self.now().max(self.shared.end());
         // Without all of the input, the rest of the output is not owed.
         let is_complete = self.shared.plan.judges() && !self.shared.is_stopped();
         let is_settled = is_complete && self.wait_for_outputs();
@@ -241,7 +257,7 @@ impl Trial {
 
     /// Returns whether they all came.
     fn wait_for_outputs(&self) -> bool {
-        self.sleep_until(self.shared.plan.load.duration);
+        self.sleep_until(self.shared.end());
         let (mut rows, mut heard_at) = (0, self.now());
         while !self.oracle().is_settled() {
             let now_rows = self.oracle().rows.sum();

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::Shared;
 use super::meter::{Resources, Sample};
-use crate::load::WINDOW_MS;
+use crate::load::{Load, WINDOW_MS};
 use crate::oracle::{Findings, Rows, Summary};
 
 /// The contract's limit for a rate to count as held.
@@ -71,7 +71,8 @@ impl Report {
         audited: u64,
         troubles: Vec<String>,
     ) -> Self {
-        let (oracle, meter, load) = (shared.oracle.lock(), shared.meter.lock(), &shared.plan.load);
+        let load = Load { duration: shared.end(), ..shared.plan.load.clone() };
+        let (oracle, meter) = (shared.oracle.lock(), shared.meter.lock());
         let (timings, seconds) = (&oracle.timings, load.duration.as_secs());
         let warmup = shared.plan.warmup.as_secs().min(seconds / 2);
         let timeline: Vec<_> = (0..seconds)

@@ -121,6 +121,7 @@ impl Sender {
         let (mut encoder, mut beat) = (Encoder::default(), 0);
         while !shared.is_stopped() && (beat <= script.last_beat() || !self.producer.is_idle()) {
             let (now, turn_end) = (Instant::now(), beat + BEATS_PER_TURN);
+            script.end_at(shared.end());
             if beat <= script.last_beat() {
                 let behind = now.saturating_duration_since(shared.start + script.due(beat));
                 shared.behind_micros.fetch_max(behind.as_micros() as u64, Ordering::Relaxed);
