@@ -1,6 +1,6 @@
 //! Reading a partition's past from the log. Every answer is vouched for by the shard's leader.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_batch::{Batch, Unpacker, set_base_offset};
@@ -9,23 +9,28 @@ use tagline_log::{
     Tag, TagInfo,
 };
 
+use super::Standing;
 use crate::door::PATIENCE;
 
 /// How far a search by time reads before it settles for the offset that it has reached.
 const MAX_SEARCH_BYTES: u64 = 16 << 20;
 
-/// The batches that hold a range of committed offsets, or as many as start within `max_bytes`.
+/// The batches from the one that holds `offset` up to the `end`, or as many as start within `max_bytes`.
 pub async fn read_from(
     client: &Client,
     tag: Tag,
-    Range { start: offset, end }: Range<u64>,
+    offset: u64,
+    Standing { end, total_bytes, .. }: Standing,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ResponseError> {
     let first = seek(client, tag, Seek::Offset(offset)).await?;
     let first = first.filter(|mark| mark.offset <= offset).ok_or(OffsetOutOfRange)?;
     // Knowing where to stop keeps the log from reading a further window that nobody wants.
     let limit = first.bytes_before + max_bytes.max(1) as u64;
-    let beyond = seek(client, tag, Seek::BytesBefore(limit)).await?;
+    let beyond = match limit < total_bytes {
+        true => seek(client, tag, Seek::BytesBefore(limit)).await?,
+        false => None,
+    };
     let through = beyond.map(|mark| mark.stamp.previous().max(first.stamp));
     let mut batches = Vec::new();
     scan(client, tag, first, through, |slice| {

@@ -36,6 +36,8 @@ struct Tail {
     buffer: Buffer,
     /// The end as the shard's leader last confirmed it, which the feed may not have reached.
     confirmed_end: u64,
+    /// The size of all that lies before the further of those two ends, trimmed batches too.
+    total_bytes: u64,
     /// The end at the last sweep.
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
@@ -52,8 +54,17 @@ struct Tail {
 pub struct Standing {
     /// Everything before this is committed. So may more be, by now.
     pub end: u64,
+    /// The size of all that lies before `end`, trimmed batches too.
+    pub total_bytes: u64,
     /// How much is in memory from the offset on, or none if the offset is older than all that is.
     pub ready_bytes: Option<usize>,
+}
+
+impl Standing {
+    /// How much there is from `offset` on, if those records are of the usual size.
+    pub fn likely_bytes_from(self, offset: u64) -> u64 {
+        self.end.saturating_sub(offset).saturating_mul(self.total_bytes.div_ceil(self.end.max(1)))
+    }
 }
 
 #[derive(Clone)]
@@ -93,6 +104,7 @@ impl View<'_> {
         let buffer = &tail.buffer;
         Some(Standing {
             end: tail.confirmed_end.max(buffer.end_offset()),
+            total_bytes: tail.total_bytes,
             ready_bytes: (offset >= buffer.start_offset()).then(|| buffer.bytes_from(offset)),
         })
     }
@@ -134,6 +146,7 @@ impl Tails {
                 Tail::starting_at(end)
             });
             tail.confirmed_end = tail.confirmed_end.max(end);
+            tail.total_bytes = tail.total_bytes.max(info.total_bytes);
         }
         if !new_tags.is_empty() {
             let from = Start::After(Cursor::after(Position { stamp, shard: ShardId::MAX }));
@@ -171,6 +184,8 @@ impl Tails {
             state.change(slice.tag, |tail| {
                 let capacity = (tail.buffer.held_bytes() + spare).max(share).min(MAX_TAIL_BYTES);
                 tail.buffer.push(slice, if tail.is_wanted() { capacity } else { 0 });
+                let total_bytes = slice.mark.bytes_before + slice.data.len() as u64;
+                tail.total_bytes = tail.total_bytes.max(total_bytes);
                 tail.wake();
             });
         }
@@ -188,6 +203,7 @@ impl Tail {
         Self {
             buffer: Buffer::starting_at(end),
             confirmed_end: end,
+            total_bytes: 0,
             swept_end: end,
             asked: end,
             stuck_sweeps: 0,

@@ -12,6 +12,12 @@ use crate::partitions::{Allowance, Standing, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
+/// The same if it lacks little in all, as when its partitions have just changed leader. A read waits
+/// for a commit, so hundreds in turn would hold the consumer up for hundreds of milliseconds.
+const CONCURRENT_SMALL_READS: usize = 256;
+const LITTLE_BYTES: u64 = 8 << 20;
+/// What a small read may take beyond twice its likely size.
+const SLACK_BYTES: u64 = 64 << 10;
 /// It starts no more such reads after this long. Under overload a fetch of many partitions would
 /// otherwise outlast its client's timeout, every time, and deliver nothing.
 const HISTORY_TIME: Duration = Duration::from_millis(250);
@@ -47,18 +53,24 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     let first = session.turn.min(wants.len());
     for index in (first..wants.len()).chain(0..first) {
         let want = &wants[index];
-        if let (Ok(tag), Some(Standing { end, ready_bytes: None })) = (want.tag, want.standing) {
+        if let (Ok(tag), Some(it @ Standing { ready_bytes: None, .. })) = (want.tag, want.standing) {
             let max_bytes = want.max_bytes.min(budget.bytes);
-            reads.push((index, tag, want.offset..end, max_bytes));
+            reads.push((index, tag, want.offset, it, max_bytes));
         }
     }
-    let read = move |(index, tag, offsets, max_bytes)| async move {
-        (index, read_from(&door.host.client, tag, offsets, max_bytes).await)
+    let lacking = reads.iter().map(|&(_, _, offset, it, _)| it.likely_bytes_from(offset));
+    let is_little = lacking.fold(0, u64::saturating_add) <= LITTLE_BYTES;
+    let width = if is_little { CONCURRENT_SMALL_READS } else { CONCURRENT_READS };
+    for (_, _, offset, it, max_bytes) in reads.iter_mut().filter(|_| is_little) {
+        *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
+    }
+    let read = move |(index, tag, offset, standing, max_bytes)| async move {
+        (index, read_from(&door.host.client, tag, offset, standing, max_bytes).await)
     };
     let start = Instant::now();
     let in_time =
         futures::stream::iter(reads).take_while(|_| ready(start.elapsed() < HISTORY_TIME));
-    let mut reads = in_time.map(read).buffered(CONCURRENT_READS);
+    let mut reads = in_time.map(read).buffered(width);
     while let Some((index, read)) = reads.next().await {
         let want = &mut wants[index];
         let Ok(mut records) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
@@ -83,7 +95,7 @@ fn take_tails(door: &Door, wants: &mut [Want], budget: &mut Budget) {
     let tails = door.tails.view();
     for want in wants {
         let allowance = budget.allowance(want);
-        if let (Ok(tag), Some(Standing { end, ready_bytes: Some(1..) })) =
+        if let (Ok(tag), Some(Standing { end, ready_bytes: Some(1..), .. })) =
             (want.tag, &mut want.standing)
             && let Some((records, newer_end)) = tails.copy(tag, want.offset, allowance)
         {
