@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::Replica;
 use super::message::{Message, Report};
+use super::thrift::WINDOW_MESSAGES;
 use crate::node::Context;
 use crate::store::LogEnd;
 use crate::{NodeId, Tuning};
@@ -35,7 +36,7 @@ pub(super) fn raft_config(me: NodeId, tuning: &Tuning) -> raft::Config {
         // Followers hear of a commit with the next entry or heartbeat, which halves the messages.
         skip_bcast_commit: true,
         max_size_per_msg: tuning.proposal_bytes as u64,
-        max_inflight_msgs: 64,
+        max_inflight_msgs: WINDOW_MESSAGES,
         ..raft::Config::default()
     }
 }

@@ -3,6 +3,9 @@
 //! The others get theirs at the next tick, in one packet, and sync them together. A follower that
 //! stalls is overtaken within a tick, and is then the one that waits. On a quiet shard all
 //! followers are level, so none waits. To Raft this is only a slow link.
+//!
+//! A follower that is far behind gets its entries a few messages at a time. All at once, they would
+//! keep the leader's thread, and then the follower's disk, from every other shard.
 
 use raft::ProgressState;
 
@@ -10,7 +13,21 @@ use super::{Letter, Replica};
 use crate::NodeId;
 use crate::node::Context;
 
+/// How many messages of entries a follower may have left unanswered.
+pub(super) const WINDOW_MESSAGES: usize = 64;
+
 impl Replica {
+    /// Narrows the window of each follower that is further behind than a whole one, where every
+    /// message is full. What is left is as much as the leader itself can have uncommitted.
+    pub(super) fn fit_windows(&mut self, cx: &Context) {
+        let committed = self.raft.raft.raft_log.committed;
+        for (_, progress) in self.raft.raft.mut_prs().iter_mut() {
+            let is_far = progress.matched + (WINDOW_MESSAGES as u64) < committed;
+            let window = if is_far { cx.tuning.proposals_in_flight } else { WINDOW_MESSAGES };
+            progress.ins.set_cap(window);
+        }
+    }
+
     /// Sends a follower entries, now or at the next tick.
     pub(super) fn post_entries(&mut self, follower: NodeId, letter: Letter, cx: &mut Context) {
         self.held.push((follower, letter));
