@@ -9,6 +9,9 @@ use super::{FileName, Space, StoreConfig};
 const SPARE_ROUNDS: f64 = 40.0;
 /// A blank is kept while `demand` is at least this: a segment about every five seconds.
 const BLANK_DEMAND: f64 = 1.5;
+/// A round gives up this part of the spares that are too many, or one. A node that has just started
+/// will want them after all, and deleting them together would hold up its syncs.
+const SURPLUS_DIVISOR: u64 = 32;
 
 pub(super) struct Folder {
     lengths: BTreeMap<FileName, u64>,
@@ -176,7 +179,10 @@ impl Folder {
         // A spare can only become a segment, so tables need room of their own.
         let margin = self.free_bytes(config).saturating_sub(config.low_space_bytes);
         let affordable = margin / config.segment_bytes.max(1);
-        while self.spares.len() as u64 > affordable.min(self.demand as u64 + 1) {
+        let count = self.spares.len() as u64;
+        let surplus = count.saturating_sub(self.demand as u64 + 1);
+        let kept = affordable.min(count - surplus.div_ceil(SURPLUS_DIVISOR));
+        while self.spares.len() as u64 > kept {
             let spare = self.take_spare();
             self.doomed.extend(spare);
         }
