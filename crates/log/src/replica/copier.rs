@@ -149,7 +149,8 @@ impl Replica {
             return;
         }
         let Some(page) = page else { return copier.fail() };
-        (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
+        (copier.request, copier.timeouts) = (None, 0);
+        copier.wait_ticks = u32::from(cx.store.is_strained());
         copier.trusted_from = copier.trusted_from.max(page.applied);
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
