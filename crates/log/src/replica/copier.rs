@@ -149,8 +149,7 @@ impl Replica {
             return;
         }
         let Some(page) = page else { return copier.fail() };
-        (copier.request, copier.timeouts) = (None, 0);
-        copier.wait_ticks = u32::from(cx.store.is_strained());
+        (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
         copier.trusted_from = copier.trusted_from.max(page.applied);
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];

@@ -257,11 +257,6 @@ impl Store {
         self.stream.is_refused()
     }
 
-    /// Whether syncs are slow just now, so that writes which can wait had better.
-    pub fn is_strained(&self) -> bool {
-        self.stream.is_strained(self.now)
-    }
-
     /// Figures for an operator.
     pub fn usage(&self) -> Usage {
         Usage {
@@ -281,7 +276,6 @@ impl Store {
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
-        self.stream.watch_for_strain(self.now);
         self.stream.witness_if_quiet(self.now, || self.shards.standings());
         self.reads.wake(self.stream.synced);
         self.tick_upkeep(elapsed);
@@ -294,7 +288,7 @@ impl Store {
         if self.has_failed {
             return None;
         }
-        let work = (self.stream.poll(self.now, self.stream_limit(), &mut self.folder))
+        let work = (self.stream.poll(self.stream_limit(), &mut self.folder))
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
             .or_else(|| {

@@ -22,9 +22,6 @@ const WITNESS_DELAY: Duration = Duration::from_millis(50);
 /// A small batch on pages never written before is followed by this many pages of zeros. Syncing pages
 /// that were written before changes no metadata, which is faster on most file systems.
 const GROWTH_PAGES: u32 = 64;
-/// The disk is strained once a batch has taken this long, and for a while after.
-const SLOW_BATCH: Duration = Duration::from_millis(20);
-const STRAIN_TIME: Duration = Duration::from_millis(100);
 
 /// Where a batch starts, or will.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,9 +54,7 @@ pub(super) struct Stream {
     closed: VecDeque<Batch>,
     /// How much of the file being written has been written before, if only with zeros.
     prewritten_bytes: u64,
-    /// When the batch that is being written was handed out.
-    writing_since: Option<Duration>,
-    strained_until: Duration,
+    is_writing: bool,
     is_refused: bool,
     /// Set after a full disk, until the next try is due.
     is_resting: bool,
@@ -90,8 +85,7 @@ impl Stream {
             open: None,
             closed: VecDeque::new(),
             prewritten_bytes: 0,
-            writing_since: None,
-            strained_until: Duration::ZERO,
+            is_writing: false,
             is_refused: false,
             is_resting: false,
             unwitnessed_since: None,
@@ -162,17 +156,6 @@ impl Stream {
         self.is_refused
     }
 
-    /// Whether a batch was slow lately, as of the last tick.
-    pub fn is_strained(&self, now: Duration) -> bool {
-        now < self.strained_until
-    }
-
-    pub fn watch_for_strain(&mut self, now: Duration) {
-        if self.writing_since.is_some_and(|since| now >= since + SLOW_BATCH) {
-            self.strained_until = now + STRAIN_TIME;
-        }
-    }
-
     pub fn retry(&mut self) {
         self.is_resting = false;
     }
@@ -188,9 +171,9 @@ impl Stream {
     }
 
     /// The next batch to write, unless one is being written or it ends beyond `limit`.
-    pub fn poll(&mut self, now: Duration, limit: Option<WriteMark>, folder: &mut Folder) -> Option<Batch> {
+    pub fn poll(&mut self, limit: Option<WriteMark>, folder: &mut Folder) -> Option<Batch> {
         let end = self.closed.front().or(self.open.as_ref())?.end_mark(&self.pages);
-        if self.writing_since.is_some() || self.is_resting || limit.is_some_and(|limit| end > limit) {
+        if self.is_writing || self.is_resting || limit.is_some_and(|limit| end > limit) {
             return None;
         }
         if self.closed.is_empty() {
@@ -209,7 +192,7 @@ impl Stream {
             batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
         }
         batch.buffer = std::mem::take(&mut self.buffer);
-        self.writing_since = Some(now);
+        self.is_writing = true;
         Some(batch)
     }
 
@@ -226,13 +209,13 @@ impl Stream {
         self.syncs += 1;
         self.unwitnessed_since = (batch.frames.len() > 1).then_some(now);
         self.synced = batch.end_mark(&self.pages);
-        (self.writing_since, self.is_refused, self.buffer) = (None, false, batch.buffer);
+        (self.is_writing, self.is_refused, self.buffer) = (false, false, batch.buffer);
     }
 
     pub fn handle_refused(&mut self, mut batch: Batch) {
         batch.zero_pages = 0;
         self.closed.push_front(batch);
-        (self.writing_since, self.is_refused, self.is_resting) = (None, true, true);
+        (self.is_writing, self.is_refused, self.is_resting) = (false, true, true);
     }
 }
 

@@ -65,8 +65,7 @@ impl Store {
         let base = (self.config.rewrite_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
         let streamed = self.stream.synced_bytes - upkeep.synced_bytes_at_tick;
         upkeep.synced_bytes_at_tick = self.stream.synced_bytes;
-        let yields = self.stream.is_strained(now) && self.folder.space(&self.config) == Space::Plenty;
-        let earned = if yields { base / 4 } else { base.max(base.saturating_mul(3) - streamed as i64) };
+        let earned = base.max(base.saturating_mul(3) - streamed as i64);
         let most = 2 * self.config.step_bytes as i64;
         upkeep.allowance_bytes = upkeep.allowance_bytes.saturating_add(earned).min(most);
     }
