@@ -226,8 +226,8 @@ impl Store {
         Chore::Save { manifest, weaker_copy: self.cuts.weaker_copy, len: 0 }
     }
 
-    pub(super) fn handle_filing(&mut self, filing: Box<Rewrite>) {
-        self.note_step(&filing);
+    pub(super) fn handle_filing(&mut self, mut filing: Box<Rewrite>) {
+        self.note_step(&mut filing);
         let (filing, table) = match filing.is_finished {
             true => (None, self.finish_table(filing)),
             false => (Some(filing), None),
@@ -262,7 +262,7 @@ impl Store {
             FileName::Segment(number) if number >= cut.at.segment => true,
             file => needed.contains(&file),
         };
-        self.folder.release(is_needed);
+        self.folder.release(is_needed, &self.config);
         self.stream.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
         self.upkeep.suspects.retain(|&file| is_needed(file));
         [0, 1].into_iter().for_each(|copy| self.folder.grow(FileName::Manifest(copy), len));

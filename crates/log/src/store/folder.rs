@@ -1,4 +1,7 @@
 //! The account of files and free space: what exists, what waits for reuse, and what must go.
+//!
+//! A busy store writes over old files wherever it can. On a thinly provisioned disk a new block can
+//! cost five times as much as one that was written before, and every sync waits behind it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +12,8 @@ use super::{FileName, Space, StoreConfig};
 const SPARE_ROUNDS: f64 = 40.0;
 /// A blank is kept while `demand` is at least this: a segment about every five seconds.
 const BLANK_DEMAND: f64 = 1.5;
+/// A table is kept for reuse for each this much of `demand`.
+const DEMAND_PER_TABLE: u64 = 4;
 /// A round gives up this part of the spares that are too many, or one. A node that has just started
 /// will want them after all, and deleting them together would hold up its syncs.
 const SURPLUS_DIVISOR: u64 = 32;
@@ -21,7 +26,9 @@ pub(super) struct Folder {
     capacity_bytes: u64,
     /// Segments that nothing needs, kept to be written over.
     spares: BTreeSet<FileName>,
-    /// The sum of the spares' lengths.
+    /// The same for large tables, which only become tables again.
+    spare_tables: BTreeSet<FileName>,
+    /// The sum of the lengths of both kinds of spare.
     spare_bytes: u64,
     /// Segments started lately, each counting for less as the rounds go by.
     demand: f64,
@@ -42,6 +49,7 @@ impl Folder {
             used_bytes,
             capacity_bytes,
             spares,
+            spare_tables: BTreeSet::new(),
             spare_bytes: 0,
             demand: 0.0,
             blank,
@@ -81,13 +89,42 @@ impl Folder {
     pub fn start_segment(&mut self, file: FileName) -> Option<FileName> {
         self.demand += 1.0;
         let spare = self.take_spare().or_else(|| self.take_blank());
+        self.start(file, spare)
+    }
+
+    /// The same for a table that will be about `len` bytes long. No spare is much longer than that.
+    pub fn start_table(&mut self, file: FileName, len: u64) -> Option<FileName> {
+        let spares = self.spare_tables.iter().chain(self.spares.first()).copied();
+        let fitting = spares.filter(|spare| self.lengths[spare] <= len + len / 4);
+        let spare = fitting.max_by_key(|spare| self.lengths[spare])?;
+        self.withdraw(spare);
+        self.start(file, Some(spare))
+    }
+
+    fn start(&mut self, file: FileName, spare: Option<FileName>) -> Option<FileName> {
         let len = spare.and_then(|spare| self.lengths.remove(&spare));
         self.lengths.insert(file, len.unwrap_or(0));
         spare
     }
 
     fn take_spare(&mut self) -> Option<FileName> {
-        self.spares.pop_first().inspect(|spare| self.spare_bytes -= self.lengths[spare])
+        self.spares.first().copied().inspect(|&spare| self.withdraw(spare))
+    }
+
+    fn withdraw(&mut self, spare: FileName) {
+        assert!(self.spares.remove(&spare) || self.spare_tables.remove(&spare));
+        self.spare_bytes -= self.lengths[&spare];
+    }
+
+    /// How many spare segments leave room for the files that cannot be made from one.
+    fn affordable(&self, config: &StoreConfig) -> u64 {
+        self.free_bytes(config).saturating_sub(config.low_space_bytes) / config.segment_bytes.max(1)
+    }
+
+    /// How many spare tables pay, and fit in the room that the spare segments leave.
+    fn wanted_tables(&self, config: &StoreConfig) -> usize {
+        let room = self.affordable(config).saturating_sub(self.spares.len() as u64);
+        (room.min(self.demand as u64) / DEMAND_PER_TABLE) as usize
     }
 
     fn take_blank(&mut self) -> Option<FileName> {
@@ -135,15 +172,22 @@ impl Folder {
     }
 
     /// Gives up every file that is not needed.
-    pub fn release(&mut self, is_needed: impl Fn(FileName) -> bool) {
+    pub fn release(&mut self, is_needed: impl Fn(FileName) -> bool, config: &StoreConfig) {
+        let wants_tables = self.wanted_tables(config) > 0;
         for (&file, &len) in
             self.lengths.iter().filter(|&(&file, _)| file != BLANK && !is_needed(file))
         {
-            if !matches!(file, FileName::Segment(_)) {
-                self.doomed.insert(file);
-            } else if !self.doomed.contains(&file) && self.spares.insert(file) {
-                self.spare_bytes += len;
-            }
+            let is_large = len >= config.segment_bytes;
+            let spares = match file {
+                _ if self.doomed.contains(&file) || self.spare_tables.contains(&file) => continue,
+                FileName::Segment(_) => &mut self.spares,
+                FileName::Table(_) if wants_tables && is_large => &mut self.spare_tables,
+                _ => {
+                    self.doomed.insert(file);
+                    continue;
+                }
+            };
+            self.spare_bytes += if spares.insert(file) { len } else { 0 };
         }
     }
 
@@ -176,15 +220,18 @@ impl Folder {
         if !self.wants_blank(config) {
             self.doom_blank();
         }
-        // A spare can only become a segment, so tables need room of their own.
-        let margin = self.free_bytes(config).saturating_sub(config.low_space_bytes);
-        let affordable = margin / config.segment_bytes.max(1);
         let count = self.spares.len() as u64;
         let surplus = count.saturating_sub(self.demand as u64 + 1);
-        let kept = affordable.min(count - surplus.div_ceil(SURPLUS_DIVISOR));
+        let kept = self.affordable(config).min(count - surplus.div_ceil(SURPLUS_DIVISOR));
         while self.spares.len() as u64 > kept {
             let spare = self.take_spare();
             self.doomed.extend(spare);
+        }
+        while self.spare_tables.len() > self.wanted_tables(config)
+            && let Some(&oldest) = self.spare_tables.first()
+        {
+            self.withdraw(oldest);
+            self.doomed.insert(oldest);
         }
     }
 }

@@ -65,7 +65,13 @@ pub(super) struct Rewrite {
     builder: TableBuilder,
     /// How much of the builder's pending payload has been written.
     flushed: usize,
+    /// About how long the table will be, from when the pieces are listed until this is taken.
+    pub forecast_bytes: Option<u64>,
+    /// A file that is to be renamed to the table, and written over.
+    pub spare: Option<FileName>,
     pub pages_written: u32,
+    /// How many of those pages have been accounted for.
+    pub pages_noted: u32,
     pub losses: Vec<Loss>,
     pub is_finished: bool,
 }
@@ -86,7 +92,10 @@ impl Rewrite {
             pieces: None,
             builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
             flushed: 0,
+            forecast_bytes: None,
+            spare: None,
             pages_written: 0,
+            pages_noted: 0,
             losses: Vec::new(),
             is_finished: false,
         }
@@ -103,6 +112,10 @@ impl Rewrite {
 
     /// Writes and syncs a step's worth, or prepares to. It can be tried again after a setback.
     pub fn step(&mut self, pages: &Pages) -> Result<(), Setback> {
+        if let Some(spare) = self.spare {
+            pages.disk.rename(spare, self.file())?;
+            self.spare = None;
+        }
         let mut pieces = match self.pieces.take() {
             Some(pieces) => pieces,
             None => self.list(pages)?,
@@ -162,6 +175,7 @@ impl Rewrite {
             }
         }
         self.losses = losses;
+        self.forecast_bytes = Some(pieces.iter().filter(|it| it.moves).map(|it| it.weight).sum());
         pieces.sort_by_key(|piece| std::cmp::Reverse((piece.tenancy, piece.tag, piece.first)));
         Ok(pieces)
     }

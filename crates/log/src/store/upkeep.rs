@@ -193,16 +193,16 @@ impl Store {
             _ => {}
         }
         if let Some(rewrite) = abandoned {
-            self.folder.doom(rewrite.file());
+            rewrite.spare.into_iter().chain([rewrite.file()]).for_each(|it| self.folder.doom(it));
         }
     }
 
     /// Accounts for a step, and returns how much it wrote.
-    pub(super) fn note_step(&mut self, rewrite: &Rewrite) -> u64 {
-        let len = self.pages.start_of(rewrite.pages_written);
-        let written = len - self.folder.len_of(rewrite.file()).unwrap_or(0);
+    pub(super) fn note_step(&mut self, rewrite: &mut Rewrite) -> u64 {
+        let noted = std::mem::replace(&mut rewrite.pages_noted, rewrite.pages_written);
+        let written = self.pages.start_of(rewrite.pages_written - noted);
         if written > 0 {
-            self.folder.grow(rewrite.file(), len);
+            self.folder.grow(rewrite.file(), self.pages.start_of(rewrite.pages_written));
         }
         self.upkeep.rewritten_bytes += written;
         written
@@ -213,9 +213,12 @@ impl Store {
         rewrite.into_table().map(Arc::new)
     }
 
-    fn handle_rewriting(&mut self, rewrite: Box<Rewrite>) {
-        self.upkeep.allowance_bytes -= self.note_step(&rewrite) as i64;
+    fn handle_rewriting(&mut self, mut rewrite: Box<Rewrite>) {
+        self.upkeep.allowance_bytes -= self.note_step(&mut rewrite) as i64;
         if !rewrite.is_finished {
+            if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0) {
+                rewrite.spare = self.folder.start_table(rewrite.file(), len);
+            }
             self.upkeep.rewrite = Some(rewrite);
             return;
         }
