@@ -90,7 +90,7 @@ impl Store {
             cuts: Cuts::new(&manifest, weaker_copy),
             upkeep: Upkeep::new(last_table.unwrap_or(0)),
             stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
-            shelf: Shelf::default(),
+            shelf: Shelf::found(manifest.tables),
             folder: Folder::new(files, free_bytes),
             reads: Reads::default(),
             events: gaps.collect(),
@@ -101,7 +101,6 @@ impl Store {
             pages,
             shards,
         };
-        store.shelf.replace(Duration::ZERO, &[], manifest.tables);
         store
             .cut_at_once()
             .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;

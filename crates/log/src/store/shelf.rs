@@ -21,11 +21,19 @@ const MAX_INPUTS: usize = 32;
 
 struct Shelved {
     table: Arc<Table>,
-    born: Duration,
+    shelved_at: Duration,
+    /// How old it was then.
+    earlier_age: Duration,
     live: Weights,
     surveyed_at: Duration,
     /// The version of the trims by which `live` was found.
     surveyed_version: Option<u64>,
+}
+
+impl Shelved {
+    fn age(&self, now: Duration) -> Duration {
+        (now - self.shelved_at).saturating_add(self.earlier_age)
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +55,19 @@ pub(super) struct Situation<'a> {
 }
 
 impl Shelf {
+    /// The tables that an opening found, each taken to be as old as its newest slice is beside the
+    /// newest of all. If they all counted as new, nothing would be freed until they had settled again.
+    pub fn found(tables: Vec<Arc<Table>>) -> Self {
+        let last = |table: &Table| table.sections.iter().map(|it| it.last.0).max().unwrap_or(0);
+        let newest = tables.iter().map(|table| last(table)).max().unwrap_or(0);
+        let mut shelf = Self::default();
+        shelf.replace(Duration::ZERO, &[], tables);
+        for it in shelf.shelved.values_mut() {
+            it.earlier_age = Duration::from_nanos(newest - last(&it.table));
+        }
+        shelf
+    }
+
     pub fn tables(&self) -> Arc<Vec<Arc<Table>>> {
         self.tables.clone()
     }
@@ -66,7 +87,7 @@ impl Shelf {
         for table in new {
             let (number, live) = (table.number, table.weights);
             let shelved =
-                Shelved { table, born: now, live, surveyed_at: now, surveyed_version: None };
+                Shelved { table, shelved_at: now, earlier_age: Duration::ZERO, live, surveyed_at: now, surveyed_version: None };
             self.shelved.insert(number, shelved);
         }
         self.tables = Arc::new(self.shelved.values().map(|it| it.table.clone()).collect());
@@ -81,7 +102,7 @@ impl Shelf {
         trims_version: u64,
     ) -> Vec<Arc<Table>> {
         let lateness = |it: &Shelved| {
-            let interval = ((now - it.born) / 16).clamp(round, round * 16);
+            let interval = (it.age(now) / 16).clamp(round, round * 16);
             (now - it.surveyed_at).as_micros() * 16 / interval.as_micros().max(1)
         };
         let stale = self.shelved.values().filter(|it| it.surveyed_version != Some(trims_version));
@@ -128,7 +149,7 @@ impl Shelf {
     fn settled(&self, situation: &Situation) -> impl Iterator<Item = &Shelved> {
         let wait = situation.config.settle_time / if situation.is_short_of_space { 16 } else { 1 };
         let now = situation.now;
-        self.shelved.values().filter(move |it| now >= it.born + wait)
+        self.shelved.values().filter(move |it| it.age(now) >= wait)
     }
 
     /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an eighth
@@ -150,7 +171,7 @@ impl Shelf {
                 return 8 * needed < 7 * kept || 7 * own_waste > it.live.total();
             }
             // Slices that were moved once are likely to die before a second move would pay.
-            let is_old = situation.now >= it.born + 40 * situation.config.settle_time;
+            let is_old = it.age(situation.now) >= 40 * situation.config.settle_time;
             2 * needed < kept || own_waste > if is_old { 1 } else { 3 } * it.live.total()
         };
         self.settled(situation).filter(is_wasteful).collect()
@@ -182,7 +203,7 @@ fn group<'a>(mut tables: Vec<&'a Shelved>, situation: &Situation) -> Option<Vec<
         tables.truncate(last + 1);
         return Some(tables);
     }
-    let has_waited = situation.now >= tables.first()?.born + situation.config.settle_time * 4 / 3;
+    let has_waited = tables.first()?.age(situation.now) >= situation.config.settle_time * 4 / 3;
     (has_waited || situation.is_short_of_space).then_some(tables)
 }
 
