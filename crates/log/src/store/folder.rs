@@ -12,6 +12,8 @@ use super::{FileName, Space, StoreConfig};
 const SPARE_ROUNDS: f64 = 40.0;
 /// A blank is kept while `demand` is at least this: a segment about every five seconds.
 const BLANK_DEMAND: f64 = 1.5;
+/// The stream is fast while `demand` is at least this: a segment a second.
+const FAST_DEMAND: f64 = 10.0;
 /// A table is kept for reuse for each this much of `demand`.
 const DEMAND_PER_TABLE: u64 = 4;
 /// A round gives up this part of the spares that are too many, or one. A node that has just started
@@ -76,6 +78,10 @@ impl Folder {
             free if free < config.low_space_bytes => Space::Low,
             _ => Space::Plenty,
         }
+    }
+
+    pub fn is_filling_fast(&self) -> bool {
+        self.demand >= FAST_DEMAND
     }
 
     /// Notes that a file exists, and is at least this long.

@@ -20,7 +20,8 @@ use super::{FileName, WriteMark};
 /// real one was synced.
 const WITNESS_DELAY: Duration = Duration::from_millis(50);
 /// A small batch on pages never written before is followed by this many pages of zeros. Syncing pages
-/// that were written before changes no metadata, which is faster on most file systems.
+/// that were written before changes no metadata, which is faster on most file systems. A fast stream
+/// does without: its next batch would pass them anyway, and they would add half to what it writes.
 const GROWTH_PAGES: u32 = 64;
 
 /// Where a batch starts, or will.
@@ -188,6 +189,7 @@ impl Stream {
         let end = batch.end_page(&self.pages);
         if self.pages.start_of(end) > self.prewritten_bytes
             && end - batch.start.page <= GROWTH_PAGES / 8
+            && !folder.is_filling_fast()
         {
             batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
         }
