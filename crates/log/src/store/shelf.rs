@@ -86,8 +86,14 @@ impl Shelf {
         self.shelved.retain(|number, _| !old.contains(number));
         for table in new {
             let (number, live) = (table.number, table.weights);
-            let shelved =
-                Shelved { table, shelved_at: now, earlier_age: Duration::ZERO, live, surveyed_at: now, surveyed_version: None };
+            let shelved = Shelved {
+                table,
+                shelved_at: now,
+                earlier_age: Duration::ZERO,
+                live,
+                surveyed_at: now,
+                surveyed_version: None,
+            };
             self.shelved.insert(number, shelved);
         }
         self.tables = Arc::new(self.shelved.values().map(|it| it.table.clone()).collect());

@@ -216,7 +216,8 @@ impl Store {
     fn handle_rewriting(&mut self, mut rewrite: Box<Rewrite>) {
         self.upkeep.allowance_bytes -= self.note_step(&mut rewrite) as i64;
         if !rewrite.is_finished {
-            if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0) {
+            if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0)
+            {
                 rewrite.spare = self.folder.start_table(rewrite.file(), len);
             }
             self.upkeep.rewrite = Some(rewrite);

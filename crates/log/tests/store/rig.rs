@@ -30,10 +30,11 @@ pub fn slice(tag: Tag, stamp: u64, len: usize) -> Slice {
     Slice { tag, shard: SHARD, mark, data: data.into() }
 }
 
-/// A disk that counts the bytes read from it.
+/// A disk that counts the bytes read from it, and the files removed.
 pub struct Metered {
     disk: Arc<dyn Disk>,
     read_bytes: AtomicU64,
+    removed_bytes: AtomicU64,
 }
 
 impl Disk for Metered {
@@ -60,6 +61,8 @@ impl Disk for Metered {
         self.disk.rename(from, to)
     }
     fn remove(&self, file: FileName) -> io::Result<()> {
+        let len = self.disk.list()?.get(&file).copied().unwrap_or(0);
+        self.removed_bytes.fetch_add(len, Ordering::Relaxed);
         self.disk.remove(file)
     }
     fn sync_names(&self) -> io::Result<()> {
@@ -87,7 +90,8 @@ impl Rig {
     }
 
     pub fn with(disk: Arc<dyn Disk>, config: StoreConfig) -> Self {
-        let disk = Arc::new(Metered { disk, read_bytes: AtomicU64::new(0) });
+        let (read_bytes, removed_bytes) = Default::default();
+        let disk = Arc::new(Metered { disk, read_bytes, removed_bytes });
         let (store, recovered) = Store::open(disk.clone(), &identity(), config).unwrap();
         let checkpoint = recovered.shards.get(&SHARD).and_then(|it| it.checkpoint.as_ref());
         let applied = checkpoint.map_or(0, |checkpoint| checkpoint.end.index);
@@ -99,6 +103,11 @@ impl Rig {
     /// How many bytes were read from the disk since this was last asked.
     pub fn take_read_bytes(&self) -> u64 {
         self.disk.read_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    /// The size of all files that were removed.
+    pub fn removed_bytes(&self) -> u64 {
+        self.disk.removed_bytes.load(Ordering::Relaxed)
     }
 
     /// Runs jobs until there are none, while time stands still.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tagline_log::Stamp;
 use tagline_log::store::*;
 
-use crate::rig::{Rig, SHARD, entry, tag};
+use crate::rig::{Rig, SHARD, entry, slice, tag};
 
 #[test]
 fn a_long_lived_tag_does_not_pin_the_segments_of_short_lived_ones() {
@@ -58,6 +58,50 @@ fn slices_that_outlive_their_neighbours_for_a_while_are_moved_about_once() {
     let usage = rig.store.usage();
     assert!(usage.rewritten_bytes < 4000 * 6000 * 5 / 4, "{usage:?}");
     assert!(usage.disk_bytes < usage.written_bytes / 4, "{usage:?}");
+}
+
+#[test]
+fn a_busy_store_writes_its_tables_over_old_files_and_a_quiet_one_gives_them_back() {
+    let config = StoreConfig {
+        segment_bytes: 256 << 10,
+        cut_bytes: 512 << 10,
+        table_bytes: 512 << 10,
+        settle_time: Duration::from_secs(1),
+        ..StoreConfig::default()
+    };
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::with(Arc::new(disk.clone()), config);
+    let mut kept = Vec::new();
+    for _ in 0..4000 {
+        kept.push(rig.write(&[(tag(0), 20_000), (tag(1), 6000)]).remove(1));
+        for (tag, life) in [(tag(0), 50), (tag(1), 500)] {
+            rig.store.trim(SHARD, tag, Stamp(rig.applied.saturating_sub(life)));
+        }
+    }
+    let (usage, removed_bytes) = (rig.store.usage(), rig.removed_bytes());
+    assert!(removed_bytes < usage.rewritten_bytes / 4, "{removed_bytes} removed, and {usage:?}");
+    assert_eq!(rig.read(tag(1), 3500).unwrap(), kept[3500..]);
+
+    rig.wait(Duration::from_secs(120));
+    assert!(disk.used_bytes() < 2 * 500 * 6000 + 50 * 20_000, "{:?}", rig.store.usage());
+    assert_eq!(rig.store.usage().disk_bytes, disk.used_bytes());
+}
+
+#[test]
+fn slices_that_had_settled_before_a_restart_need_not_settle_again() {
+    let disk = MemoryDisk::new(0);
+    let config = StoreConfig { settle_time: Duration::from_secs(60), ..StoreConfig::tiny() };
+    let mut rig = Rig::with(Arc::new(disk.clone()), config.clone());
+    let stamp = |second: u64| second * 1_000_000_000;
+    for second in 1..=100 {
+        rig.store.import(vec![slice(tag(0), stamp(second), 1000), slice(tag(1), stamp(second), 9)]);
+        rig.wait(Duration::from_secs(1));
+    }
+    disk.crash();
+    let (mut rig, before) = (Rig::with(Arc::new(disk.clone()), config), disk.used_bytes());
+    rig.store.trim(SHARD, tag(0), Stamp(stamp(100)));
+    rig.wait(Duration::from_secs(10));
+    assert!(disk.used_bytes() < before - 30_000, "{} of {before} are left", disk.used_bytes());
 }
 
 #[test]

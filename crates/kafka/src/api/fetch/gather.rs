@@ -53,7 +53,8 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     let first = session.turn.min(wants.len());
     for index in (first..wants.len()).chain(0..first) {
         let want = &wants[index];
-        if let (Ok(tag), Some(it @ Standing { ready_bytes: None, .. })) = (want.tag, want.standing) {
+        if let (Ok(tag), Some(it @ Standing { ready_bytes: None, .. })) = (want.tag, want.standing)
+        {
             let max_bytes = want.max_bytes.min(budget.bytes);
             reads.push((index, tag, want.offset, it, max_bytes));
         }
