@@ -15,7 +15,7 @@ use crate::door::PATIENCE;
 /// How far a search by time reads before it settles for the offset that it has reached.
 const MAX_SEARCH_BYTES: u64 = 16 << 20;
 
-/// The batches from the one that holds `offset` up to the `end`, or as many as start within `max_bytes`.
+/// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
 pub async fn read_from(
     client: &Client,
     tag: Tag,

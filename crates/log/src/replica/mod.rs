@@ -120,7 +120,7 @@ impl Replica {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.release_held(|_| true, cx);
-        self.fit_windows(cx);
+        self.fit_windows();
         self.tick_standing(cx);
         if self.standing.is_cleared() {
             self.tick_raft(cx);

@@ -15,16 +15,16 @@ use crate::node::Context;
 
 /// How many messages of entries a follower may have left unanswered.
 pub(super) const WINDOW_MESSAGES: usize = 64;
+/// The same for one that is further behind than that, to which every message is full.
+const NARROW_WINDOW_MESSAGES: usize = 4;
 
 impl Replica {
-    /// Narrows the window of each follower that is further behind than a whole one, where every
-    /// message is full. What is left is as much as the leader itself can have uncommitted.
-    pub(super) fn fit_windows(&mut self, cx: &Context) {
+    /// Narrows the windows of the followers that are far behind, and widens the others' again.
+    pub(super) fn fit_windows(&mut self) {
         let committed = self.raft.raft.raft_log.committed;
         for (_, progress) in self.raft.raft.mut_prs().iter_mut() {
             let is_far = progress.matched + (WINDOW_MESSAGES as u64) < committed;
-            let window = if is_far { cx.tuning.proposals_in_flight } else { WINDOW_MESSAGES };
-            progress.ins.set_cap(window);
+            progress.ins.set_cap(if is_far { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
         }
     }
 

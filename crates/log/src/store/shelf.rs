@@ -56,7 +56,7 @@ pub(super) struct Situation<'a> {
 
 impl Shelf {
     /// The tables that an opening found, each taken to be as old as its newest slice is beside the
-    /// newest of all. If they all counted as new, nothing would be freed until they had settled again.
+    /// newest of all. If all counted as new, nothing would be freed until they had settled again.
     pub fn found(tables: Vec<Arc<Table>>) -> Self {
         let last = |table: &Table| table.sections.iter().map(|it| it.last.0).max().unwrap_or(0);
         let newest = tables.iter().map(|table| last(table)).max().unwrap_or(0);
