@@ -167,6 +167,7 @@ impl Store {
     }
 
     fn begin_cut(&mut self) {
+        self.shards.settle();
         let cut = Arc::new(Cut::of(&self.shards, self.cuts.next_cut(), self.stream.close()));
         let mut runs = Vec::new();
         for shard in self.shards.present.values_mut() {

@@ -154,6 +154,7 @@ impl Store {
 
     /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
     pub fn reset(&mut self, shard: ShardId, Checkpoint { end, state }: Checkpoint) {
+        self.shards.settle();
         let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
         let tags: Vec<Tag> = tails.map(|(&tag, _)| tag).collect();
         tags.into_iter().for_each(|tag| self.write_indexed(shard, tag));
@@ -192,16 +193,14 @@ impl Store {
         tag: Tag,
         mark: Mark,
     ) {
-        let shard = self.shards.admit(shard);
-        let entry = shard.log.entry(entry_index).expect("an indexed entry is in the log");
-        let tail = shard.tails.entry(tag).or_default();
-        if tail.index(Item { mark, place: entry.part(within) }, self.config.block_slices) {
-            self.shards.items += 1;
-        }
+        let entry = self.shards.present.get(&shard).and_then(|it| it.log.entry(entry_index));
+        let place = entry.expect("an indexed entry is in the log").part(within);
+        self.shards.take_in(shard, tag, Item { mark, place }, self.config.lot_slices);
     }
 
     /// Writes slices that were copied from a peer. They may overlap what is here.
     pub fn import(&mut self, slices: Vec<Slice>) {
+        self.shards.settle();
         for Slice { tag, shard, mark, data } in slices {
             if self.shards.present.get(&shard).is_none_or(|it| mark.stamp > it.trimmed(tag)) {
                 self.write_indexed(shard, tag);
@@ -222,6 +221,7 @@ impl Store {
     /// Gives up a tag's slices at or below a stamp. A restart may forget a trim, but not one that
     /// has been acted on.
     pub fn trim(&mut self, shard: ShardId, tag: Tag, through: Stamp) {
+        self.shards.settle();
         if self.shards.admit(shard).trim(tag, through) {
             self.shards.trims_version += 1;
         }
@@ -230,6 +230,7 @@ impl Store {
     /// Trims every tag of these spaces for good, and keeps nothing else about them.
     pub fn retire(&mut self, shard: ShardId, spaces: &Spaces) {
         if !spaces.ranges().is_empty() {
+            self.shards.settle();
             self.shards.admit(shard).retire(spaces);
             self.shards.trims_version += 1;
         }
@@ -241,7 +242,8 @@ impl Store {
     }
 
     /// The stamp of a tag's newest slice, even if that is now trimmed; zero if it never had one.
-    pub fn held_through(&self, shard: ShardId, tag: Tag) -> Stamp {
+    pub fn held_through(&mut self, shard: ShardId, tag: Tag) -> Stamp {
+        self.shards.settle();
         let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
         tail.map_or(Stamp::ZERO, |tail| tail.held)
     }
@@ -290,6 +292,7 @@ impl Store {
         let work = (self.stream.poll(self.stream_limit(), &mut self.folder))
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
+            .or_else(|| self.shards.poll_sorting(self.config.lot_slices).map(Work::Sort))
             .or_else(|| {
                 self.folder
                     .poll_blank(&self.config)
@@ -310,6 +313,7 @@ impl Store {
             Outcome::Written(batch, Err(Setback::NoRoom(_))) => self.stream.handle_refused(*batch),
             Outcome::Written(_, Err(Setback::Fatal(error))) => self.fail(&error),
             Outcome::Queried(query, result) => self.handle_query(*query, result),
+            Outcome::Sorted(sorting) => self.shards.handle_sorted(sorting),
             Outcome::Blank(len) => self.folder.handle_blank_made(len),
             Outcome::Chore(chore, result) => self.handle_chore(chore, result),
         }

@@ -50,12 +50,17 @@ fn predict(previous: Fields) -> Fields {
 }
 
 /// Packs items whose bytes are all in segments, or all in tables.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Packer {
     expected: Fields,
 }
 
 impl Packer {
+    /// As any packer is once it has packed `item`.
+    pub fn after(item: &Item) -> Self {
+        Self { expected: predict(item.fields()) }
+    }
+
     #[inline(always)]
     pub fn push(&mut self, item: &Item, output: &mut Vec<u8>) {
         let (fields, mask_at, mut mask) = (item.fields(), output.len(), 0);
@@ -85,8 +90,20 @@ pub(super) fn pack(items: impl IntoIterator<Item = Item>, output: &mut Vec<u8>) 
 }
 
 /// The inverse of [`pack`].
-pub(super) fn unpack(kind: fn(u32) -> FileName, mut input: &[u8]) -> impl Iterator<Item = Item> {
-    let mut expected = Fields::default();
+pub(super) fn unpack(kind: fn(u32) -> FileName, input: &[u8]) -> impl Iterator<Item = Item> {
+    unpack_from(Packer::default(), kind, input)
+}
+
+/// Items in segments that were packed after `first`.
+pub(super) fn unpack_after(first: &Item, input: &[u8]) -> impl Iterator<Item = Item> {
+    unpack_from(Packer::after(first), FileName::Segment, input)
+}
+
+fn unpack_from(
+    Packer { mut expected }: Packer,
+    kind: fn(u32) -> FileName,
+    mut input: &[u8],
+) -> impl Iterator<Item = Item> {
     std::iter::from_fn(move || {
         let (mut mask, mut fields) = (input.try_get_u8().ok()?, expected);
         while mask != 0 {

@@ -7,6 +7,7 @@ use rustix::io::Errno;
 
 use super::FileName;
 use super::blank;
+use super::intake::Sorting;
 use super::manifest::Manifest;
 use super::page::Pages;
 use super::query::QueryError;
@@ -24,7 +25,7 @@ use super::table::{Table, Weights};
 pub enum Lane {
     /// Group commits. There is one at a time.
     Log,
-    /// Reads, seeks, and the warming of a new file. There may be many at a time.
+    /// Reads, seeks, sorting, and the warming of a new file. There may be many at a time.
     Read,
     /// Everything else. There is one at a time.
     Background,
@@ -42,6 +43,7 @@ pub struct Done(pub(super) Outcome);
 pub(super) enum Work {
     Write(Box<Batch>),
     Query(Box<Query>),
+    Sort(Sorting),
     /// Makes a blank of this length.
     Blank(u64),
     Chore(Chore),
@@ -50,6 +52,7 @@ pub(super) enum Work {
 pub(super) enum Outcome {
     Written(Box<Batch>, Result<(), Setback>),
     Queried(Box<Query>, Result<Reply, QueryError>),
+    Sorted(Sorting),
     /// The blank's length, unless it could not be made.
     Blank(Option<u64>),
     Chore(Chore, Result<(), Setback>),
@@ -117,7 +120,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {
             Work::Write(_) => Lane::Log,
-            Work::Query(_) | Work::Blank(_) => Lane::Read,
+            Work::Query(_) | Work::Sort(_) | Work::Blank(_) => Lane::Read,
             Work::Chore(_) => Lane::Background,
         }
     }
@@ -132,6 +135,10 @@ impl Job {
             Work::Query(query) => {
                 let result = query.run(&self.pages);
                 Outcome::Queried(query, result)
+            }
+            Work::Sort(mut sorting) => {
+                sorting.run();
+                Outcome::Sorted(sorting)
             }
             Work::Blank(len) => Outcome::Blank(blank::make(&self.pages, len).ok().map(|()| len)),
             Work::Chore(mut chore) => {

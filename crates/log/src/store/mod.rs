@@ -3,11 +3,13 @@
 //! ```text
 //! append ──► stream ──► segments      one ordered stream for all shards; files are reused
 //!                          ▲  │ rewrite: live slices of mostly dead segments, grouped by tag
-//! index ───► tail ──┬──────┘  ▼
+//! intake ──► tail ──┬──────┘  ▼
 //!                   └─ cut ─► tables  immutable: marks by tag, and the slices that were moved
 //!                             ▲
 //!                         manifest    the last cut, and the tables: all that `open` starts from
 //! ```
+//!
+//! The *intake* lists the slices that are indexed, until a job has sorted them by tag.
 //!
 //! A *cut* is a point in the stream. Everything before it is described by the manifest and the
 //! tables, so a restart replays only what came after it. A file is given up only once a manifest
@@ -23,6 +25,7 @@ mod disk;
 mod engine;
 mod folder;
 mod frame;
+mod intake;
 mod interface;
 mod item;
 mod job;

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{Head, Standing, Standings};
+use super::intake::Intake;
 use super::item::{self, Item};
 use super::page::Place;
 use super::tail::Tail;
@@ -184,7 +185,8 @@ pub(super) struct Shards {
     /// Removed shards, whose slices are kept while a restart could bring them back.
     pub leaving: Vec<Shard>,
     pub last_tenancy: Tenancy,
-    /// How many items have been added.
+    pub intake: Intake,
+    /// How many items have been added to tails.
     pub items: u64,
     /// Rises whenever slices may have died.
     pub trims_version: u64,
@@ -202,6 +204,7 @@ impl Shards {
     }
 
     pub fn remove(&mut self, id: ShardId) {
+        self.settle();
         self.leaving.extend(self.present.remove(&id));
     }
 

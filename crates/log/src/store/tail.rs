@@ -37,6 +37,13 @@ struct OpenRun {
 }
 
 impl OpenRun {
+    #[inline(always)]
+    fn push(&mut self, item: &Item) {
+        self.packer.push(item, &mut self.packed);
+        self.len += 1;
+        self.weight += item.weight();
+    }
+
     fn to_run(&self) -> Option<Run> {
         let (Self { first, weight, is_imported, .. }, (last, end)) = (self, self.packer.last());
         (self.len > 0).then(|| Run {
@@ -47,6 +54,33 @@ impl OpenRun {
             written: WriteMark(end),
             is_imported: *is_imported,
         })
+    }
+}
+
+/// Items of one tag in stamp order, packed away from their tail. Each is packed against the one
+/// before, so only the first depends on what the tail has.
+pub(super) struct Sequel {
+    first: Item,
+    rest: OpenRun,
+}
+
+impl Sequel {
+    pub fn new(first: Item) -> Self {
+        Self { first, rest: OpenRun { packer: Packer::after(&first), ..OpenRun::default() } }
+    }
+
+    /// Adds an item if it follows the others, and all would fit in one run.
+    #[inline]
+    pub fn take(&mut self, item: Item, run_len: usize) -> bool {
+        let fits = item.stamp() > self.rest.packer.last().0 && self.len() < run_len;
+        if fits {
+            self.rest.push(&item);
+        }
+        fits
+    }
+
+    fn len(&self) -> usize {
+        1 + self.rest.len as usize
     }
 }
 
@@ -69,7 +103,7 @@ pub(super) struct Tail {
 
 impl Tail {
     /// Adds a slice of an entry, and says whether it was new.
-    #[inline]
+    #[inline(always)]
     pub fn index(&mut self, item: Item, run_len: usize) -> bool {
         let is_new = item.stamp() > self.passed;
         if is_new {
@@ -77,6 +111,25 @@ impl Tail {
             self.push(item, false, run_len);
         }
         is_new
+    }
+
+    /// As [`Tail::index`] for each of them. Says how many were new.
+    pub fn index_all(&mut self, sequel: &Sequel, run_len: usize) -> u64 {
+        let Sequel { first, rest } = sequel;
+        if self.open.len as usize + sequel.len() > run_len {
+            self.close();
+        }
+        if !self.index(*first, run_len) {
+            let rest = item::unpack_after(first, &rest.packed);
+            return rest.map(|item| u64::from(self.index(item, run_len))).sum();
+        }
+        let open = &mut self.open;
+        open.packed.extend_from_slice(&rest.packed);
+        (open.packer, open.len) = (rest.packer, open.len + rest.len);
+        open.weight += rest.weight;
+        self.passed = rest.packer.last().0;
+        self.held = self.held.max(self.passed);
+        sequel.len() as u64
     }
 
     /// Adds a slice that came from a peer.
@@ -96,9 +149,7 @@ impl Tail {
         if open.len == 0 {
             (open.first, open.is_imported) = (item.stamp(), is_imported);
         }
-        open.packer.push(&item, &mut open.packed);
-        open.len += 1;
-        open.weight += item.weight();
+        open.push(&item);
         self.held = self.held.max(item.stamp());
     }
 
