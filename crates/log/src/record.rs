@@ -112,6 +112,7 @@ pub(crate) struct PackedRecord<'a>(&'a [u8]);
 impl<'a> Iterator for PackedRecord<'a> {
     type Item = PackedSlice<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let (mut header, rest) = self.0.split_at_checked(SLICE_HEADER_BYTES)?;
         let (tag, count) = (Tag::from_bits(header.get_u64_le()), header.get_u32_le());
@@ -127,6 +128,7 @@ pub(crate) struct PackedRun<'a>(pub &'a [u8]);
 impl<'a> Iterator for PackedRun<'a> {
     type Item = PackedRecord<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let (mut header, rest) = self.0.split_at_checked(RECORD_HEADER_BYTES)?;
         let (record, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;

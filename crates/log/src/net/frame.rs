@@ -84,12 +84,14 @@ pub(super) struct Encoder {
     bytes: Vec<u8>,
     /// Where the open frame starts, and how many messages it has.
     open: Option<(usize, usize)>,
+    /// How much was taken last time. Growing to that by doubling would copy it all again.
+    last_len: usize,
 }
 
 impl Encoder {
     pub fn push(&mut self, message: &impl Serialize) {
         let (start, messages) = self.open.unwrap_or_else(|| {
-            self.bytes.reserve(1024);
+            self.bytes.reserve((2 * self.last_len).clamp(1024, FULL_BYTES));
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
@@ -108,6 +110,7 @@ impl Encoder {
     /// All that was pushed, as whole frames.
     pub fn take(&mut self) -> Vec<u8> {
         self.seal();
+        self.last_len = self.bytes.len();
         std::mem::take(&mut self.bytes)
     }
 

@@ -10,22 +10,20 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::Errand;
+use super::audience::Audience;
 use crate::node::{Asker, Context};
 use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, Response, Subscription};
-use crate::shard::ShardState;
+use crate::shard::{ShardState, Stored};
 use crate::store::{Page, ReadFailure, Ticket};
-use crate::{Mark, Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
+use crate::{Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;
-/// How much room a subscriber keeps between deliveries, so as not to grow it again each time.
-const KEPT_SLICES: usize = 64;
 
 pub(super) struct Feed {
     shard: ShardId,
     subscribers: FxHashMap<Asker, Subscriber>,
-    /// Who wants each tag, after which stamp.
-    listeners: FxHashMap<Tag, BTreeMap<Asker, Stamp>>,
+    listeners: FxHashMap<Tag, Audience>,
     /// Subscribers that have something to be sent.
     due: Vec<Asker>,
     /// Subscribers that wait to be told of a frontier.
@@ -48,7 +46,8 @@ struct Subscriber {
     live: Vec<Slice>,
     /// Set when credit ran out: `live` is complete up to here, and takes no more.
     live_through: Option<Stamp>,
-    news: Option<Delivery>,
+    /// All else that is to be sent. It is rare, so it is kept out of the way.
+    news: Option<Box<Delivery>>,
     nudge: Stamp,
     is_due: bool,
     is_hungry: bool,
@@ -79,7 +78,7 @@ impl Feed {
             });
             news.guests.extend(state.tags.guests(tag));
             news.moves.extend(state.tags.moved(tag));
-            self.listeners.entry(tag).or_default().insert(asker, after);
+            self.listeners.entry(tag).or_default().add(asker, after);
             tags.push((tag, after));
         }
         news.guests.sort_unstable();
@@ -93,7 +92,7 @@ impl Feed {
             pace: Pace::Behind,
             live: Vec::new(),
             live_through: None,
-            news: Some(news),
+            news: Some(Box::new(news)),
             nudge: Stamp::ZERO,
             is_due: false,
             is_hungry: false,
@@ -107,7 +106,7 @@ impl Feed {
         self.nudged.remove(&(subscriber.nudge, asker));
         for (tag, _) in subscriber.tags {
             let listeners = self.listeners.get_mut(&tag).expect("a subscriber listens to its tags");
-            listeners.remove(&asker);
+            listeners.remove(asker);
             if listeners.is_empty() {
                 self.listeners.remove(&tag);
             }
@@ -130,7 +129,7 @@ impl Feed {
     /// Ends the subscriptions to retired tags. They would not be told of a guest that came late.
     pub fn retire(&mut self, spaces: &Spaces, cx: &mut Context) {
         let retired = self.listeners.iter().filter(|&(&tag, _)| spaces.has(tag));
-        let askers = retired.flat_map(|(&tag, askers)| askers.keys().map(move |&it| (it, tag)));
+        let askers = retired.flat_map(|(&tag, askers)| askers.iter().map(move |it| (it.0, tag)));
         for (asker, tag) in BTreeMap::from_iter(askers) {
             self.end(asker, End::Trimmed(tag), cx);
         }
@@ -155,24 +154,21 @@ impl Feed {
         self.nudged.insert((stamp, asker));
     }
 
-    /// Offers a slice that has just been applied.
-    #[inline]
-    pub fn push(&mut self, tag: Tag, mark: Mark, data: impl Fn() -> Bytes) {
-        for (&asker, &after) in self.listeners.get(&tag).into_iter().flatten() {
-            let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
-            let is_wanted = after < mark.stamp && mark.stamp <= it.through;
-            if !is_wanted || it.pace == Pace::Behind || it.live_through.is_some() {
-                continue;
-            }
-            let is_mid_record = it.live.last().is_some_and(|last| last.mark.stamp == mark.stamp);
-            if it.credit_bytes > 0 || is_mid_record {
-                let slice = Slice { tag, shard: self.shard, mark, data: data() };
-                it.credit_bytes -= slice.weight() as i64;
-                it.live.push(slice);
-            } else {
-                it.live_through = Some(mark.stamp.previous());
-            }
-            it.fall_due(asker, &mut self.due);
+    /// Offers the slices of an entry that has just been applied.
+    pub fn push(&mut self, stored: &[Stored], entry: &Bytes) {
+        if self.listeners.is_empty() {
+            return;
+        }
+        for &Stored { tag, mark, data } in stored {
+            let Some(audience) = self.listeners.get(&tag) else { continue };
+            audience.iter().filter(|&(_, after)| after < mark.stamp).for_each(|(asker, _)| {
+                let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
+                if mark.stamp <= it.through && it.pace != Pace::Behind && it.live_through.is_none()
+                {
+                    it.offer(Slice { tag, shard: self.shard, mark, data: entry.slice_ref(data) });
+                    it.fall_due(asker, &mut self.due);
+                }
+            });
         }
     }
 
@@ -191,7 +187,7 @@ impl Feed {
     }
 
     fn tell(&mut self, tag: Tag, add: impl Fn(&mut Delivery)) {
-        for &asker in self.listeners.get(&tag).into_iter().flat_map(BTreeMap::keys) {
+        for (asker, _) in self.listeners.get(&tag).into_iter().flat_map(Audience::iter) {
             let subscriber = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
             add(subscriber.news.get_or_insert_default());
             subscriber.fall_due(asker, &mut self.due);
@@ -279,6 +275,17 @@ impl Feed {
 }
 
 impl Subscriber {
+    #[inline]
+    fn offer(&mut self, slice: Slice) {
+        let is_mid_record = || self.live.last().is_some_and(|it| it.mark.stamp == slice.mark.stamp);
+        if self.credit_bytes > 0 || is_mid_record() {
+            self.credit_bytes -= slice.weight() as i64;
+            self.live.push(slice);
+        } else {
+            self.live_through = Some(slice.mark.stamp.previous());
+        }
+    }
+
     fn fall_due(&mut self, asker: Asker, due: &mut Vec<Asker>) {
         if !std::mem::replace(&mut self.is_due, true) {
             due.push(asker);
@@ -301,19 +308,23 @@ impl Subscriber {
             self.pace = Pace::Live;
             self.news.get_or_insert_default();
         }
+        let mut news = self.news.take().map(|it| *it);
         if self.pace == Pace::Live {
             let reached = self.live_through.take();
             self.cursor = self.cursor.max(reached.unwrap_or(frontier));
             if !self.live.is_empty() || reached.is_some() {
-                self.news.get_or_insert_default().slices.append(&mut self.live);
-                self.live.shrink_to(KEPT_SLICES);
+                let live = std::mem::take(&mut self.live);
+                match &mut news {
+                    Some(news) => news.slices.extend(live),
+                    None => news = Some(Delivery { slices: live, ..Delivery::default() }),
+                }
             }
-            if reached.is_some() || is_congested && self.news.is_some() {
+            if reached.is_some() || is_congested && news.is_some() {
                 self.pace = Pace::Behind;
             }
         }
         let frontier = self.cursor.min(frontier).min(self.through);
-        self.news.take().map(|news| Delivery { frontier, barrier: state.barrier, ..news })
+        news.map(|news| Delivery { frontier, barrier: state.barrier, ..news })
     }
 }
 

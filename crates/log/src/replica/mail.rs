@@ -36,7 +36,8 @@ impl Replica {
                 self.handle_snapshot(from, term, checkpoint, cx)
             }
             Message::Raft(message) => {
-                if let Some(message) = message.unpack(from, cx.me) {
+                if let Some(mut message) = message.unpack(from, cx.me) {
+                    self.stride.pace(&mut message, self.raft.raft.raft_log.committed, cx.ticks);
                     self.step(message, cx);
                 }
             }

@@ -2,8 +2,10 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
+//! Followers apply it a little later, in a [`stride`].
 //! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going wrong.
 
+mod audience;
 mod copier;
 mod election;
 mod feed;
@@ -16,6 +18,7 @@ mod ready;
 mod relief;
 mod standing;
 mod steering;
+mod stride;
 mod tail;
 mod thrift;
 
@@ -33,6 +36,7 @@ use patience::Patience;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
 use standing::Standing;
+use stride::Stride;
 use tail::Tail;
 
 use crate::node::Context;
@@ -59,6 +63,7 @@ pub(crate) struct Replica {
     ballot: (Ballot, WriteMark),
     state: ShardState,
     applied: LogEnd,
+    stride: Stride,
     leadership: Option<Leadership>,
     feed: Feed,
     copier: Copier,
@@ -106,6 +111,7 @@ impl Replica {
             ballot: (ballot, WriteMark::default()),
             state,
             applied,
+            stride: Stride::default(),
             leadership: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),

@@ -9,8 +9,12 @@ use super::message::{Letter, to_stored};
 use super::{Replica, tail};
 use crate::NodeId;
 use crate::node::Context;
-use crate::shard::{Change, Effect};
+use crate::shard::{Change, Effect, Effects, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
+
+/// For guessing how many slices an entry has, so that their list need not grow.
+const SMALL_SLICE_BYTES: usize = 32;
+const USUAL_SLICES: usize = 1024;
 
 /// One round of Raft's output, until the disk has reached `mark`.
 pub(super) struct Unsynced {
@@ -100,21 +104,26 @@ impl Replica {
     fn apply_proposal(&mut self, entry: &Entry, cx: &mut Context) {
         let Self { shard, state, feed, .. } = self;
         let Ok(proposal) = postcard::from_bytes(&entry.data) else { return self.pass_over(entry) };
-        let outcomes = state.apply(proposal, &mut |effect| match effect {
-            Effect::Stored(tag, mark, data) => {
-                let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
-                let within = start..start + data.len();
-                feed.push(tag, mark, || entry.data.slice(within.clone()));
-                cx.store.index(*shard, entry.index, within, tag, mark);
+        let room = (entry.data.len() / SMALL_SLICE_BYTES).min(USUAL_SLICES);
+        let mut effects = Effects { stored: Vec::with_capacity(room), ..Effects::default() };
+        let outcomes = state.apply(proposal, &mut effects);
+        // Each pass mostly waits for memory, and a short loop can wait for several slices at once.
+        feed.push(&effects.stored, &entry.data);
+        for &Stored { tag, mark, data } in &effects.stored {
+            let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
+            cx.store.index(*shard, entry.index, start..start + data.len(), tag, mark);
+        }
+        for effect in effects.others {
+            match effect {
+                Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
+                Effect::Retired(spaces) => {
+                    feed.retire(&spaces, cx);
+                    cx.store.retire(*shard, &spaces);
+                }
+                Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
+                Effect::Moved(moved) => feed.forward(moved),
             }
-            Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
-            Effect::Retired(spaces) => {
-                feed.retire(&spaces, cx);
-                cx.store.retire(*shard, &spaces);
-            }
-            Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
-            Effect::Moved(moved) => feed.forward(moved),
-        });
+        }
         self.answer(outcomes, cx);
     }
 

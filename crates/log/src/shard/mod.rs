@@ -40,8 +40,21 @@ pub(crate) struct Proposal<B> {
 }
 
 /// What applying an entry means for the store and for readers.
-pub(crate) enum Effect<'a> {
-    Stored(Tag, Mark, &'a [u8]),
+#[derive(Default)]
+pub(crate) struct Effects<'a> {
+    /// In stamp order.
+    pub stored: Vec<Stored<'a>>,
+    /// None of them bears on a slice that was stored after it, so they can follow all of those.
+    pub others: Vec<Effect>,
+}
+
+pub(crate) struct Stored<'a> {
+    pub tag: Tag,
+    pub mark: Mark,
+    pub data: &'a [u8],
+}
+
+pub(crate) enum Effect {
     Trimmed(Tag, Stamp),
     Admitted(Tag, ShardId),
     Moved(Moved),
@@ -100,7 +113,7 @@ impl ShardState {
     pub fn apply<'a>(
         &mut self,
         proposal: Proposal<&'a [u8]>,
-        effects: &mut impl FnMut(Effect<'a>),
+        effects: &mut Effects<'a>,
     ) -> Vec<Result<Answer, Refusal>> {
         self.last_stamp = self.last_stamp.max(proposal.floor.min(LAST_STAMP));
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
@@ -111,7 +124,7 @@ impl ShardState {
     fn execute<'a>(
         &mut self,
         command: Command<&'a [u8]>,
-        effects: &mut impl FnMut(Effect<'a>),
+        effects: &mut Effects<'a>,
     ) -> Result<Answer, Refusal> {
         command.vet().map_err(Refusal::Invalid)?;
         match command {
@@ -127,7 +140,7 @@ impl ShardState {
                 self.check_all(&tags, |tag| tag.is_shared() && tag.anchor() == self.shard)?;
                 self.tags.check_room_for_guest(guest, &tags)?;
                 for tag in tags.into_iter().filter(|&tag| self.tags.admit(tag, guest)) {
-                    effects(Effect::Admitted(tag, guest));
+                    effects.others.push(Effect::Admitted(tag, guest));
                 }
                 return Ok(Answer::Admitted(self.next_stamp()));
             }
@@ -148,7 +161,7 @@ impl ShardState {
             Command::Trim(trims) => {
                 for (tag, through) in trims {
                     if let Some(through) = self.tags.trim(tag, through) {
-                        effects(Effect::Trimmed(tag, through));
+                        effects.others.push(Effect::Trimmed(tag, through));
                     }
                 }
             }
@@ -159,7 +172,7 @@ impl ShardState {
             Command::Retire(spaces) => {
                 let stamp = self.next_stamp();
                 self.tags.retire(&spaces, stamp)?;
-                effects(Effect::Retired(spaces));
+                effects.others.push(Effect::Retired(spaces));
             }
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
@@ -170,17 +183,19 @@ impl ShardState {
     fn append<'a>(
         &mut self,
         append: Append<&'a [u8]>,
-        effects: &mut impl FnMut(Effect<'a>),
+        effects: &mut Effects<'a>,
     ) -> Result<Stamp, Refusal> {
         if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
             return Ok(stamp);
         }
-        for slice in PackedRun(append.run).flatten() {
-            // The writer is here, so it must not be sent after a tag that left without it.
-            self.tags.check_write(slice.tag, self.shard).map_err(|refusal| match refusal {
-                Refusal::Moved(_) => Refusal::ForeignTag(slice.tag),
-                other => other,
-            })?;
+        for record in PackedRun(append.run) {
+            for slice in record {
+                match self.tags.check_write(slice.tag, self.shard) {
+                    // The writer is here, so it must not be sent after a tag that left without it.
+                    Err(Refusal::Moved(_)) => return Err(Refusal::ForeignTag(slice.tag)),
+                    other => other?,
+                }
+            }
         }
 
         self.last_stamp = self.last_stamp.max(append.after);
@@ -200,7 +215,7 @@ impl ShardState {
     fn publish<'a>(
         &mut self,
         items: Vec<Item<&'a [u8]>>,
-        effects: &mut impl FnMut(Effect<'a>),
+        effects: &mut Effects<'a>,
     ) -> Vec<Result<Published, Refusal>> {
         let stamp = self.next_stamp();
         self.counters.records += 1;
@@ -234,20 +249,21 @@ impl ShardState {
     }
 
     /// Adds a slice to the record that has the last stamp.
+    #[inline(always)]
     fn store<'a>(
         &mut self,
         tag: Tag,
         count: u32,
         declared_ms: u64,
         data: &'a [u8],
-        effects: &mut impl FnMut(Effect<'a>),
+        effects: &mut Effects<'a>,
     ) -> Mark {
         let (stamp, logged_ms) = (self.last_stamp, self.logged_ms);
         let mark = Mark { stamp, count, logged_ms, peak_ms: declared_ms, ..Mark::default() };
         let mark = self.tags.extend(tag, mark, data.len());
         self.counters.slices += 1;
         self.counters.bytes += data.len() as u64;
-        effects(Effect::Stored(tag, mark, data));
+        effects.stored.push(Stored { tag, mark, data });
         mark
     }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::serials::MovedSerials;
 use super::tags::MovedTag;
 use super::writers::Writer;
-use super::{Effect, ShardState};
+use super::{Effect, Effects, ShardState};
 use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
@@ -220,11 +220,7 @@ impl ShardState {
         (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::TooManyTags)
     }
 
-    pub(super) fn seal<'a>(
-        &mut self,
-        what: Move,
-        effects: &mut impl FnMut(Effect<'a>),
-    ) -> Result<Handover, Refusal> {
+    pub(super) fn seal(&mut self, what: Move, effects: &mut Effects) -> Result<Handover, Refusal> {
         let what = self.without_retired(what);
         let has_left = |stay: Stay| stay.left.is_some_and(|(to, _)| to == what.to);
         if !self.is_so_of_all(&what, has_left) {
@@ -238,7 +234,7 @@ impl ShardState {
 
         let stamp = self.next_stamp();
         for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
-            effects(Effect::Moved(Moved { tag, to, stamp }));
+            effects.others.push(Effect::Moved(Moved { tag, to, stamp }));
         }
         writers.iter().for_each(|&writer| _ = self.writers.stays.leave(writer, to, stamp));
         let position = Position { stamp, shard: from };

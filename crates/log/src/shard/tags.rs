@@ -25,18 +25,20 @@ pub(crate) struct Tags {
     retired_through: Stamp,
 }
 
+/// What every slice needs comes first, in the cache line of the map's key or the next.
 #[derive(Default, Serialize, Deserialize)]
+#[repr(C)]
 struct TagState {
     /// All zeros while the tag has had no slice.
     last: Mark,
     total_bytes: u64,
+    /// On a guest: it was admitted, and stamps above that admission.
+    joined: bool,
     /// Never above `last.stamp`, nor above a hold that was there when it was raised.
     trimmed: Stamp,
     holds: Vec<(HolderId, Stamp)>,
     /// On the anchor: the shards that it has admitted.
     guests: Vec<ShardId>,
-    /// On a guest: it was admitted, and stamps above that admission.
-    joined: bool,
     /// If it was moved here: the stamp and the offset at which. Earlier slices are elsewhere.
     arrival: (Stamp, u64),
 }
@@ -143,6 +145,7 @@ impl Tags {
         tags
     }
 
+    #[inline]
     pub(super) fn check_room(&self, tag: Tag) -> Result<(), Refusal> {
         let has_room = self.states.len() < MAX_TAGS || self.states.contains_key(&tag);
         has_room.then_some(()).ok_or(Refusal::TooManyTags)
@@ -177,7 +180,7 @@ impl Tags {
         (new == 0 || self.ties + new <= MAX_TIES).then_some(()).ok_or(Refusal::TooManyTags)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn check_write(&self, tag: Tag, shard: ShardId) -> Result<(), Refusal> {
         if self.retired.has(tag) {
             return Err(Refusal::Retired(tag));

@@ -19,11 +19,10 @@ impl Shard {
     }
 
     fn propose(&mut self, proposal: Proposal<&[u8]>) -> Vec<Result<Answer, Refusal>> {
-        self.state.apply(proposal, &mut |effect| {
-            if let Effect::Stored(tag, mark, _) = effect {
-                self.stored.push((tag, mark));
-            }
-        })
+        let mut effects = Effects::default();
+        let outcomes = self.state.apply(proposal, &mut effects);
+        self.stored.extend(effects.stored.iter().map(|it| (it.tag, it.mark)));
+        outcomes
     }
 
     fn run(&mut self, command: Command<&[u8]>) -> Result<Answer, Refusal> {
