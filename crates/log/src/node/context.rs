@@ -1,6 +1,7 @@
 //! What the replicas of one node share: the store, the way out, and what is known of the peers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -78,6 +79,11 @@ impl Context {
     /// The nodes that should be the shard's voters, the preferred leader first.
     pub fn wanted(&self, shard: ShardId) -> &[NodeId] {
         &self.placement(shard).replicas
+    }
+
+    /// The monotonic time.
+    pub fn time(&self) -> Duration {
+        self.now.monotonic
     }
 
     pub fn is_heard(&self, node: NodeId) -> bool {

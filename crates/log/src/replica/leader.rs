@@ -5,6 +5,7 @@
 //! rides with a proposal and is answered after it, which proves that the answer is not stale.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use raft::StateRole;
 
@@ -14,7 +15,7 @@ use crate::node::{Asker, Context};
 use crate::shard::Proposal;
 use crate::store::Space;
 use crate::{
-    Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
+    Answer, Appender, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
 };
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -39,6 +40,7 @@ struct InFlight {
     index: u64,
     floor: Stamp,
     bytes: usize,
+    proposed_at: Duration,
     /// One for each command.
     askers: Vec<Asker>,
     queries: Vec<(Asker, Query)>,
@@ -122,10 +124,19 @@ impl Replica {
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
             let proposal = Proposal { floor, ceiling, time_ms: time_ns / 1_000_000, commands };
             let mut data = Vec::with_capacity(bytes + 32);
-            postcard::to_io(&proposal, &mut data).expect("a proposal can be serialized");
+            postcard::serialize_with_flavor(&proposal, Appender(&mut data))
+                .expect("a proposal can be serialized");
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
-            leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
+            let proposed_at = cx.time();
+            leadership.in_flight.push_back(InFlight {
+                index,
+                floor,
+                bytes,
+                proposed_at,
+                askers,
+                queries,
+            });
         }
     }
 
@@ -145,6 +156,7 @@ impl Replica {
         };
         let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, self.applied.index, "proposals commit in order");
+        self.thrift.note_commit(done.proposed_at, cx);
         for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
             cx.answer(asker, outcome.map_err(Failure::from));
         }

@@ -38,6 +38,7 @@ use ready::Unsynced;
 use standing::Standing;
 use stride::Stride;
 use tail::Tail;
+use thrift::Thrift;
 
 use crate::node::Context;
 use crate::shard::ShardState;
@@ -57,8 +58,7 @@ pub(crate) struct Replica {
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
-    /// Entries for followers that no commit is waiting for. Raft's window limits how many.
-    held: Vec<(NodeId, Letter)>,
+    thrift: Thrift,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (Ballot, WriteMark),
     state: ShardState,
@@ -107,7 +107,7 @@ impl Replica {
             patience: Patience::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            held: Vec::new(),
+            thrift: Thrift::default(),
             ballot: (ballot, WriteMark::default()),
             state,
             applied,

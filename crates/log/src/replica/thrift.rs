@@ -6,6 +6,11 @@
 //!
 //! A follower that is far behind gets its entries a few messages at a time. All at once, they would
 //! keep the leader's thread, and then the follower's disk, from every other shard.
+//!
+//! Where followers are near, packets are cheap and a commit's time is mostly the disk's. There the
+//! faster of two followers is worth more than the packets, so all get their entries at once.
+
+use std::time::Duration;
 
 use raft::ProgressState;
 
@@ -17,6 +22,24 @@ use crate::node::Context;
 pub(super) const WINDOW_MESSAGES: usize = 64;
 /// The same for one that is further behind than that, to which every message is full.
 const NARROW_WINDOW_MESSAGES: usize = 4;
+
+/// One quick commit is evidence for this long. Load can make commits slow, but never quick.
+const NEAR_TICKS: u64 = 200;
+
+#[derive(Default)]
+pub(super) struct Thrift {
+    /// Entries for followers that no commit is waiting for. Raft's window limits how many.
+    held: Vec<(NodeId, Letter)>,
+    near_until_tick: u64,
+}
+
+impl Thrift {
+    pub fn note_commit(&mut self, proposed_at: Duration, cx: &Context) {
+        if cx.time() < proposed_at + cx.tuning.near_commit_time {
+            self.near_until_tick = cx.ticks + NEAR_TICKS;
+        }
+    }
+}
 
 impl Replica {
     /// Narrows the windows of the followers that are far behind, and widens the others' again.
@@ -30,17 +53,17 @@ impl Replica {
 
     /// Sends a follower entries, now or at the next tick.
     pub(super) fn post_entries(&mut self, follower: NodeId, letter: Letter, cx: &mut Context) {
-        self.held.push((follower, letter));
-        if !self.can_spare(follower, cx) {
+        self.thrift.held.push((follower, letter));
+        if cx.ticks < self.thrift.near_until_tick || !self.can_spare(follower, cx) {
             self.release_held(|to| to == follower, cx);
         }
     }
 
     /// Sends what was held back for the followers that `is_due` picks.
     pub(super) fn release_held(&mut self, is_due: impl Fn(NodeId) -> bool, cx: &mut Context) {
-        let mut held = std::mem::take(&mut self.held);
+        let mut held = std::mem::take(&mut self.thrift.held);
         held.extract_if(.., |(to, _)| is_due(*to)).for_each(|(to, it)| self.post(to, it, cx));
-        self.held = held;
+        self.thrift.held = held;
     }
 
     /// Whether this leader and the voters that are ahead of `follower` are a majority.

@@ -29,7 +29,18 @@ fn and_although_every_round_trip_does() {
 
 #[test]
 fn a_busy_shard_hardly_waits_for_a_follower_that_stalls_whichever_was_ahead() {
+    stall_each_follower(Stage::group(3));
+}
+
+#[test]
+fn nor_does_it_if_its_followers_are_so_far_that_entries_are_held_back() {
     let mut stage = Stage::group(3);
+    stage.weather.latency = ms(1);
+    stage.run_for(ms(3000));
+    stall_each_follower(stage);
+}
+
+fn stall_each_follower(mut stage: Stage) {
     let writer = stage.writer(HOME);
     for stalled in [NODES[1], NODES[2], NODES[1]] {
         let mut records = Vec::new();
