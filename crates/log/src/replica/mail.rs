@@ -36,8 +36,7 @@ impl Replica {
                 self.handle_snapshot(from, term, checkpoint, cx)
             }
             Message::Raft(message) => {
-                if let Some(mut message) = message.unpack(from, cx.me) {
-                    self.stride.pace(&mut message, self.raft.raft.raft_log.committed, cx.ticks);
+                if let Some(message) = message.unpack(from, cx.me) {
                     self.step(message, cx);
                 }
             }

@@ -2,7 +2,6 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
-//! Followers apply it a little later, in a [`stride`].
 //! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going wrong.
 
 mod audience;
@@ -18,7 +17,6 @@ mod ready;
 mod relief;
 mod standing;
 mod steering;
-mod stride;
 mod tail;
 mod thrift;
 
@@ -36,7 +34,6 @@ use patience::Patience;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
 use standing::Standing;
-use stride::Stride;
 use tail::Tail;
 use thrift::Thrift;
 
@@ -63,7 +60,6 @@ pub(crate) struct Replica {
     ballot: (Ballot, WriteMark),
     state: ShardState,
     applied: LogEnd,
-    stride: Stride,
     leadership: Option<Leadership>,
     feed: Feed,
     copier: Copier,
@@ -111,7 +107,6 @@ impl Replica {
             ballot: (ballot, WriteMark::default()),
             state,
             applied,
-            stride: Stride::default(),
             leadership: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),
