@@ -136,7 +136,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let threads = args.kafka_threads.map_or((crate::cores() / 16).clamp(1, 4), NonZero::get);
+    let threads = args.kafka_threads.map_or((crate::cores() / 32).clamp(1, 4), NonZero::get);
     let kafka = builder.worker_threads(threads).thread_name("kafka").enable_all().build()?;
     let client = {
         let _inside = kafka.enter();
