@@ -52,6 +52,8 @@ impl Watch {
     /// When it is given up, if no beat is late before `excused_until`.
     fn due(&self, excused_until: Duration, patience: Duration) -> Duration {
         match self.hung_up {
+            // The controller had been hearing again for a while, so it was not the cause.
+            Some(at) if at + GRACE >= excused_until + WITNESS => at + RECONNECT,
             Some(at) => (at + RECONNECT).max(excused_until + patience::LEAST),
             None => self.expected.max(excused_until) + patience,
         }
@@ -155,5 +157,34 @@ impl Liveness {
         if now > self.ticked + STALL || now > self.deaf_at {
             self.excused_until = now + GRACE;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a worker that hangs up at this time is given up, if all were silent from 1,000 to 1,300.
+    fn given_up_ms(hangup_ms: u64) -> u64 {
+        let (dead, other, ms) = (WorkerId(1), WorkerId(2), Duration::from_millis);
+        let mut liveness = Liveness::new(Duration::ZERO, [dead, other].into_iter());
+        let is_given_up = |&now: &u64| {
+            for id in [dead, other].into_iter().filter(|&it| it == other || now < hangup_ms) {
+                if !(1000..1300).contains(&now) {
+                    liveness.heard(ms(now), id, ms(100));
+                }
+            }
+            if now == hangup_ms {
+                liveness.hung_up(ms(now), dead);
+            }
+            liveness.tick(ms(now)).contains(&dead)
+        };
+        (0..3000).step_by(10).find(is_given_up).expect("it is given up")
+    }
+
+    #[test]
+    fn a_spell_of_silence_excuses_a_hangup_during_it_but_not_one_well_after_it() {
+        assert_eq!(given_up_ms(1250), 1900);
+        assert_eq!(given_up_ms(1500), 1540);
     }
 }
