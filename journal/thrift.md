@@ -43,8 +43,19 @@ When the first follower stalls, commits wait for the next tick. The simulator's 
 entries leave together, the simulated network reordered them, Raft began to probe, and each probe was held for another tick. A follower
 that is being probed is now never held back.
 
-**It costs the marker storm its target.** We raced it only on separate machines, and found this late. On one machine the storm's p50 went from
-3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](../docs/benchmarks.md#the-marker-storm)). There a packet is cheap, and each
-node's one thread is nearly full, so the faster of two followers is presumably worth more than the packets. Billing on one machine stayed within its targets, but
-was not raced with and without. It stays for now, since billing on a network is the main job. The next thing to try is to hold nothing back from a
-follower whose round trip is short, and to see whether the whole load then still fits in ten cores.
+## Where followers are near
+
+**It cost the marker storm its target.** We had raced it only on separate machines, and found this late. On one machine the storm's p50 went from
+3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](../docs/benchmarks.md#the-marker-storm)). There a packet is cheap, and a commit's
+time is mostly an fsync's, so the faster of two followers is worth more than the packets.
+
+So since `8ebbf56`, a leader holds nothing back for 2 s after any commit that took under 1.5 ms. Load can make a commit slow but never quick,
+and with round trips of 2 ms none is that quick, so there nothing changes. That is by reasoning: the race above was not run again.
+
+On one machine, p50 in ms with → without holding back, in runs of 4 to 10 s:
+
+| | p50 | log's cores |
+| --- | --- | --- |
+| the storm at `f2b0b66` | 3.62 → 2.58, 4.19 → 4.32, 4.64 → 2.75 | 3.1 → 3.3 |
+| the storm, during work on [the hot path](hot-path.md) | 4.03 → 3.87, 4.61 → 3.98, 3.52 → 3.49, 4.25 → 3.68 | 0.1 to 0.2 more |
+| billing at 2,000,000 events/s, once; the first run was being profiled | 15.5 → 11.8 | 4.17 → 4.41 |
