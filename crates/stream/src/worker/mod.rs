@@ -99,7 +99,12 @@ impl Worker {
                     let job = &duties.jobs[&task.job];
                     let make = || recipe(&self.definitions, job);
                     let recipe = recipes.entry(task.job).or_insert_with(make).clone();
-                    self.runners.insert(task, Runner::new(recipe, job.revision, duty));
+                    // A duty can outlive the release that it was given for. That this worker lacks
+                    // the next one is no failure of that release, and must not halt its rollout.
+                    let code = &job.plan.release.code;
+                    let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
+                    let revision = found.map_or(0, |_| job.revision);
+                    self.runners.insert(task, Runner::new(recipe, revision, duty));
                 }
             }
             self.reported.remove(&task);
