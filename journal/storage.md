@@ -28,6 +28,10 @@ A slice is moved when its segments are under half live and 15 s old, or when it 
 rewritten when under a quarter live (half, after ten minutes), so a changelog is moved about once; a test holds
 it to 1.25 times. Rewriting is synced every megabyte and gets 64 MiB/s beside a busy stream, 192 beside a quiet one.
 
+Page checksums at first depended only on a file's name, and names start again after a wipe. The audit gave a node its own manifests from before a wipe. It
+took the newer files for the ones that they described, and served a silent hole. So each folder now draws a salt, and such files count as damaged.
+Files from before and after a *rollback* share their salt, so a mixture of those can still deceive it.
+
 When space is short, an eighth of waste is enough for either. At first it took half even then, and the audit found that deleting one of four streams that
 had been written together freed nothing on a full disk. To take any waste at all would write a whole table for each small trim.
 

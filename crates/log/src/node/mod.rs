@@ -103,7 +103,8 @@ impl Node {
         seed: u64,
         now: Now,
     ) -> Result<Self, StartError> {
-        let open = || Store::open(disk.clone(), &config.identity, config.store.clone());
+        let salted = StoreConfig { salt: seed as u32, ..config.store.clone() };
+        let open = || Store::open(disk.clone(), &config.identity, salted.clone());
         let (store, mut recovered) = match open() {
             // Without a topology, nobody has confirmed which cluster this node is of.
             Err(OpenError::Damaged { .. }) if config.topology.is_some() => {

@@ -10,6 +10,9 @@ const MIB: u64 = 1 << 20;
 pub struct StoreConfig {
     /// The unit of checksums. A folder keeps the size that it was made with.
     pub page_bytes: u32,
+    /// Goes into the checksums of a folder that is made now. If each gets another, a file from
+    /// before a wipe cannot pass for its namesake. A node draws its own.
+    pub salt: u32,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -46,6 +49,7 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             page_bytes: 4096,
+            salt: 0,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -70,6 +74,7 @@ impl StoreConfig {
     pub fn tiny() -> Self {
         Self {
             page_bytes: 128,
+            salt: 0,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

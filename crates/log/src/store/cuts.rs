@@ -217,10 +217,12 @@ impl Store {
             generation: self.cuts.generation,
             identity: self.cuts.identity.clone(),
             page_bytes: self.pages.page_bytes,
+            salt: self.pages.salt,
             extents: self.stream.extents_before(cut.at),
             witness: if is_new_cut { Witness::default() } else { self.cuts.witness.clone() },
             cut,
             tables: self.shelf.tables().iter().cloned().chain(new_table).collect(),
+            last_table: self.upkeep.last_table,
             trims: self.shards.trims(),
             gaps,
         });

@@ -80,7 +80,7 @@ impl Store {
             replay::open(disk, identity, &config)?;
         let config = StoreConfig { page_bytes: pages.page_bytes, ..config.fitted() };
         let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());
-        let last_table = on_disk.chain(manifest.tables.iter().map(|table| table.number)).max();
+        let last_table = on_disk.fold(manifest.last_table, u32::max);
         let gaps = shards
             .present
             .iter()
@@ -88,7 +88,7 @@ impl Store {
         let mut store = Self {
             track: if files.contains_key(&FileName::LossNote) { Track::Lost } else { Track::Kept },
             cuts: Cuts::new(&manifest, weaker_copy),
-            upkeep: Upkeep::new(last_table.unwrap_or(0)),
+            upkeep: Upkeep::new(last_table),
             stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
             shelf: Shelf::found(manifest.tables),
             folder: Folder::new(files, free_bytes),

@@ -23,7 +23,7 @@ use super::page::checksum;
 use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
 use super::stream::Boundary;
 use super::table::Table;
-use super::{Disk, FileName, Identity};
+use super::{Disk, FileName, Identity, StoreConfig};
 use crate::{FORMAT, ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
@@ -78,10 +78,13 @@ pub(super) struct Manifest {
     pub generation: u64,
     pub identity: Identity,
     pub page_bytes: u32,
+    pub salt: u32,
     pub cut: Arc<Cut>,
     /// How many pages of each segment are in use.
     pub extents: BTreeMap<u32, u32>,
     pub tables: Vec<Arc<Table>>,
+    /// No table's number is used again, lest an old file or manifest pass for the new one.
+    pub last_table: u32,
     pub trims: Trims,
     pub gaps: Vec<(Tenancy, Gap)>,
     /// How far the stream went beyond the cut, if an opening had no room to make a new one.
@@ -97,11 +100,23 @@ pub(super) enum Copy {
 
 impl Manifest {
     /// The manifest of a new folder.
-    pub fn first(identity: Identity, page_bytes: u32) -> Self {
+    pub fn first(identity: Identity, &StoreConfig { page_bytes, salt, .. }: &StoreConfig) -> Self {
         let at = Boundary { batch: 1, segment: 1, page: 0 };
         let cut = Arc::new(Cut::of(&Shards::default(), 0, at));
-        let (extents, tables, trims, gaps, witness) = Default::default();
-        Self { generation: 0, identity, page_bytes, cut, extents, tables, trims, gaps, witness }
+        let (extents, tables, last_table, trims, gaps, witness) = Default::default();
+        Self {
+            generation: 0,
+            identity,
+            page_bytes,
+            salt,
+            cut,
+            extents,
+            tables,
+            last_table,
+            trims,
+            gaps,
+            witness,
+        }
     }
 
     /// The length of the shortest copy.

@@ -4,8 +4,9 @@
 //! page = payload, label: u64, checksum of the label: u32, checksum of the page: u32
 //! ```
 //!
-//! The checksums depend on the file's name and the page's number, so a page left from a file's
-//! earlier use, or written to the wrong place, is never valid. Labels and checksums lie at fixed
+//! The checksums depend on the folder's salt, the file's name and the page's number, so a page left from
+//! a file's earlier use, written to the wrong place, or from before a wipe, is never valid.
+//! Labels and checksums lie at fixed
 //! offsets that payload never reaches, so no payload can forge them.
 
 use std::io;
@@ -59,16 +60,11 @@ pub(super) struct Content<'a> {
 pub(super) struct Pages {
     pub disk: Arc<dyn Disk>,
     pub page_bytes: u32,
+    pub salt: u32,
 }
 
 pub(super) fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
-}
-
-/// For any one page number, no two segments share a key, and no two tables.
-fn key(file: FileName, page: u32) -> u32 {
-    let kind = if matches!(file, FileName::Table(_)) { u32::MAX } else { 0 };
-    kind ^ file.number() ^ page.wrapping_mul(0x9E37_79B1)
 }
 
 impl<'a> Content<'a> {
@@ -82,6 +78,12 @@ impl<'a> Content<'a> {
 }
 
 impl Pages {
+    /// For any one page number, no two segments share a key, and no two tables.
+    fn key(&self, file: FileName, page: u32) -> u32 {
+        let kind = if matches!(file, FileName::Table(_)) { u32::MAX } else { 0 };
+        self.salt ^ kind ^ file.number() ^ page.wrapping_mul(0x9E37_79B1)
+    }
+
     pub fn payload_bytes(&self) -> u32 {
         self.page_bytes - TRAILER_BYTES as u32
     }
@@ -110,8 +112,8 @@ impl Pages {
             let (start, page) = (index * page_bytes, first + index as u32);
             buffer.resize(start + payload_bytes, 0);
             buffer.put_u64_le(label_of(page));
-            buffer.put_u32_le(checksum(&buffer[start + payload_bytes..]) ^ key(file, page));
-            buffer.put_u32_le(checksum(&buffer[start..]) ^ key(file, page));
+            buffer.put_u32_le(checksum(&buffer[start + payload_bytes..]) ^ self.key(file, page));
+            buffer.put_u32_le(checksum(&buffer[start..]) ^ self.key(file, page));
         };
         buffer.clear();
         let mut room = payload_bytes;
@@ -154,7 +156,7 @@ impl Pages {
             Err(error) => return Err(error),
         };
         let mut pages = buffer[..filled].chunks_exact(page_bytes);
-        let verify = |page| pages.next().map(|bytes| Content::of(bytes, key(file, page)));
+        let verify = |page| pages.next().map(|bytes| Content::of(bytes, self.key(file, page)));
         Ok(range.map(verify).map(Option::unwrap_or_default).collect())
     }
 

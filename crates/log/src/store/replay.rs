@@ -70,7 +70,7 @@ fn recover(
 ) -> Result<Opened, Refusal> {
     let (mut manifest, weaker_copy) = load_or_format(&*disk, identity, config)?;
     let (mut files, free_bytes) = (disk.list()?, disk.free_bytes()?);
-    let pages = Pages { disk, page_bytes: manifest.page_bytes };
+    let pages = Pages { disk, page_bytes: manifest.page_bytes, salt: manifest.salt };
     let from = manifest.cut.at;
     let mut replay = Replay {
         shards: manifest.restore(config.block_slices),
@@ -124,7 +124,7 @@ fn load_or_format(
         }
         Some(found) => found,
         None if !files.keys().any(|it| matches!(it, FileName::Segment(_) | FileName::Table(_))) => {
-            let first = Manifest::first(identity.clone(), config.page_bytes);
+            let first = Manifest::first(identity.clone(), config);
             first.save(disk, &mut 0).map_err(Setback::into_error)?;
             (first, 0)
         }

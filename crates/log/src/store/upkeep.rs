@@ -16,7 +16,7 @@ use super::table::Table;
 use super::{FileName, Space, Store};
 
 pub(super) struct Upkeep {
-    last_table: u32,
+    pub last_table: u32,
     is_busy: bool,
     /// Set after a full disk, until the next round.
     pub is_resting: bool,

@@ -210,3 +210,22 @@ fn with_every_record_of_lost_writes_damaged_too_the_store_keeps_the_prefix_and_i
         assert_eq!(rig.recovered.shards[&SHARD].entries, [entry(1, 1, "one")]);
     }
 }
+
+#[test]
+fn a_manifest_from_before_a_wipe_takes_nothing_from_the_files_that_came_after() {
+    let live = |salt, tag| {
+        let disk = MemoryDisk::new(0);
+        let config = StoreConfig { salt, ..StoreConfig::tiny() };
+        let mut rig = Rig::with(Arc::new(disk.clone()), config);
+        (0..40).for_each(|_| drop(rig.write(&[(tag, 500)])));
+        rig.settle();
+        disk
+    };
+    let (before, after) = (live(1, tag(0)), live(2, tag(1)));
+    for manifest in [0, 1].map(FileName::Manifest) {
+        let mut bytes = vec![0; before.list().unwrap()[&manifest] as usize];
+        before.read(manifest, 0, &mut bytes).unwrap();
+        after.write(manifest, 0, &bytes).unwrap();
+    }
+    assert_eq!(Rig::on(&after).read(tag(0), 0), Err(ReadFailure::Damaged));
+}
