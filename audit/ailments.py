@@ -40,7 +40,8 @@ class Ailments:
                     break
                 path, other = pick(files), pick(files)
                 at = self.random.randrange(len(path.read_bytes().rstrip(b"\0")) + 1)
-                print(" ", how, path.name, at, flush=True)
+                restored = [pick(sorted(kept.iterdir()))] if how == "restore" else sorted(kept.glob("*manifest")) * (how == "restore manifests")
+                print(" ", how, *(it.name for it in restored or [path]), flush=True)
                 if how == "lose":
                     path.unlink()
                 elif how == "cut short":
@@ -53,9 +54,8 @@ class Ailments:
                     shutil.copy(other, aside := kept.with_name("aside"))
                     path.replace(other)
                     aside.replace(path)
-                else:
-                    for old in [pick(sorted(kept.iterdir()))] if how == "restore" else kept.glob("*manifest"):
-                        shutil.copy(old, folder)
+                for old in restored:
+                    shutil.copy(old, folder)
 
     def starve(self):
         """For a while a process can open nothing more, or its files cannot grow, and meanwhile another dies."""

@@ -7,9 +7,13 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import socket
+import struct
 from pathlib import Path
 
 from .cluster import free_ports
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
 
 class Network:
@@ -53,15 +57,9 @@ class _Proxies:
 
     def _caller(self, ports):
         if ports not in self.callers:
-            owners = {}
-            for name, pid in self.pids.items():
-                for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
-                    with contextlib.suppress(OSError):
-                        owners[os.readlink(descriptor)] = name
-            for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-                fields = line.split()
-                self.callers[int(fields[1][-4:], 16), int(fields[2][-4:], 16)] = owners.get(f"socket:[{fields[9]}]")
-        return self.callers.setdefault(ports, None)
+            wanted = f"socket:[{_inode(*ports)}]"
+            self.callers[ports] = next((name for name, pid in self.pids.items() if wanted in _descriptors(pid)), None)
+        return self.callers[ports]
 
     async def _connect(self, from_caller, to_caller, node, port):
         ports = to_caller.get_extra_info("peername")[1], to_caller.get_extra_info("sockname")[1]
@@ -82,3 +80,19 @@ class _Proxies:
                     return
                 sink.write(data)
                 await sink.drain()
+
+
+def _descriptors(pid):
+    for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
+        with contextlib.suppress(OSError):
+            yield os.readlink(descriptor)
+
+
+def _inode(port, peer_port):
+    """That of one loopback socket, from sock_diag(7). To list all sockets takes so long on a busy machine that every link would stall."""
+    host = socket.inet_aton("127.0.0.1").ljust(16, b"\0")
+    question = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + struct.pack(">HH16s16sIq", port, peer_port, host, host, 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("=IHHII", 16 + len(question), SOCK_DIAG_BY_FAMILY, 1, 0, 0) + question)
+        kind, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    return inode if kind == SOCK_DIAG_BY_FAMILY else None
