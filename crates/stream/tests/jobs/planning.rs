@@ -1,8 +1,8 @@
 //! Any numbers of tasks and partitions either give a sound plan or are refused with the reason.
 
-use tagline_control::{Access, Catalog, Change, Edit, Movable, Retention, Settings};
-use tagline_log::{NodeId, Placement, ShardId, Topology};
-use tagline_stream::{Definition, Job, JobSpec, PlanError, Sink, Source};
+use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Retention, Settings};
+use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
+use tagline_stream::{Definition, Job, JobSpec, PlanError, Sink, Source, Worker};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -203,4 +203,19 @@ fn a_plan_that_a_move_has_overtaken_is_refused() {
     relocate(&mut catalog, Movable::Partition { stream: "near".into(), partition: 0 }, spare);
     let verdict = catalog.judge(&Edit::StartJob { plan, input_retention: None });
     assert!(verdict.unwrap_err().to_string().contains("has just been moved"));
+}
+
+#[test]
+fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_release() {
+    let mut catalog = cluster(1, &[]);
+    let plan = JOIN.plan(&spec(None, Some(1)), &catalog).unwrap();
+    edit(&mut catalog, Edit::StartJob { plan, input_retention: None });
+    let job = catalog.jobs.values().next().unwrap();
+    let tasks = job.tasks().map(|(task, _)| (task, Duty::Run { claim: 1 })).collect();
+
+    let (mut worker, mut session) = (Worker::new(&[]), Session::new(catalog.topology(), 0));
+    worker.assign(&mut session, &Duties { tasks, jobs: [(job.id, job.clone())].into() });
+    worker.work(Default::default(), &mut session);
+    let (_, report) = worker.poll_report().unwrap();
+    assert!(report.error.is_some() && report.revision != job.revision, "{report:?}");
 }
