@@ -27,4 +27,5 @@ nothing until it is that far itself.
 
 ## Limits
 
-Rounds shrink only if copying is faster than the shard retains new data. The leader keeps 64 MB of entries for a follower in need.
+Rounds shrink only if copying is faster than the shard retains new data. The leader keeps 64 MB of entries for a follower in need,
+and sends them four messages at a time: [all at once](planned-moves.md#tracing-the-stalls), they stalled it.

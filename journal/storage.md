@@ -73,7 +73,8 @@ that reads recent data goes to the disk, and the stream stalled behind the backg
 `O_DIRECT` could do. The same race through `tagline bench log` gave p99s from 61 to 934 ms in no order, and decided nothing.
 
 Small batches on new pages are followed by 256 KiB of zeros. That rests on earlier measurements (0.15 against 0.44 ms); the loop above shows no
-such gain for small writes here.
+such gain for small writes here. A stream that fills a segment a second now does without, and tables are written over old files too:
+[planned-moves.md](planned-moves.md#tracing-the-stalls) says why.
 
 ## Figures
 
