@@ -54,8 +54,8 @@ reads up to 256 partitions at once, with one commit (`010db17`). Starting the ta
 can refuse such a start, so it would need this as well.
 
 **The leader, when a new replica had its snapshot.** Raft then sent it all that the leader had kept, up to 64 MB, in one turn of the loop. That took
-87 and 309 ms, and the second time the leader lost its place. A follower that is far behind now has a window of four messages (`fa7d775`, `4090bb4`). With eight, turns
-still took up to 70 ms.
+87 ms in one case. In another it took 309, and the leader lost its place. A follower that is far behind now has a window of four messages (`fa7d775`, `4090bb4`). With eight
+there were still turns of up to 70 ms; four was not traced.
 
 With those two cured and the data in memory, no change cost over 73 ms. Adding a shard had no cause of its own. It comes last, and met what the drain left.
 
@@ -68,9 +68,9 @@ A charge waits for three commits, and was about ten syncs late. So we wrote to t
 | new blocks, the first 13 GB | 1,360 to 1,730 | |
 | new blocks after that | about 330 | about 200 |
 
-Three nodes' files pass 13 GB at this load. From then on the disk has room for the load only if nearly all of it goes over old blocks. The store wasted new ones:
+At this load a node has about 4 GB of files, so a fourth takes the cluster past 13. From then on the disk has room for the load only if nearly all of it goes over old blocks. The store wasted new ones:
 
-- Every table was a new file, and nodes rewrite 120 to 170 MB/s between them. Tables now go over dead tables and spare segments (`6fb4a40`).
+- Every table was a new file, and nodes rewrite about 140 MB/s between them. Tables now go over dead tables and spare segments (`6fb4a40`).
 - After a restart every table counted as new, and was left to settle for 15 s. No segment was freed meanwhile, so each node grew by nearly 2 GB.
   A table's age now comes from its stamps (`89030e8`).
 - A node that had just started knew of no demand, and deleted its 11 to 18 spare segments at once. It now gives up one in a round (`9b219c5`).

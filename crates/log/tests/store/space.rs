@@ -8,6 +8,17 @@ use tagline_log::store::*;
 
 use crate::rig::{Rig, SHARD, entry, slice, tag};
 
+/// Sizes at which a few thousand records of some kilobytes fill and empty many files.
+fn brisk() -> StoreConfig {
+    StoreConfig {
+        segment_bytes: 256 << 10,
+        cut_bytes: 512 << 10,
+        table_bytes: 512 << 10,
+        settle_time: Duration::from_secs(1),
+        ..StoreConfig::default()
+    }
+}
+
 #[test]
 fn a_long_lived_tag_does_not_pin_the_segments_of_short_lived_ones() {
     let disk = MemoryDisk::new(0);
@@ -40,14 +51,7 @@ fn large_slices_that_stay_live_are_written_only_once() {
 
 #[test]
 fn slices_that_outlive_their_neighbours_for_a_while_are_moved_about_once() {
-    let config = StoreConfig {
-        segment_bytes: 256 << 10,
-        cut_bytes: 512 << 10,
-        table_bytes: 512 << 10,
-        settle_time: Duration::from_secs(1),
-        ..StoreConfig::default()
-    };
-    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), brisk());
     let record = [(tag(0), 20_000), (tag(1), 2000), (tag(2), 2000), (tag(3), 2000)];
     for _ in 0..4000 {
         rig.write(&record);
@@ -62,15 +66,8 @@ fn slices_that_outlive_their_neighbours_for_a_while_are_moved_about_once() {
 
 #[test]
 fn a_busy_store_writes_its_tables_over_old_files_and_a_quiet_one_gives_them_back() {
-    let config = StoreConfig {
-        segment_bytes: 256 << 10,
-        cut_bytes: 512 << 10,
-        table_bytes: 512 << 10,
-        settle_time: Duration::from_secs(1),
-        ..StoreConfig::default()
-    };
     let disk = MemoryDisk::new(0);
-    let mut rig = Rig::with(Arc::new(disk.clone()), config);
+    let mut rig = Rig::with(Arc::new(disk.clone()), brisk());
     let mut kept = Vec::new();
     for _ in 0..4000 {
         kept.push(rig.write(&[(tag(0), 20_000), (tag(1), 6000)]).remove(1));
