@@ -96,4 +96,7 @@ got unequal shares of it, so this is a story and not a race.
 | all but 1 and 2 | **2,573**, which showed 1 | 101 ms; 766 ms |
 | all, `cf3c706` | | **`up` was not ready in its 60 s.** Starting the processes alone took 45 s, against 6 in the run before. The log held many elections, and 61 workers were given up once |
 
-So a cluster with too few cores even to idle still fails. The log's elections have only their [own patience](timeouts.md).
+On the quiet machine under `taskset -c 0-7` (`58067d9`), the job started, but the benchmark stopped when a node answered its request for metrics with a 503. So we have
+no starved run of the final code on real processes, and only the simulator shows it.
+
+A cluster with too few cores even to idle still fails. The log's elections have only their [own patience](timeouts.md).
