@@ -53,8 +53,8 @@ def arguments():
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
     add("--job", default="", help="options for `tagline job start billing`, as one string")
-    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS, *SIEGES), default="all",
-        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk and {AMBUSHES + HASTES + AILMENTS + SIEGES}")
+    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS, "fail_reads", *SIEGES), default="all",
+        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk, fail_reads and {AMBUSHES + HASTES + AILMENTS + SIEGES}")
     add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")

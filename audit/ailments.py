@@ -117,3 +117,10 @@ class Ailments:
             if calls == SYNCS:
                 wait_for("a node whose fsync failed to stop", lambda: not running(pid), 30)
             self._linger(4)
+
+    def fail_reads(self):
+        """Only that, for longer, so that what has just been repaired is damaged again. Then the node is killed, perhaps in the middle of a repair."""
+        with self._tampering(self.rotting, "pread64,preadv", f"error=EIO:when=1+{self.random.choice([1, 3, 7, 7])}"):
+            self._linger(8)
+            if self.random.random() < 0.5:
+                self.cluster.signal([self.rotting], signal.SIGKILL)

@@ -41,15 +41,28 @@ it had found. All runs were on one machine that was very busy with other work, s
 | Clients go on by themselves, also one that had settled on the wrong node | The same clients last through a whole run. Within 120 s of its end each record must be answered, and each partition read. |
 | `pace-above` changes no outcome, and bounds what a silent partition costs | `--lulls` with `pace-above=0`; `test_limits.py`. |
 | A deleted stream leaves nothing, and frees its tags | `remake_topic`; `test_limits.py` takes one shard through 272,000 partitions, killing all nodes seven times. |
+| A change that fails midway is made or not, and never half | `ambushes`: the controller or a leader is paused, killed or wiped 5 to 300 ms into a move, an upgrade, a stop or a drain. |
+| Clashing commands do no harm, and a removed job leaves no trace | `--past`: five operators at once under faults. All is then deleted, and a usual run follows. |
+| Saved means *fsynced*; a failed fsync stops the node | `stall_fsyncs`: nothing is acknowledged while all disks but one hang in fsync. `fail_calls`. |
+| A disk may be old in any way; `wait` says when the next may go | `ancient_disk`, `mangle_files`, `kill_convalescent`, `rolling_wipe`; `test_backups.py`. |
+| Work goes on while one process is still down | `sieges`: the pause, death or cut lasts until every partition has new charges and every task keeps up. |
+| Jobs go on without the control shard | `lose_control`, on six nodes. |
+| Trimming never skips, and spares what is needed | `--beside ballast`: a reader races retention over records of up to 3.9 MB, which also has files rewritten. `test_avalanches.py` keeps input for 1 s. |
+| Groups skip nothing and keep their commits, across rebalances and moves; another library works | `--beside group`: librdkafka and kafka-python in one group, and kafka-python's idempotent producer. |
+| `job state` and `log explain` are right and fresh | `--beside ledgers`: each account against its charges, now and at a marker. |
+| The promises hold with TLS, and rights hold under faults | `--secure`: a wrong right, a wrong password and a removed user keep trying. |
+| Big work is committed in pieces, exactly once | `test_avalanches.py`: 200,000 to a million rows from one record or batch, with a death whenever the output grows. |
+| Rows are due to the millisecond; a late row is out by the next window; what is acknowledged can be read | `test_edges.py`, with 19 ways to pack a batch, values of 30 MB, and searches by time across moves. |
+| A full disk can be cured | `test_room.py`. |
+| A frozen client holds up no other | `test_hogs.py`. |
+| P1 and P3 for a job of one's own; each key goes from old code to new once | `test_jobs.py`: scans behind both kinds of shuffle, timers, hopping windows, sessions and a join. |
 | All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
 
-**Not checked here:** every figure for speed, size or recovery time; bounded memory and disk, apart from the above; failed fsyncs;
-trimming under faults; groups' rebalances, and the lapse of their offsets; malformed frames and batches, and the limits on their sizes;
-clients other than librdkafka; folders of another format; security; deployment, monitoring and the console; the job API; upgrades to other
-*code*, since billing has one version; that a moved task does not restart; that a late row is out by the *next* window, rather than by the end;
-the raw log's frontiers and causality; commits of over 2 MiB; the 4 GiB limit on a partition's state; that a damaged majority stops its
-shard; that jobs go on without the control shard; placement by rack; the limits on producers, groups and connections; forged messages between
-peers; a group's offsets on an output that moves; that a cutoff shares its charge's commit; producers that are not idempotent; how *soon*
+**Not checked here:** every figure for speed, size or recovery time; bounded memory and disk, apart from the above; the lapse of a group's offsets;
+malformed frames; clients other than librdkafka and kafka-python; folders of another format; the limits before a login, and rights other than those above;
+deployment, metrics and the console; `table_join`, and a job that panics; that a moved task does not restart; the raw log's frontiers and causality;
+the 4 GiB limit on a partition's state; that a damaged majority stops its shard; placement by rack; the limits on producers, groups and connections;
+forged messages between peers; that a cutoff shares its charge's commit; the order of producers that are not idempotent; how *soon*
 a client recovers, since one that a later fault frees is not noticed.
 
 ## The first round
@@ -351,7 +364,79 @@ The changes to fault tests, checkers, the testbed and CI since the third round w
 | `tests/kafka/strays.rs` | New. Its second test also passes if the node hangs up before it answers. |
 | The store's files are pinned at each new format; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
 
-## Changed since
+## The fifth round
 
-One change to the product came after the last repeat, and has not been audited by an outsider. The third of five runs of `cargo test` stood still in
-`tests/versions`: `job upgrade` waited out its ten minutes when a broken release failed only after its last task had been replaced. It now reports the failure.
+By a sixth auditor, on release builds, on a machine whose load was mostly 60 to 250 on 32 cores. The promises were listed afresh from the design, the contract
+and the documents. What four rounds had left out was mostly of one kind: the runs were small. None wrote enough to have a file trimmed or rewritten on a disk
+that was not full, none released many rows at once, and a fault met the few milliseconds of a move only by luck. The last 15 rows but one of the table above are new.
+So is `audit/all`, which makes every run of [runs.txt](../audit/runs.txt). That file has each seed's options.
+
+### Looking for trouble
+
+Each run was made once on each build. `f2b0b66` includes the one change that came after the fourth round, to `job upgrade`.
+
+| build | runs | acknowledged | result |
+| --- | --- | --- | --- |
+| `f2b0b66` | odd shapes: 7 nodes, one rack, no copies, 1,000 partitions (601, 602, 604, 605) | 35,608 to 278,509 | right |
+| | 24 shards, 128 partitions, 3 tasks (603) | 149,522 | **finding 11** |
+| | ambushes (610, 612); all faults with TLS (611) | 53,227 to 186,912 | right, but for a mistake of the checker's in each of 610 and 611 |
+| | ailments and wipes (620 to 622, 630, 631) | 51,348 to 132,889 | right |
+| | clashing commands (640 to 643) | 11,743 to 15,529 | right; their refusals led to **findings 12 and 13** |
+| | `test_edges.py`, `test_avalanches.py`, `test_jobs.py`; the first two tests of full disks | | **finding 14** |
+| `4dfc858` | 508, 610 to 612, 621, 631, 640 to 643, and mixtures (650 to 653) | 11,516 to 169,140 | right |
+| | `test_edges.py`, `test_hogs.py`; three more tests of full disks | | **finding 15** |
+| `f70d904` | sieges (660, 661) | 124,031 and 134,749 | right |
+
+No acknowledged record was lost, and no output was wrong. In 603 rows were missing because the job stayed stopped.
+
+11. **A job did not resume if an upgrade came at the same moment.** A bare `job start` read the job's parameters, an upgrade changed one, and the start was
+    refused for having the old ones. By hand, that was one try in 15. **Fixed** in `485911c`.
+12. **A stopped job's stream could be given more partitions, and the job could then never resume.** The refusal for a running job even said to stop it first.
+    **Fixed** in `a0b325a`. Deleting a stopped job's stream still ends the job, and `job start` says so.
+13. **After a rebalance, a job that was removed may not start with fewer tasks.** Its outputs would have to return to a shard that they left.
+    **A limit**, now in kafka.md.
+14. **A job could fill the disks so that nothing could free them.** Producers are refused early, but a job's markers took the rest of the room, and the
+    catalog needed that room too. So `stream alter --retention`, the cure that `status` names, got no answer, and after a restart `up` was never ready.
+    It took only a backlog whose output is larger than its input. `fill_disk` had always filled the disks by a producer. **Fixed** in `db2bf36`.
+15. **Deleting a quarter of a full disk's data freed nothing**, if it had been written at the same time as the rest. The disks held 193 MiB before and after, and producers stayed refused.
+    Deleting a second quarter freed 90 MiB. **Fixed** in `f70d904`: a full node rewrites a file once an eighth of it is dead.
+
+Seen, and not promised either way: with 100 consumers on each node that asked for 16 MiB and never read it, a node grew to 900 MB.
+
+Mistakes of the checker's own, both in code that was new. kafka-python raises an error from `poll` when a node refuses a connection, and the checker took that for the end.
+And it demanded an offset with each acknowledgement, and one record of 611 had none. The older judge allows that, since librdkafka can infer an answer from the next one; we did not trace this case. The next record's offset still shows
+that nothing was lost or doubled.
+
+### The whole audit, before the last fixes
+
+`audit/all` on `49928c4`, kept to 24 cores: 9 minutes 19 seconds, and at most 9.6 GB of disk. **68 of 72 were right**, among them every run of the fourth round,
+and the tests of findings 14 and 15. The other four had each been right before.
+
+| run | what was wrong |
+| --- | --- |
+| 652 | **Finding 16.** 655 acknowledged records were lost. |
+| 620 | **Finding 17.** A partition's first offset went back. |
+| 660, 661 | The checker's proxy. For each new connection during a cut it listed all of the machine's sockets, which took 44 ms even later, and meanwhile it passed nothing. So the cut of one worker stalled every link, and the shards lost their leaders. It now asks for the one socket. Seeds, limits and timing are as they were, and both are right, as are 352, 364 and 505. The other runs with cuts had probably been cut more widely than was meant. |
+
+16. **Acknowledged records were lost, on all three nodes, though only one was harmed.** It got back a manifest from before its disk had been wiped. The files that the
+    manifest named existed again, with other contents. Nearly all were found damaged, and repaired. But one part of one table passed its checksums, and read as empty.
+    So the node lacked 2.5 s of one shard, and did not know. The disks were then replaced in turn, and each copied the hole. Consumers were served across it without an error.
+    For some minutes we wrongly blamed an earlier repair of the same range; the raw log's readings then showed when the hole began. `test_backups.py` shows the like
+    with old segments. **Fixed** in `24e5ec4`: each folder salts its checksums. On `1dc9d8b` that test passes, and 620, 621, 631, 650 and 652 were right.
+    Only the test is good evidence, since 652 had been right without the fix too.
+17. **A leader whose reads kept failing gave too high a first offset**: 771, where the next leader said 754, which the sizes bear out. A consumer would have skipped 17 records.
+    Its log shows ranges of that partition being repaired and damaged again. Six runs of `fail_reads` on `1dc9d8b` (670 to 675) did not meet it again. **Open.**
+18. **Repairs leave copies behind.** After 12 s in which some reads failed, a node held 412 MiB for a partition of 24 MiB, and its peers 35. With a quota of 256 MiB it
+    stayed full, and `tagline wait` failed. `test_rot.py` shows this. It was written for finding 17, which it does not show. **Open.**
+
+### Tests that were changed by their authors
+
+| change | is the new one as strict? |
+| --- | --- |
+| The large request gets one attempt again (`ef35b22`) | Stricter. It is the test from before `1381f04`, and the system was changed to pass it. |
+| The simulator's checks of retired tags (`82553a1`) | Stricter. A read may fail only for a trim or a retirement that had been asked for by then. Every replica must refuse a retired tag, and two planted bugs show that the checks can fail. |
+| A third test in `strays.rs`; moves have a number; the throttled proxy and the control tests' worker were rearranged | Yes. No assertion, limit or seed was taken away. |
+| A worker that hangs up after a false alarm is replaced at once (`8cc9c9c`) | Yes, for what is promised. The old test pinned a grace that no document had, and the limit fell from 400 ms to 75. `attending.rs` keeps its purpose. |
+| Workers that are later and later keep their tasks | **Not at first.** It was new, and failed, and all four of its stalls were shortened, though only the first was wrong. We asked for the four back, behind a shorter one. That passes (`8a1c1e9`). |
+| The stall of a follower shares its body with a test of far followers | Yes: the same faults and assertions. |
+| `simulate log --seed 16756` ran out of time on a commit that was never landed | Nothing was changed. Its author found a slow read that made steady progress. We have not checked that, and other commits draw other schedules from that seed. |
