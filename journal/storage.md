@@ -32,6 +32,14 @@ Page checksums at first depended only on a file's name, and names start again af
 took the newer files for the ones that they described, and served a silent hole. So each folder now draws a salt, and such files count as damaged.
 Files from before and after a *rollback* share their salt, so a mixture of those can still deceive it.
 
+The audit also saw a leader with a failing disk skip 17 records. A repair that ended closed every gap in its range, even one that had opened since, in
+the slices that it had just imported. Now each gap is closed only by its own repair.
+
+Both holes were silent, although a tag's offsets are dense. So a replica now checks the offsets in each page that it reads for a reader or a peer, and
+treats a hole as damage (`replica/reading.rs`). It cannot see one at the very start or end of a page.
+
+A repair imports its whole range, and copies that were not lost stay until they are trimmed. A disk that keeps failing reads can fill with them.
+
 When space is short, an eighth of waste is enough for either. At first it took half even then, and the audit found that deleting one of four streams that
 had been written together freed nothing on a full disk. To take any waste at all would write a whole table for each small trim.
 

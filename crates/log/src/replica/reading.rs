@@ -1,11 +1,13 @@
 //! Everything that a replica reads for others: subscriptions, queries, and copies for its peers.
 
+use rustc_hash::FxHashMap;
+
 use super::Replica;
 use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
-use crate::store::{Event, LogEnd, Ticket};
-use crate::{Answer, Failure, NodeId, Query, Refusal, Stamp, Tag};
+use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
+use crate::{Answer, Failure, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -111,14 +113,31 @@ impl Replica {
         cx.await_store(ticket, self.shard, Errand::Copy(peer, id));
     }
 
+    /// The last defence against a store that has lost slices without knowing: a tag's offsets are
+    /// dense. Only a replica that has yet to apply a trim that its peers made may lack some.
+    fn refuse_holes(&self, page: Page, cx: &mut Context) -> Result<Page, ReadFailure> {
+        let (mut lasts, mut is_whole) = (FxHashMap::<Tag, Mark>::default(), true);
+        for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
+            if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
+            {
+                tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
+                // With both neighbours, so that a peer with the same hole finds it too.
+                cx.store.condemn(self.shard, tag, last.stamp.previous(), mark.stamp);
+                is_whole = false;
+            }
+        }
+        is_whole.then_some(page).ok_or(ReadFailure::Damaged)
+    }
+
     /// Finishes an errand with what the store found.
     pub fn handle_read(&mut self, ticket: Ticket, errand: Errand, event: Event, cx: &mut Context) {
         match (errand, event) {
             (Errand::Page(asker), Event::Read { result, .. }) => {
+                let result = result.and_then(|page| self.refuse_holes(page, cx));
                 self.feed.handle_page(asker, ticket, result, cx);
             }
             (Errand::Copy(peer, id), Event::Read { result, .. }) => {
-                let page = result.ok().map(|page| {
+                let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
                     let applied = self.applied.max(self.needed());

@@ -209,11 +209,23 @@ impl Store {
         }
     }
 
-    /// Declares that every slice of a damaged range has been imported again.
+    /// Treats a range as lost, since the owner has found slices missing from it. It is reported and
+    /// mended like any other damage.
+    pub fn condemn(&mut self, id: ShardId, tag: Tag, after: Stamp, through: Stamp) {
+        let Some(shard) = self.shards.present.get_mut(&id) else { return };
+        let gap = Gap { tag, after, through }.within(shard.trimmed(tag), Stamp::MAX);
+        if let Some(gap) = gap.filter(|gap| !shard.gaps.contains(gap)) {
+            shard.gaps.push(gap);
+            self.events.push_back(gap.report(id));
+            self.cuts.hasten_cut();
+        }
+    }
+
+    /// Declares that every slice of one [`Event::Damaged`] has been imported since it was reported.
     pub fn mended(&mut self, shard: ShardId, tag: Tag, after: Stamp, through: Stamp) {
         if let Some(shard) = self.shards.present.get_mut(&shard) {
-            let closed = shard.close_gaps(Gap { tag, after, through });
-            shard.mended.extend(closed.into_iter().map(|gap| (self.cuts.next_cut(), gap)));
+            let closed = shard.close_gap(Gap { tag, after, through });
+            shard.mended.extend(closed.map(|gap| (self.cuts.next_cut(), gap)));
             self.cuts.note_change();
         }
     }

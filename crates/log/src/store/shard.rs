@@ -118,7 +118,7 @@ pub(super) struct Shard {
     pub log: RaftLog,
     pub tails: FxHashMap<Tag, Tail>,
     pub retired: Spaces,
-    /// None of them reaches below its tag's trim point.
+    /// None of them reaches below its tag's trim point. Each is reported once, and mended by itself.
     pub gaps: Vec<Gap>,
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
     /// Until that cut, a manifest must still list it.
@@ -131,19 +131,18 @@ impl Shard {
         let tail = self.tails.entry(tag).or_default();
         let rises = through > tail.trimmed;
         tail.trim(through);
-        self.close_gaps(Gap { tag, after: Stamp::ZERO, through });
+        self.gaps.retain_mut(|gap| {
+            gap.after = if gap.tag == tag { gap.after.max(through) } else { gap.after };
+            gap.after < gap.through
+        });
         rises
     }
 
-    /// Takes a range out of the gaps, and returns the parts of them that were in it.
-    pub fn close_gaps(&mut self, range: Gap) -> Vec<Gap> {
-        let mut closed = Vec::new();
-        for gap in self.gaps.extract_if(.., |gap| gap.tag == range.tag).collect::<Vec<_>>() {
-            closed.extend(gap.within(range.after, range.through));
-            self.gaps.extend(gap.within(Stamp::ZERO, range.after));
-            self.gaps.extend(gap.within(range.through, Stamp::MAX));
-        }
-        closed
+    /// Takes out what trims have left of the gap that was reported so. Any that overlap it stay:
+    /// they may stand for the very slices that were imported to fill this one.
+    pub fn close_gap(&mut self, reported: Gap) -> Option<Gap> {
+        let left = reported.within(self.trimmed(reported.tag), Stamp::MAX)?;
+        Some(self.gaps.remove(self.gaps.iter().position(|&gap| gap == left)?))
     }
 
     pub fn retire(&mut self, spaces: &Spaces) {

@@ -99,6 +99,24 @@ fn scrubbing_finds_a_damaged_slice_and_it_stays_unreadable_across_restarts_until
 }
 
 #[test]
+fn what_is_damaged_again_during_its_repair_stays_unreadable_when_that_repair_ends() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, slices) = hundred_slices(&disk);
+    damage(&disk, "<42>");
+    rig.settle();
+    let Some(Event::Damaged { shard, tag, after, through }) = rig.events.pop() else { panic!() };
+    rig.store.import(slices[after.0 as usize..through.0 as usize].into());
+    rig.settle();
+    damage(&disk, "<42>");
+    rig.settle();
+
+    rig.store.mended(shard, tag, after, through);
+    assert_eq!(rig.read(tag, 0).err(), Some(ReadFailure::Damaged));
+    mend(&mut rig, &slices);
+    assert_eq!(rig.read(tag, 0).unwrap(), slices);
+}
+
+#[test]
 fn a_read_that_meets_damage_fails_and_has_it_reported() {
     let disk = MemoryDisk::new(0);
     let config = StoreConfig { scrub_pause: Duration::from_secs(3600), ..StoreConfig::tiny() };

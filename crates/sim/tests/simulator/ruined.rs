@@ -1,7 +1,9 @@
 //! A disk that cannot tell what it has lost: alone it heals, and in a majority it stops its shard.
 
-use tagline_log::store::{Disk, FileName, MemoryDisk};
-use tagline_log::{NodeId, Role};
+use std::sync::Arc;
+
+use tagline_log::store::{Disk, Event, FileName, Identity, MemoryDisk, Store, StoreConfig};
+use tagline_log::{NodeId, ReadSpec, Role, Stamp};
 use tagline_sim::{Fate, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -78,4 +80,49 @@ fn a_ruined_replica_without_peers_does_not_start_again_from_nothing() {
     stage.restart(NODES[0], ruin);
     stage.run_for(ms(3000));
     assert_eq!(stage.role(NODES[0]), Role::Stranded);
+}
+
+/// Takes the third slice out of a node's store, and leaves no sign of it.
+fn lose_a_slice(disk: &MemoryDisk, node: NodeId) {
+    let identity = Identity { cluster: "simulated".into(), node };
+    let (mut store, mut recovered) =
+        Store::open(Arc::new(disk.clone()), &identity, StoreConfig::tiny()).unwrap();
+    let drain = |store: &mut Store| {
+        while let Some(job) = store.poll_job() {
+            store.handle_done(job.run());
+        }
+    };
+    store.read(HOME, vec![(ORDERS, Stamp::ZERO)], Stamp::MAX, usize::MAX);
+    drain(&mut store);
+    let Some(Event::Read { result: Ok(mut page), .. }) = store.poll_event() else { panic!() };
+    page.slices.remove(2);
+
+    let log = recovered.shards.remove(&HOME).unwrap();
+    store.remove_shard(HOME);
+    store.set_ballot(HOME, log.ballot);
+    store.import(page.slices);
+    store.reset(HOME, log.checkpoint.unwrap());
+    store.append(HOME, log.entries);
+    drain(&mut store);
+}
+
+#[test]
+fn a_hole_that_a_store_knows_nothing_of_is_neither_copied_nor_served_and_is_mended() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let records = [(); 5].map(|()| stage.save(writer, ORDERS));
+    stage.run_for(ms(2000));
+    stage.restart(NODES[1], |disk| lose_a_slice(disk, NODES[1]));
+    stage.wait_for("it to be back", |it| it.role(NODES[1]) == Role::Follower);
+    // Enough to have an empty replica copy the slices, which it asks of a follower first.
+    (0..100).for_each(|_| _ = stage.save(writer, ORDERS));
+    for node in [NODES[2], NODES[0]] {
+        stage.restart(node, MemoryDisk::wipe);
+        stage.wait_for("it to catch up", |it| it.operator.is_content(it));
+    }
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.wait_for("the records", |it| it.seen(read).len() >= records.len());
+    assert_eq!(stage.seen(read)[..records.len()], records);
+    assert!(stage.coverage().count("slices are missing") > 0, "nobody came upon the hole");
+    stage.finish();
 }
