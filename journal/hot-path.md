@@ -48,6 +48,9 @@ And each with one thing changed from the middle row:
 | 12 tags | 1.70 | 0.38 | 1.1 |
 | data in memory (`TMPDIR=/dev/shm`) | 1.78 | 0.03 | 0.8 |
 
+On a better host, in runs of 12 s, the finished change took p50 from 4.38, 3.60 and 3.21 to **2.21, 2.24 and 2.56**, and held 96 tags
+([the runs](../docs/benchmarks.md#the-marker-storm)).
+
 Followers that apply once a tick saved a tenth of a core and were no quicker, so `e10a1e1` removes that. With 4 or 16 proposals in flight, or
 lots of 8,192, p50 was 3.1 to 3.3, which is within the noise.
 
@@ -57,7 +60,7 @@ lots of 8,192, p50 was 3.1 to 3.3, which is within the noise.
 fsyncs in flight would help, but recovery rests on a torn batch having no successor. Of the storm's 40 bytes a slice, 16 are its header.
 On the thread, the largest item is now the kernel waking other threads.
 
-On that host 96 tags still broke it, at 36,000 markers a second. We did not find what gives way first.
+On the slow host 96 tags still broke it, at 36,000 markers a second. We did not find what gives way first.
 
 ## Billing
 
@@ -72,3 +75,6 @@ On that host 96 tags still broke it, at 36,000 markers a second. We did not find
 
 The disk was slower in the last run: 1.07 ms an fsync, against 0.86 and 0.97. Holding nothing back costs about a quarter of a core. One door
 thread pays for it, as it had [twice before](bottlenecks.md), so that is now the default on 32 cores.
+
+In the end, in three runs of 10 s each in turn, `4090bb4` took 8.18, 8.06 and 7.98 cores at p50 15.0, 14.3 and 13.2. `80218a8`, which has other
+changes too, took 8.03, 8.02 and 8.23 at 13.6, 11.7 and 14.6. So billing is where it was.
