@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 PASSWORD = "correct horse battery staple"
+_CLAIMS = []  # sockets whose names tell other audits on this machine which ports are taken
 
 
 class Hang(Exception):
@@ -30,8 +31,10 @@ def wait_for(what, condition, seconds=90):
 def free_ports(count=24):
     """The first of some free ports, below the range that outgoing connections take theirs from."""
     while True:
-        first = random.SystemRandom().randrange(12_000, 30_000)
+        first = random.SystemRandom().randrange(12_000, 30_000, count)
         with contextlib.suppress(OSError):
+            _CLAIMS.append(claim := socket.socket(socket.AF_UNIX))
+            claim.bind(f"\0audit-ports-{first}")
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
             return first

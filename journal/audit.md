@@ -425,9 +425,20 @@ and the tests of findings 14 and 15. The other four had each been right before.
     with old segments. **Fixed** in `24e5ec4`: each folder salts its checksums. On `1dc9d8b` that test passes, and 620, 621, 631, 650 and 652 were right.
     Only the test is good evidence, since 652 had been right without the fix too.
 17. **A leader whose reads kept failing gave too high a first offset**: 771, where the next leader said 754, which the sizes bear out. A consumer would have skipped 17 records.
-    Its log shows ranges of that partition being repaired and damaged again. Six runs of `fail_reads` on `1dc9d8b` (670 to 675) did not meet it again. **Open.**
+    Its log shows ranges of that partition being repaired and damaged again. Six runs of `fail_reads` on `1dc9d8b` (670 to 675) did not meet it again. A test of the store did. **Fixed** in `a4aeac5`:
+    one repair had closed a gap that was opened after it began.
 18. **Repairs leave copies behind.** After 12 s in which some reads failed, a node held 412 MiB for a partition of 24 MiB, and its peers 35. With a quota of 256 MiB it
     stayed full, and `tagline wait` failed. `test_rot.py` shows this. It was written for finding 17, which it does not show. **Open.**
+
+### After the fixes of 16 and 17
+
+`audit/all` on `a4aeac5`, kept to 24 cores of a machine whose load passed 100: 8 minutes 52 seconds. **72 of 75 were right**, 620 and 652 among them. None was made again.
+
+| run | what was wrong |
+| --- | --- |
+| `test_rot.py` | Finding 18. |
+| 503 | After `job start`, the cluster was not seen whole for 90 s. Its five replicas kept handing shards to each other, we think because the machine was overloaded, and it was well in the end. The run stopped before it had learnt that three outputs had grown, so it did not read their new partitions, and called those rows missing. `charges` and `unbilled`, which had not grown, were right. **Not explained further.** |
+| 611 | It never began, as its port was taken. Runs now claim their ports. |
 
 ### Tests that were changed by their authors
 
