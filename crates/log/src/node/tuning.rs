@@ -12,8 +12,9 @@ pub struct Tuning {
     pub proposal_slack_bytes: usize,
     /// An entry takes no more operations once it is this large.
     pub proposal_bytes: usize,
-    /// A commit as quick as this shows that the followers are near. Then none is kept waiting.
-    pub near_commit_time: Duration,
+    /// A heartbeat that is answered this quickly shows that the followers are near. Then none is
+    /// kept waiting.
+    pub near_round_trip: Duration,
     /// For each shard, the most that may wait to be proposed, that may wait for the disk, and that
     /// is kept in memory for a follower that lags.
     pub backlog_bytes: usize,
@@ -29,7 +30,7 @@ impl Default for Tuning {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
             proposal_bytes: 2 << 20,
-            near_commit_time: Duration::from_micros(1500),
+            near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
             replay_bytes_per_second: 600 << 20,
@@ -44,7 +45,7 @@ impl Tuning {
             proposals_in_flight: 2,
             proposal_slack_bytes: 1 << 10,
             proposal_bytes: 2 << 10,
-            near_commit_time: Duration::from_micros(500),
+            near_round_trip: Duration::from_micros(400),
             backlog_bytes: 32 << 10,
             page_bytes: 4 << 10,
             replay_bytes_per_second: 4 << 20,

@@ -5,7 +5,6 @@
 //! rides with a proposal and is answered after it, which proves that the answer is not stale.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use raft::StateRole;
 
@@ -40,7 +39,6 @@ struct InFlight {
     index: u64,
     floor: Stamp,
     bytes: usize,
-    proposed_at: Duration,
     /// One for each command.
     askers: Vec<Asker>,
     queries: Vec<(Asker, Query)>,
@@ -128,15 +126,7 @@ impl Replica {
                 .expect("a proposal can be serialized");
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
-            let proposed_at = cx.time();
-            leadership.in_flight.push_back(InFlight {
-                index,
-                floor,
-                bytes,
-                proposed_at,
-                askers,
-                queries,
-            });
+            leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
         }
     }
 
@@ -156,7 +146,6 @@ impl Replica {
         };
         let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, self.applied.index, "proposals commit in order");
-        self.thrift.note_commit(done.proposed_at, cx);
         for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
             cx.answer(asker, outcome.map_err(Failure::from));
         }

@@ -37,6 +37,9 @@ impl Replica {
             }
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
+                    if message.msg_type == MessageType::MsgHeartbeatResponse {
+                        self.thrift.note_heartbeat_answer(from, cx);
+                    }
                     self.step(message, cx);
                 }
             }

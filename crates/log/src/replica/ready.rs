@@ -54,6 +54,9 @@ impl Replica {
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
             let is_append = message.msg_type == MessageType::MsgAppend;
+            if message.msg_type == MessageType::MsgHeartbeat {
+                self.thrift.note_heartbeat(NodeId(message.to as u32), cx);
+            }
             match self.address(message) {
                 Some((to, letter)) if is_free && has_ballot && is_append => {
                     self.post_entries(to, letter, cx)

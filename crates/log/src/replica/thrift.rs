@@ -10,6 +10,7 @@
 //! Where followers are near, packets are cheap and a commit's time is mostly the disk's. There the
 //! faster of two followers is worth more than the packets, so all get their entries at once.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::ProgressState;
@@ -23,19 +24,27 @@ pub(super) const WINDOW_MESSAGES: usize = 64;
 /// The same for one that is further behind than that, to which every message is full.
 const NARROW_WINDOW_MESSAGES: usize = 4;
 
-/// One quick commit is evidence for this long. Load can make commits slow, but never quick.
+/// One quick answer is evidence for this long. Load can make answers slow, but never quick.
 const NEAR_TICKS: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct Thrift {
     /// Entries for followers that no commit is waiting for. Raft's window limits how many.
     held: Vec<(NodeId, Letter)>,
+    /// When each follower was sent the oldest heartbeat that it has not answered.
+    heartbeats: BTreeMap<NodeId, Duration>,
     near_until_tick: u64,
 }
 
 impl Thrift {
-    pub fn note_commit(&mut self, proposed_at: Duration, cx: &Context) {
-        if cx.time() < proposed_at + cx.tuning.near_commit_time {
+    /// Heartbeats are answered without the disk, so they time the network alone.
+    pub fn note_heartbeat(&mut self, follower: NodeId, cx: &Context) {
+        self.heartbeats.entry(follower).or_insert(cx.time());
+    }
+
+    pub fn note_heartbeat_answer(&mut self, follower: NodeId, cx: &Context) {
+        let sent_at = self.heartbeats.remove(&follower);
+        if sent_at.is_some_and(|at| cx.time() < at + cx.tuning.near_round_trip) {
             self.near_until_tick = cx.ticks + NEAR_TICKS;
         }
     }

@@ -40,6 +40,14 @@ fn nor_does_it_if_its_followers_are_so_far_that_entries_are_held_back() {
     stall_each_follower(stage);
 }
 
+#[test]
+fn nor_if_they_are_so_near_that_none_are() {
+    let mut stage = Stage::group(3);
+    stage.weather.latency = ms(1) / 20;
+    stage.run_for(ms(3000));
+    stall_each_follower(stage);
+}
+
 fn stall_each_follower(mut stage: Stage) {
     let writer = stage.writer(HOME);
     for stalled in [NODES[1], NODES[2], NODES[1]] {
