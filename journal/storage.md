@@ -38,7 +38,15 @@ the slices that it had just imported. Now each gap is closed only by its own rep
 Both holes were silent, although a tag's offsets are dense. So a replica now checks the offsets in each page that it reads for a reader or a peer, and
 treats a hole as damage (`replica/reading.rs`). It cannot see one at the very start or end of a page.
 
-A repair imports its whole range, and copies that were not lost stay until they are trimmed. A disk that keeps failing reads can fill with them.
+A repair imports its whole range, and a rewrite used to report one range for each block, from its first lost slice to its last. All that lay between was
+then on the disk twice, and each copy was multiplied again by the next damage. After three spells of failing reads, a partition of 24 MiB took 412 MiB on
+its leader and 35 on the others. Now a range ends once a page's worth of slices has been read intact. That alone still copied 83 slices for 50 lost in a
+store test: repaired slices make blocks with holes, and a range spanned what other tables held. So it also ends where offsets jump.
+
+The same three spells, each ended by a kill, now left 69 MiB. Six spells in which every third read failed left 29 MiB with kills and 25 without (one run
+of each, on a busy machine). We did not drop repeats while rewriting: the copies lie in different tables, whose outlines cannot show that they overlap.
+So nothing is dropped, and the few repeats that are still made stay until they are trimmed. They come from small slices between two losses, from a
+damaged index, whose whole range is copied, and from a restart during a repair, which starts it again.
 
 When space is short, an eighth of waste is enough for either. At first it took half even then, and the audit found that deleting one of four streams that
 had been written together freed nothing on a full disk. To take any waste at all would write a whole table for each small trim.

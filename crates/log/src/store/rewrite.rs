@@ -241,15 +241,23 @@ impl Rewrite {
             if let (None, Source::Table(block, _)) = (&items, &piece.source) {
                 self.losses.push(loss(block.first, block.last.stamp));
             }
-            // One range for each block keeps the number of gaps small.
-            let mut lost: Option<Loss> = None;
+            // A repair copies its whole range, so whatever in it was not lost is then here twice. To
+            // keep gaps few, a range may span under a page of intact slices. It never spans a jump
+            // in offsets, which stands for any amount that an earlier repair put in other tables.
+            let (mut lost, mut intact_bytes, mut next_offset) = (None::<Loss>, 0, 0);
             for item in items.into_iter().flatten() {
+                let is_far =
+                    intact_bytes >= pages.page_bytes.into() || item.mark.offset != next_offset;
+                self.losses.extend(lost.take_if(|_| is_far));
+                next_offset = item.mark.end_offset();
                 if !piece.moves {
                     self.builder.push(tenancy, tag, item, None);
                 } else if let Some(data) = fetched.next().flatten() {
                     self.builder.push(tenancy, tag, item, Some(&data));
+                    intact_bytes += item.weight();
                 } else {
                     lost.get_or_insert(loss(item.stamp(), item.stamp())).through = item.stamp();
+                    intact_bytes = 0;
                 }
             }
             self.losses.extend(lost);

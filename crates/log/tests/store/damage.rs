@@ -117,6 +117,39 @@ fn what_is_damaged_again_during_its_repair_stays_unreadable_when_that_repair_end
 }
 
 #[test]
+fn repairs_copy_what_was_lost_and_not_what_lies_between_so_they_take_no_more_room() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, slices) = hundred_slices(&disk);
+    let before = disk.used_bytes();
+    for round in 0..8 {
+        // Two slices share a page only at their ends, so this harms no neighbour.
+        let harmed = slices.iter().skip(round % 2).step_by(2);
+        harmed.for_each(|slice| damage_middle(&disk, slice));
+        rig.settle();
+        assert_eq!(mend(&mut rig, &slices), 50);
+        rig.settle();
+        assert_eq!(rig.read(tag(0), 0).unwrap(), slices);
+    }
+    assert!(disk.used_bytes() < 2 * before, "{before} bytes became {}", disk.used_bytes());
+}
+
+/// Flips a bit in each page that holds nothing but a part of this slice.
+fn damage_middle(disk: &MemoryDisk, slice: &Slice) {
+    let page_bytes = StoreConfig::tiny().page_bytes as usize;
+    let text = format!("<{}>", slice.mark.stamp.0).repeat(page_bytes);
+    for (file, len) in disk.list().unwrap() {
+        let mut bytes = vec![0; len as usize];
+        disk.read(file, 0, &mut bytes).unwrap();
+        for (nth, page) in bytes.chunks_exact(page_bytes).enumerate() {
+            let payload = &page[..page_bytes - 16];
+            if text.as_bytes().windows(payload.len()).any(|it| it == payload) {
+                disk.flip_bit_at(file, (nth * page_bytes) as u64);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_read_that_meets_damage_fails_and_has_it_reported() {
     let disk = MemoryDisk::new(0);
     let config = StoreConfig { scrub_pause: Duration::from_secs(3600), ..StoreConfig::tiny() };
