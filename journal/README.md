@@ -5,7 +5,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 **The log**
 
-- [ordering.md](ordering.md): one order over many shards, without a sequencer
+- [ordering.md](ordering.md): one order over many shards, without a sequencer; [ordering-model](ordering-model) is the experiment behind it
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
