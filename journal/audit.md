@@ -428,7 +428,8 @@ and the tests of findings 14 and 15. The other four had each been right before.
     Its log shows ranges of that partition being repaired and damaged again. Six runs of `fail_reads` on `1dc9d8b` (670 to 675) did not meet it again. A test of the store did. **Fixed** in `a4aeac5`:
     one repair had closed a gap that was opened after it began.
 18. **Repairs leave copies behind.** After 12 s in which some reads failed, a node held 412 MiB for a partition of 24 MiB, and its peers 35. With a quota of 256 MiB it
-    stayed full, and `tagline wait` failed. `test_rot.py` shows this. It was written for finding 17, which it does not show. **Open.**
+    stayed full, and `tagline wait` failed. `test_rot.py` shows this. It was written for finding 17, which it does not show. **Fixed** in `7e91497`:
+    a repair had also copied the intact slices between the lost ones. The test passes unchanged.
 
 ### After the fixes of 16 and 17
 
@@ -437,7 +438,7 @@ and the tests of findings 14 and 15. The other four had each been right before.
 | run | what was wrong |
 | --- | --- |
 | `test_rot.py` | Finding 18. |
-| 503 | After `job start`, the cluster was not seen whole for 90 s. Its five replicas kept handing shards to each other, we think because the machine was overloaded, and it was well in the end. The run stopped before it had learnt that three outputs had grown, so it did not read their new partitions, and called those rows missing. `charges` and `unbilled`, which had not grown, were right. **Not explained further.** |
+| 503 | After `job start`, the cluster was not seen whole for 90 s. Its five replicas kept handing shards to each other, we think because the machine was overloaded, and it was well in the end. The run stopped before it had learnt that three outputs had grown, so it did not read their new partitions, and called those rows missing. `charges` and `unbilled`, which had not grown, were right. The repeat, below, looks further. |
 | 611 | It never began, as its port was taken. Runs now claim their ports. |
 
 ### Tests that were changed by their authors
@@ -450,4 +451,54 @@ and the tests of findings 14 and 15. The other four had each been right before.
 | A worker that hangs up after a false alarm is replaced at once (`8cc9c9c`) | Yes, for what is promised. The old test pinned a grace that no document had, and the limit fell from 400 ms to 75. `attending.rs` keeps its purpose. |
 | Workers that are later and later keep their tasks | **Not at first.** It was new, and failed, and all four of its stalls were shortened, though only the first was wrong. We asked for the four back, behind a shorter one. That passes (`8a1c1e9`). |
 | The stall of a follower shares its body with a test of far followers | Yes: the same faults and assertions. |
-| `simulate log --seed 16756` ran out of time on a commit that was never landed | Nothing was changed. Its author found a slow read that made steady progress. We have not checked that, and other commits draw other schedules from that seed. |
+| `simulate log --seed 16756` ran out of time on a commit that was never landed | Nothing was changed. Its author found a slow read that made steady progress. Other commits draw other schedules from that seed. The repeat, below, checks it. |
+
+## The fifth round, repeated after its last fix
+
+By a seventh auditor, on the release build of `3840820`. That has the fix of finding 18, and the new way to tell near followers (`d742db2`).
+The machine did nothing else, but 26 runs at once took the load of its 32 cores to 210. `audit/all` took 7 minutes 56 seconds.
+**74 of 75 were right. The other was the auditor's mistake.** There is no new finding, and none is open.
+
+| runs | result |
+| --- | --- |
+| The 65 with a seed, 503, 611, 620 and 652 among them | Right. 6,413,267 records were acknowledged. 2,708 were stored again after their producer's own timeout, which is finding 2. All 30 forgeries were caught, in both 501 and 508. |
+| `test_rot.py` and eight more files of tests | Right. |
+| `test_commands.py` | **Wrong**: `up` did not end within 60 s of a signal. We had started the audit under `nohup`, so `up` inherited an ignored SIGHUP. By hand, it stays only then, and ends at once otherwise. We made the run once more, unchanged and without `nohup`, and it was right. |
+| `simulate log`, seeds 1 to 100,000 | None failed. |
+| `simulate job`, `growth` and `deletion`, seeds 1 to 3,000 of each | None failed. |
+
+### Run 503 on `a4aeac5`
+
+**No row was missing.** We started a copy of its disks, read the eight partitions that the run had not known of, and judged its history again with their 14,109 rows.
+Only the 90 s without healing remain.
+
+Those look like starvation, and we found nothing that feeds on itself.
+
+- Nothing grew. In each 10 s of the run, 5,462 to 11,750 records were acknowledged. Their median wait went up and down between 0.35 and 2.8 s.
+  Outputs came in every 10 s after the job's start, and at the end all replicas were in sync.
+- The checker was starved too: it sent half of its 2,000 records a second. And all traffic between the five replicas went through its one Python proxy.
+- In the 90 s, the six shards had 33 new leaders. 25 times a leader stepped down in its own term, as one does that hears no majority, and shards often did so at the same instant.
+  Only 9 times did a newer term end a lead. So the handovers mostly followed the trouble.
+
+They do add to it. A lead returns to the preferred replica once that has kept up for 1.5 s, however often it has just lost it, so one stall can cost two changes.
+This is read from logs. We have no record of who had the processors, so it is not proof. On `3840820` the same seed healed after every fault.
+
+### Seed 16756
+
+We built the commit that was never landed, and the seed failed again: a reader had not reached the end after 30 s. Its author is right about why.
+The reader got about 1,130 small deliveries in that time, one for each round trip, and never waited more than 42 ms. In a scratch copy that allows 36 s, it ends, and every check passes.
+So it is no stall. The simulator can draw a window so small, and a network so slow, that its own limit cannot be met. **That is still so**, though none of the 100,000 seeds above met it.
+The limit was not changed.
+
+### Tests that were changed
+
+| change | is the new one as strict? |
+| --- | --- |
+| A third stall of a follower in `sluggish.rs` (`d742db2`) | Yes: it only adds. It is needed, since the default network of the simulator no longer counts as near. |
+| A test of the room that repairs take, in `store/damage.rs` (`7e91497`) | Yes: it only adds. |
+| Runs claim their ports (`7e7e9a7`) | Yes. No fault, limit or verdict moved. |
+| The proxy asks the kernel for one socket (`1dc9d8b`) | Yes. The same links are held, and we checked that it finds the right socket here. It no longer stalls the other links by accident; `cut_all` and `pause_all` do that on purpose. On a kernel without `sock_diag` for TCP, it would know no caller and cut nothing, and not say so. |
+| `neighbours.py` lets kafka-python's `poll` report a refused connection | Yes. Only that error is excused, and the group must still read everything in time. |
+| `neighbours.py` allows an acknowledgement of ballast without an offset | **A little looser**, and as strict as the older judge. Any number of them would pass. A wrong offset still fails, the reader checks that record n is at offset n, and kafka-python's producer has no such excuse. |
+
+The last two were made before the file's first commit, so we judged them as they stand.
