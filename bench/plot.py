@@ -58,11 +58,11 @@ def draw_rates():
 def draw_scaling():
     series = {}
     for row in rows("scaling.csv"):
-        again = "" if row["sitting"] == "1" else ", again"
-        series.setdefault(f"{row['machines']} machines{again}", []).append((int(row["rate"]), float(row["p50"])))
-    x_ticks = [500_000, 1_000_000, 2_000_000, 3_000_000]
+        if row["sitting"] == "3":
+            series.setdefault(f"{row['machines']} machines", []).append((int(row["rate"]), float(row["p50"])))
+    x_ticks = [400_000, 1_000_000, 2_000_000, 3_000_000]
     series["target"] = [(x_ticks[0], 20), (x_ticks[-1], 20)]
-    draw("scaling.svg", "billing on machines of 2 cores: p50 of charges, ms", "events a second", x_ticks, [0, 10, 20, 30, 40], series)
+    draw("scaling.svg", "billing on machines of 2 cores: p50 of charges, ms", "events a second", x_ticks, [0, 10, 20, 30], series)
 
 
 def draw_failure():

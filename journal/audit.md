@@ -502,3 +502,15 @@ The limit was not changed.
 | `neighbours.py` allows an acknowledgement of ballast without an offset | **A little looser**, and as strict as the older judge. Any number of them would pass. A wrong offset still fails, the reader checks that record n is at offset n, and kafka-python's producer has no such excuse. |
 
 The last two were made before the file's first commit, so we judged them as they stand.
+
+### On separate machines
+
+The same checker and the same build, on two clusters of three machines, each with its own client machine. Each run had 240 s of traffic, `--changes all` and `--beside all`.
+The faults were arranged by one of the authors; the verdicts are the checker's.
+
+| seed | faults | acknowledged | verdict |
+| --- | --- | --- | --- |
+| 222738 | A machine cut off from its peers; one from everyone; one in one direction. Two paused in turn. 5% loss with a slow disk. Power lost on one, then on all three, then on one that came back with an empty disk. | 722,959 | Every promise was kept. |
+| 318461 | One clock an hour ahead for 45 s, another two hours behind for 45 s, and power lost on the third. | 721,093 | Every promise was kept. |
+
+Then all six lost power at once. Read again, both histories had the same verdict. No record was stored twice, and no process panicked.

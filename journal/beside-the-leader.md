@@ -67,8 +67,29 @@ the fewer charges share a packet, and that one machine is where all the packets 
 | **56 shards**, pinned to 3 | **18.0 / 47** | 2.5 |
 
 We had guessed wrong twice: it was neither a bad host nor idle threads. Fewer shards also make every machine less busy, 1.0 cores against 1.2,
-since a shard's packets grow more slowly than its load. With consumers on several machines 100 shards may do as well; the benchmark has
-one judge, so that was not run. Nor was relaying the shuffle.
+since a shard's packets grow more slowly than its load. Relaying the shuffle was not tried.
+
+## It was the clients
+
+So we let the senders read the outputs too, and relay them to the judge (`--relay`). On 13 machines that changed nothing: 19.6 and 18.2 ms, against 19.6 and 19.2.
+On 52, at 2,340,000 events/s, it won three pairs of three: 24.3, 27.9 and 22.7, against 29.1, 28.8 and 25.9. That was still a miss, and now the seven senders
+were the busiest machines in the run, at 74,000 TCP segments a second against a log machine's 43,000.
+
+That led to something that we had not seen. Partition *p* is on shard *p* mod *shards*, and is sent by sender *p* mod *senders*. If the second number divides the first,
+each leader hears from one sender only, and its clicks share requests. **56 shards and eight senders was such a pair**, and 100 or 55 shards was not. So some of
+what we had put down to fewer shards was luck. On 100 machines at 2,000,000 events/s (`cf3c706`), in runs of 20 s:
+
+| shards | client machines | each leader hears from | segments a second: a client's; a log machine's | p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 56 | 7 | one | 44,000; 25,000 | 17.9 / 47 |
+| 57 | 7 | up to seven | 69,000; 30,000 | 19.1 / 54 |
+| 56 | 23 | up to seven | 22,000; 30,000 | 22.3 / 68 |
+| 100 | 20 | one | 20,000; 26,000 | 15.3 / 42 |
+| 100 | 23 | three | 23,000; 31,000 | 16.8 / 60, 16.9 / 50 |
+
+With enough clients, **100 shards beat 56**, which is the opposite of what we had concluded. The hosts took more time in the third row, so trust the order more than the gap.
+An exchange's producers are not lined up with its shards, so the [final runs](../docs/benchmarks.md#the-whole-load-1) use numbers with no common factor.
+The product had changed too since the misses above, with [fewer pings](a-starved-crowd.md), but on 13 machines that made no difference. Mostly, we had been measuring the load generator.
 
 ## A wrong figure
 

@@ -49,8 +49,15 @@ that is being probed is now never held back.
 3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](../docs/benchmarks.md#the-marker-storm)). There a packet is cheap, and a commit's
 time is mostly an fsync's, so the faster of two followers is worth more than the packets.
 
-So since `8ebbf56`, a leader holds nothing back for 2 s after any commit that took under 1.5 ms. Load can make a commit slow but never quick,
-and with round trips of 2 ms none is that quick, so there nothing changes. That is by reasoning: the race above was not run again.
+So a leader holds nothing back while its followers are near. At first (`8ebbf56`) that meant for 2 s after any commit that took under 1.5 ms. We reasoned that with
+round trips of 2 ms none is that quick. **That was wrong**: 2 ms is the usual trip, and not the quickest. The count of packets gave it away. Since `d742db2` the sign is a heartbeat
+that is answered within 0.4 ms, which has no disk in it. On 13 machines at 585,000 events/s, three rounds of 14 s in turn:
+
+| | p50 | TCP segments a second, in and out |
+| --- | --- | --- |
+| always holding back, `cf3c706` | 23.0, 24.6, 21.0 | 43,000, 42,000, 44,000 |
+| near by a commit's time, `80218a8` | 23.0, 25.2, 24.8 | 51,000, 51,000, 50,000 |
+| near by a heartbeat's | 21.0, 23.2, 22.7 | 46,000, 43,000, 45,000 |
 
 On one machine, p50 in ms with → without holding back, in runs of 4 to 10 s:
 
