@@ -106,8 +106,9 @@ The last row met the target, but it is one run, it rewrote no more than the othe
 
 [The final runs](../docs/benchmarks.md#planned-changes) meet the target for restarts, and miss it whenever a copy meets the slow disk: 261 to 533 ms for a drain, and up to 1,458
 for a new node. A new replica needs about 800 MB of new blocks for each shard, and then more for the live load, and no reuse can supply them. On this
-disk they are written in front of every other node's syncs. A disk for each node would keep them from the others, but the machines on which we could try
-that were too noisy to tell, and the present code has not been run on them.
+disk they are written in front of every other node's syncs. We expected a disk for each node to cure it. On four such machines at 1,000,000 events/s,
+a drain still took the longest charge to 210, 255 and 261 ms, from 115 to 164 before it. All three runs were slow in the drain's first seconds, when the copies begin. We did not trace that.
+Copies already come from a follower, but with four machines every follower leads another shard. The next thing to try is to start them slowly.
 
 ## What was wrong at first
 
