@@ -114,6 +114,8 @@ such gain for small writes here. A stream that fills a segment a second now does
   preceded by what it builds on.
 - **That what an opening recovers is safe.** Its last batch had no later label, so a bit flipped there looked like a torn tail (seed
   2899). Opening now saves a manifest, and on a full disk, the roll call alone.
+- **That the roll call always fits.** Manifests are padded, but one that nearly fills its padding must grow to take it, and on a disk with no byte free
+  the opening went on without (seed 1999). Now it fails, and says why. Such a node could write nothing anyway. A reserve in the padding would let it start; that is not built.
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
   (seed 4846). Labels have their own checksum.
 

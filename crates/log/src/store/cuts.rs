@@ -151,6 +151,9 @@ impl Store {
 
     /// Makes a cut on this thread, so that what was recovered no longer depends on a replay. If
     /// the disk is full, only the witness is saved, and the cut is finished in the background.
+    ///
+    /// Without room even for that, it fails: nothing would vouch for the last batch that was
+    /// recovered, and the next opening would take damage to it for a torn write.
     pub(super) fn cut_at_once(&mut self) -> io::Result<()> {
         self.begin_cut();
         (self.cuts.is_save_due, self.cuts.has_unsaved_changes) = (true, true);
@@ -162,6 +165,11 @@ impl Store {
                 Err(Setback::Fatal(error)) => return Err(error),
                 result => self.handle_chore(chore, result),
             }
+        }
+        let Cuts { has_unsaved_changes, witness, saved_cut, .. } = &self.cuts;
+        if *has_unsaved_changes && witness.next_batch > saved_cut.at.batch {
+            let reason = "the disk is too full to note what was recovered; free a megabyte on it";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, reason));
         }
         Ok(())
     }
