@@ -514,3 +514,25 @@ The faults were arranged by one of the authors; the verdicts are the checker's.
 | 318461 | One clock an hour ahead for 45 s, another two hours behind for 45 s, and power lost on the third. | 721,093 | Every promise was kept. |
 
 Then all six lost power at once. Read again, both histories had the same verdict. No record was stored twice, and no process panicked.
+
+## The fifth round, repeated after one more fix
+
+On the release build of `889ab8f`, which refuses to open a folder that has no room to vouch for what was recovered. A soak and seeds of the store's model
+ran on the same machine. `audit/all` took 6 minutes 35 seconds. **74 of 75 were right. Run 611 was wrong, and its cause is not proven.** It was not made again.
+**The runs on separate machines were not repeated after this fix.**
+
+| runs | result |
+| --- | --- |
+| 64 of the 65 with a seed | Right. 6,038,560 records were acknowledged, and 1,129 stored again (finding 2). All 30 forgeries were caught, in both 501 and 508. |
+| 611 | **Wrong**: `trimming`, twice. It kept every other promise, with 153,149 records acknowledged and 293 stored again. |
+| The ten files of tests | Right. |
+| `simulate log`, seeds 1 to 20,000 | None failed. |
+
+**Run 611.** The reader of ballast was told "offset out of range" on its first poll of `heavy/0`, at 449 and seven seconds later at 491. Each time, the cluster then still gave
+that offset as the first. The checker is the likely cause. It assigns one consumer again and again, and takes any error to be about the newest assignment.
+Against librdkafka's own mock broker, with no Tagline, we saw this same error outlive its assignment and come first in the next, even from another partition.
+But the checker did not note the error's own partition and offset, so a false `OFFSET_OUT_OF_RANGE` is not ruled out. Partitions were being moved at the time.
+**This is open.** The checker is unchanged. It should judge an error by the partition and offset that the error carries.
+
+**The fix** was read, and we found no mistake that endangers data. No log of run 611 has its refusal. Two small things remain. Too many open files is the same
+setback as a full disk, so it could get the same advice, to free a megabyte. And the commit adds no test that pins the case of seed 1999.
