@@ -124,6 +124,9 @@ reported, a gap forgotten before its repair was durable, and no sync at opening.
 
 ## Limits
 
+- **Open:** seed 8872 of the model test fails at `889ab8f` (`STORE_SEEDS=8872..8873 cargo test --test store flipped_bits`), the only one of 12,000. After six flipped bits,
+  and a spell in which nothing could be synced, an opening came back four entries short in one shard and did not report it. The cause is not known. A restarted replica
+  does not trust its disk, which should cover it, but the store promises to tell.
 - Damage to the very last batch, before anything vouches for it, cannot be told from a torn write. Nor can the loss of every later
   label. Both look like a disk that was rolled back, which the rule for returning replicas covers.
 - Memory and the manifest still grow with the log, slowly: an outline for each table and for each 256 blocks. Large slices that stay
