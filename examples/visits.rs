@@ -33,7 +33,7 @@ fn visits(job: &mut Job) {
     views
         .key_by(|view| view.user.clone())
         .sessions(gap)
-        .aggregate("visits", |views: &mut u32, _| *views += 1, |views, more| *views += more)
+        .count("visits")
         .write(Sink::json("visits").keyed_by(|visit: &Window<String, _>| visit.key.clone()));
     pages
         .key_by(String::clone)
@@ -52,7 +52,7 @@ fn a_visit_ends_after_half_an_hour_without_a_view() {
     for (user, minute) in [("ada", 0), ("ada", 29), ("ada", 60), ("bob", 200)] {
         job.send("views", user, &View { user: user.into(), page: "/".into(), ts: minute * 60_000 });
     }
-    let visits: Vec<Window<String, u32>> = job.take("visits");
+    let visits: Vec<Window<String, u64>> = job.take("visits");
     let visits: Vec<_> = visits.iter().map(|it| (it.start / 60_000, it.value)).collect();
     assert_eq!(visits, [(0, 2), (60, 1)]);
 }

@@ -30,7 +30,8 @@ impl<K: Key, T: 'static> Sessions<K, T> {
     /// One aggregate for each session, as in [`Windowed::aggregate`](crate::Windowed::aggregate).
     ///
     /// A session ends `gap` after its last event, and is emitted by the time the watermark is a
-    /// quarter of the gap beyond that. An event that comes later starts a session of its own.
+    /// quarter of the gap beyond that. So its row's event time, unlike a fixed window's, may be up
+    /// to that much after its end. An event that comes later starts a session of its own.
     pub fn aggregate<A: Data + Default>(
         self,
         name: &str,
@@ -52,6 +53,11 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             width,
             merge: Box::new(merge),
         })
+    }
+
+    /// How many events each session had.
+    pub fn count(self, name: &str) -> Stream<Window<K, u64>> {
+        self.aggregate(name, |count, _| *count += 1, |count, more| *count += more)
     }
 }
 

@@ -76,8 +76,10 @@ impl<K: Key, T: 'static> Windowed<K, T> {
     /// partitions has reached the window's end.
     ///
     /// An aggregate starts as the default; `add` folds an event into it, and `merge` another
-    /// aggregate. An event for a window that has closed is not dropped: it is counted in a further
-    /// aggregate for that window, which follows at once. To set such events aside instead, use
+    /// aggregate. Neither is called in the order of event time.
+    ///
+    /// An event for a window that has closed is not dropped: it is counted in a further aggregate
+    /// for that window, which follows at once. To set such events aside instead, use
     /// [`Stream::split_late`] first.
     pub fn aggregate<A: Data + Default>(
         self,

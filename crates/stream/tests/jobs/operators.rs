@@ -86,6 +86,22 @@ fn a_session_takes_in_events_of_all_partitions_until_there_is_a_gap() {
 }
 
 #[test]
+fn an_event_for_a_session_that_has_closed_is_counted_in_one_of_its_own() {
+    fn define(job: &mut Job) {
+        let counts = events(job, "in").sessions(Duration::from_millis(100)).count("n");
+        counts.map(flat).write(Sink::json("out"));
+    }
+    let mut job = rehearse(define, 1, 2);
+    let mut rows_after = |events: &[Event]| {
+        events.iter().for_each(|event| job.send("in", "", event));
+        sorted::<(u32, Time, Time, u64)>(&mut job)
+    };
+    assert_eq!(rows_after(&[(1, 0), (1, 99), (2, 50), (1, 199)]), []);
+    assert_eq!(rows_after(&[(CLOSER, 1_000)]), [(1, 0, 199, 2), (1, 199, 299, 1), (2, 50, 150, 1)]);
+    assert_eq!(rows_after(&[(1, 10)]), [(1, 10, 110, 1)]);
+}
+
+#[test]
 fn an_interval_join_finds_every_pair_once() {
     fn define(job: &mut Job) {
         let pairs = events(job, "left").interval_join("j", events(job, "right"), -50..=300);
