@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use tagline_control::{Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, genesis};
 use tagline_kafka::{Door, Host};
-use tagline_log::protocol::Inquiry;
+use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
     Contact, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
@@ -109,8 +109,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (Some(args), _) => serve(args).await,
         (None, Some(Action::Vouch { id, cluster })) => {
             let admin = cluster.connect().await?;
-            let vouched = admin.client().inquire(NodeId(id), Inquiry::Vouch).await;
-            vouched.ok().with_context(|| format!("node {id} does not answer"))?;
+            let reply = admin.client().inquire(NodeId(id), Inquiry::Vouch).await;
+            let reply = reply.ok().with_context(|| format!("node {id} does not answer"))?;
+            ensure!(matches!(reply, Reply::Status(_)), "you have no right to vouch for a node");
             Ok(line(format_args!("node {id} no longer waits for its peers"))?)
         }
         (None, None) => bail!("a node needs --id and --dir"),
