@@ -56,3 +56,15 @@ fn a_follower_gets_every_line_of_standard_input_in_order() {
     assert!(follower.wait().unwrap().success());
     assert_eq!(read, lines);
 }
+
+#[test]
+fn an_append_that_stops_because_nobody_reads_its_positions_does_not_pass_for_done() {
+    let cluster = cluster(1, &[]);
+    let (reader, unread) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut appender = cluster.cli().command();
+    let output = appender.args(["log", "append", "--tag", "a", "one"]).stdout(unread).output();
+    let output = output.unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may not have been saved"));
+}

@@ -4,7 +4,7 @@ mod explain;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use tagline_control::{Admin, Catalog, Edit};
 use tagline_log::{
@@ -138,7 +138,10 @@ async fn append(admin: &Admin, catalog: Catalog, args: Append) -> anyhow::Result
     };
     let printing = async {
         while let Some(fate) = fates.recv().await {
-            line(fate.await?)?;
+            // Elsewhere a reader that goes away is no error, but here records may be left unsent.
+            if let Err(error) = line(fate.await?) {
+                bail!("cannot print a position ({error}); later records may not have been saved");
+            }
         }
         Ok(())
     };
