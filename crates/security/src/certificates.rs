@@ -29,21 +29,23 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// The authority in `dir`, which is created if there is none.
+    /// The authority in `dir`, which is created if there is none. Its key is never replaced.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let mut params = valid_for(AUTHORITY_DAYS, "Tagline cluster authority", Vec::new())?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key_path = dir.join(AUTHORITY_KEY_FILE);
-        let key = if dir.join(AUTHORITY_FILE).exists() {
+        let (path, key_path) = (dir.join(AUTHORITY_FILE), dir.join(AUTHORITY_KEY_FILE));
+        let key = if path.exists() || key_path.exists() {
             let pem = fs::read_to_string(&key_path);
             KeyPair::from_pem(&pem.with_context(|| format!("reading {}", key_path.display()))?)?
         } else {
             let key = KeyPair::generate()?;
             write(&key_path, &key.serialize_pem(), PRIVATE)?;
-            write(&dir.join(AUTHORITY_FILE), &params.self_signed(&key)?.pem(), PUBLIC)?;
             key
         };
+        if !path.exists() {
+            write(&path, &params.self_signed(&key)?.pem(), PUBLIC)?;
+        }
         Ok(Self { dir: dir.into(), issuer: Issuer::new(params, key) })
     }
 

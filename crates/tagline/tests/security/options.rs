@@ -16,6 +16,17 @@ fn tagline_in(dir: &tempfile::TempDir) -> Command {
 }
 
 #[test]
+fn an_authority_keeps_its_key_when_its_certificate_has_been_moved_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let key_after = |line| {
+        run(&mut tagline_in(&dir), line).unwrap();
+        std::fs::remove_file(dir.path().join("pki/ca.pem")).unwrap();
+        std::fs::read_to_string(dir.path().join("pki/ca.key")).unwrap()
+    };
+    assert_eq!(key_after("certs --dir pki n1"), key_after("certs --dir pki n2"));
+}
+
+#[test]
 fn a_process_listens_beyond_its_machine_only_if_it_is_secured_or_told_to() {
     let dir = tempfile::tempdir().unwrap();
     let node =
