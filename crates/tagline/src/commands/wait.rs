@@ -25,7 +25,10 @@ pub async fn run(Args { cluster, timeout }: Args) -> anyhow::Result<()> {
     // The node at the address may be the one that is restarting.
     let admin = loop {
         match cluster.connect().await {
-            Err(_) if start.elapsed() < timeout => tokio::time::sleep(RETRY_PAUSE).await,
+            Err(error) if start.elapsed() < timeout => {
+                spinner.set_message(format!("{error:#}"));
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
             connected => break connected?,
         }
     };
