@@ -1,5 +1,6 @@
 //! `tagline stream`, beside Kafka's protocol.
 
+use std::fs::File;
 use std::io::Write;
 use std::process::Stdio;
 
@@ -43,6 +44,19 @@ fn lines_of_input_are_spread_by_key_as_the_java_client_would() {
     // Java's murmur2 of "foobar" is -790332482.
     let partition = (-790_332_482 & i32::MAX) % 6;
     assert!(stream(&cluster, &format!("read clicks -K : -p {partition}")).unwrap() == lines);
+}
+
+#[test]
+fn neither_many_records_nor_an_endless_line_make_a_batch_too_large() {
+    let cluster = Cluster::start(&[]);
+    let (key, records) = ("k".repeat(100_000), ["x"; 100]);
+    stream(&cluster, &format!("write clicks --key {key} {}", records.join(" "))).unwrap();
+    assert_eq!(cluster.read_all(), rows(0, &records));
+
+    let mut write = cluster.cli().command();
+    write.args(["stream", "write", TOPIC]).stdin(File::open("/dev/zero").unwrap());
+    let complaint = write.output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&complaint).contains("a record may take at most"));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tagline_batch::BatchBuilder;
 use tagline_control::Stream;
 use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
 use tagline_log::{Answer, Client, Command, Item, Serial, Tag};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 /// How much is gathered before it is sent, unless the input pauses first.
 const ROUND_BYTES: usize = 256 << 10;
@@ -47,7 +47,7 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
         let mut line = Vec::new();
-        while input.read_until(b'\n', &mut line).await? > 0 {
+        while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
             producer.gather(stream, &args, line.strip_suffix(b"\n").unwrap_or(&line))?;
             line.clear();
             if producer.gathered_bytes >= ROUND_BYTES || !input.buffer().contains(&b'\n') {
@@ -57,6 +57,9 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
     }
     for record in &args.records {
         producer.gather(stream, &args, record.as_bytes())?;
+        if producer.gathered_bytes >= ROUND_BYTES {
+            producer.send(client).await?;
+        }
     }
     producer.send(client).await
 }
