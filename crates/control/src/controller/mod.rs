@@ -40,6 +40,8 @@ pub(crate) const SLOW_BEAT: Duration = Duration::from_millis(500);
 const BEATS_PER_SECOND: u32 = 5000;
 /// So many beats may always be answered in one tick.
 const MIN_PROMPTS: usize = 32;
+/// More may be, up to this many times the average, so that a backlog drains.
+const PROMPT_HEADROOM: f64 = 1.25;
 /// How long workers must have stopped coming and going before load is evened out.
 const CALM: Duration = Duration::from_secs(2);
 /// How often placing is looked at again while something is unsettled.
@@ -316,7 +318,7 @@ impl Controller {
         let due = BTreeSet::from_iter(due.map(|(&id, held)| (held.until, id)));
         for (turn, (_, id)) in due.into_iter().enumerate() {
             self.liveness.prompted(now, id);
-            if turn < MIN_PROMPTS.max((1.25 * mean) as usize) {
+            if turn < MIN_PROMPTS.max((PROMPT_HEADROOM * mean) as usize) {
                 self.answer(id, Reply::Noted);
             }
         }

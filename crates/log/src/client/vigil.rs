@@ -12,11 +12,12 @@ use crate::protocol::RequestId;
 const PING_TICKS: u32 = 12;
 /// After a pong it may be silent this long, unless it is sent something new.
 const RESPITE_TICKS: u32 = 30;
-/// One whose owner keeps a question. The ping finds out a machine that has forgotten the connection.
+/// The same for a node whose owner keeps a question. The ping shows whether its machine has
+/// forgotten the connection.
 const HELD_PING_TICKS: u32 = 70;
-/// One that only feeds reads, and of whose replacement we would be told by others.
+/// The same for a node that only feeds reads, and of whose replacement others would tell us.
 const COVERED_PING_TICKS: u32 = 200;
-/// It is suspected if the ping stays unanswered for this long, or for a few of its round trips if
+/// A node is suspected if a ping stays unanswered for this long, or for a few of its round trips if
 /// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: u32 = 20;
 const MAX_PATIENCE_TICKS: u32 = 320;

@@ -100,7 +100,7 @@ impl Transport {
     }
 
     /// Sends what the session has to send, then waits until something has come in or the session
-    /// needs a tick, at most a second, and hands that to the session. Does not wait if the session has events already.
+    /// needs a tick, and hands that to the session. It waits at most a second, and not at all if the session has events already.
     ///
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {

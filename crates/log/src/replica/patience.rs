@@ -24,8 +24,8 @@ pub(super) struct Patience {
 impl Patience {
     pub fn handle_tick(&mut self, term: u64, has_leader: bool) {
         self.ticks += u64::from(has_leader);
-        let is_same_reign = has_leader && term == self.term;
-        self.grace_ticks = if is_same_reign { self.grace_ticks.saturating_sub(1) } else { 0 };
+        let has_same_leader = has_leader && term == self.term;
+        self.grace_ticks = if has_same_leader { self.grace_ticks.saturating_sub(1) } else { 0 };
         if term != self.term {
             let was_short = self.ticks < SHORT_TERM_TICKS * self.lasting_factor() as u64;
             self.short_terms = MAX_SHORT_TERMS.min(self.short_terms + u32::from(was_short));

@@ -7,7 +7,7 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
-use crate::{Answer, Failure, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
+use crate::{Answer, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -69,12 +69,10 @@ impl Replica {
             return cx.answer(asker, Err(Refusal::Moved(moved.to).into()));
         }
         let answer = match query {
-            Query::Describe(wanted) => {
-                return cx.answer(
-                    asker,
-                    tags.describe_all(&wanted).map(Answer::Tags).map_err(Failure::from),
-                );
-            }
+            Query::Describe(wanted) => match tags.describe_all(&wanted) {
+                Ok(infos) => Answer::Tags(infos),
+                Err(refusal) => return cx.answer(asker, Err(refusal.into())),
+            },
             Query::Time => Answer::Time(self.state.logged_ms),
             Query::List => Answer::Tags(tags.list()),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),

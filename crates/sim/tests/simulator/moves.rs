@@ -45,6 +45,14 @@ impl Stage {
         self.wait_for("an answer", |it| it.client(user).is_settled());
     }
 
+    /// Gives each tag as many holds as it can have.
+    fn hold_to_the_limit(&mut self, tags: &[Tag]) {
+        for &tag in tags {
+            let holds = (0..20_000).map(|holder| (HolderId(holder), tag, Stamp::ZERO));
+            self.command(HOME, Command::Hold(holds.collect()));
+        }
+    }
+
     #[track_caller]
     fn expect_to_read(&mut self, read: ReadId, records: &[Position]) {
         self.wait_for("the records", |it| it.seen(read).len() >= records.len());
@@ -264,10 +272,7 @@ fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed()
     let refusal = Refusal::Invalid(Violation::TooManyTags);
     assert_eq!(stage.carry(of(tags(100_000))), Err(refusal.into()));
 
-    for tag in tags(6) {
-        let holds = (0..20_000).map(|holder| (HolderId(holder), tag, Stamp::ZERO));
-        stage.command(HOME, Command::Hold(holds.collect()));
-    }
+    stage.hold_to_the_limit(&tags(6));
     assert_eq!(stage.carry(of(tags(6))), Err(Refusal::TooManyTags.into()));
     assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
 }
@@ -276,10 +281,7 @@ impl Stage {
     /// Has a move to the second shard refused at the seal, and then takes the reason away.
     fn give_up_a_move(&mut self) -> Move {
         let mut tags = Vec::from_iter((0..6).map(|index| Tag::local(HOME, 102, index)));
-        for &tag in &tags {
-            let holds = (0..20_000).map(|holder| (HolderId(holder), tag, Stamp::ZERO));
-            self.command(HOME, Command::Hold(holds.collect()));
-        }
+        self.hold_to_the_limit(&tags);
         tags.push(ORDERS);
         let what = Move { number: 1, from: HOME, to: SECOND, writers: vec![CLERK], tags };
         assert_eq!(self.carry(what.clone()), Err(Refusal::TooManyTags.into()));
