@@ -1,4 +1,5 @@
-//! Random traffic gives the same results however the job is cut into tasks, and whenever they crash.
+//! Random traffic gives the same results however the job is cut into tasks, and whenever they
+//! crash.
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,8 @@
 //! cargo run --release -p tagline-log --example store_bench -- FOLDER LOAD SECONDS [STORES]
 //! ```
 //!
-//! `LOAD` is `light`, `records`, `flood` or `job`. Each store has threads of its own, as a node's has.
+//! `LOAD` is `light`, `records`, `flood` or `job`. Each store has threads of its own, as a node's
+//! has.
 
 use std::collections::VecDeque;
 use std::path::Path;

@@ -76,22 +76,23 @@ pub enum Command<B = Bytes> {
     Seal(Move),
     /// The third, on the new home. Gives [`Answer::Done`].
     Adopt(Box<Handover>),
-    /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them. They
-    /// cannot be written, and a read of one fails as trimmed. Gives [`Answer::Done`].
+    /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them.
+    /// They cannot be written, and a read of one fails as trimmed. Gives [`Answer::Done`].
     Retire(Spaces),
     /// Has the new home forget the [`Move`] of this number, whose seal was refused. Gives
     /// [`Answer::Done`].
     Withdraw(u64),
     /// Ends every writer of these spaces on this shard for good, and forgets them. They are refused
-    /// as [replaced](Refusal::Replaced). Space 0 cannot be named: it is for writers that last as long
-    /// as the cluster. Gives [`Answer::Done`].
+    /// as [replaced](Refusal::Replaced). Space 0 cannot be named: it is for writers that last as
+    /// long as the cluster. Gives [`Answer::Done`].
     RetireWriters(Spaces),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
 ///
 /// Instances, numbers, offsets, holds and serials carry on. What was stored stays where it is, and
-/// writers and readers find the new home by asking the old. Nothing can go where it has been before.
+/// writers and readers find the new home by asking the old. Nothing can go where it has been
+/// before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     /// Higher than that of any earlier move. Once a move is refused, so is its number, for good.

@@ -58,8 +58,8 @@ pub enum Role {
     Follower,
     /// It takes appends.
     Leader,
-    /// Damage has taken entries that it may have acknowledged, and too many of its peers are damaged
-    /// too for anyone to tell. It backs no leader until an operator vouches.
+    /// Damage has taken entries that it may have acknowledged, and too many of its peers are
+    /// damaged too for anyone to tell. It backs no leader until an operator vouches.
     Stranded,
 }
 

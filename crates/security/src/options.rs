@@ -30,7 +30,8 @@ pub struct ClusterArg {
         help_heading = HEADING
     )]
     pub cluster: String,
-    /// For a secured cluster: a member's folder of certificates or, with --user, any that has ca.pem
+    /// For a secured cluster: a member's folder of certificates or, with --user, any that has
+    /// ca.pem
     #[arg(long, global = true, env = "TAGLINE_TLS", value_name = "DIR", help_heading = HEADING)]
     tls: Option<PathBuf>,
     /// Log in as this user, with the password in TAGLINE_PASSWORD or else typed in

@@ -1,6 +1,7 @@
 //! Ties a process's life to that of the one that started it.
 //!
-//! The kernel does the killing, so it works when the parent gets `kill -9` and the child is stopped.
+//! The kernel does the killing, so it works when the parent gets `kill -9` and the child is
+//! stopped.
 
 use anyhow::ensure;
 use rustix::process::{Signal, getppid, set_parent_process_death_signal};

@@ -22,7 +22,8 @@ use crate::{Access, Catalog, JobId, Retention, Stream};
 const ROUND: Duration = Duration::from_secs(1);
 /// How many searches one shard is given at once.
 const SEEKS_AT_ONCE: usize = 128;
-/// A partition that is kept for no more than this many rounds is trimmed by its [`Partition::ends`].
+/// A partition that is kept for no more than this many rounds is trimmed by its
+/// [`Partition::ends`].
 const REMEMBERED_ROUNDS: u32 = 64;
 
 /// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can

@@ -2,9 +2,10 @@
 //!
 //! A false suspicion costs a takeover and nothing more, so deadlines are short. But silence counts
 //! against a worker only while the controller can be sure that it would have heard: it is running,
-//! and it is hearing from somebody else. And how much silence is too much [depends](super::patience)
-//! on how the others are doing, because on overloaded machines takeovers would add to the load that
-//! caused them. A closed connection gets no such benefit: a worker that lives does not hang up.
+//! and it is hearing from somebody else. And how much silence is too much
+//! [depends](super::patience) on how the others are doing, because on overloaded machines takeovers
+//! would add to the load that caused them. A closed connection gets no such benefit: a worker that
+//! lives does not hang up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,8 @@ use crate::WorkerId;
 const GRACE: Duration = Duration::from_millis(350);
 /// How long a worker has to connect again after its connection closed.
 const RECONNECT: Duration = Duration::from_millis(40);
-/// A beat is missed only if another has come when it was this late. Else the way here may be blocked.
+/// A beat is missed only if another has come when it was this late. Else the way here may be
+/// blocked.
 const WITNESS: Duration = Duration::from_millis(125);
 /// A longer gap between ticks means that the controller itself was not running.
 const STALL: Duration = Duration::from_millis(120);
@@ -164,7 +166,8 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    /// When a worker that hangs up at this time is given up, if all were silent from 1,000 to 1,300.
+    /// When a worker that hangs up at this time is given up, if all were silent from 1,000 to
+    /// 1,300.
     fn given_up_ms(hangup_ms: u64) -> u64 {
         let (dead, other, ms) = (WorkerId(1), WorkerId(2), Duration::from_millis);
         let mut liveness = Liveness::new(Duration::ZERO, [dead, other].into_iter());

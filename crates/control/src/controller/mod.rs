@@ -309,8 +309,8 @@ impl Controller {
         (Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND).clamp(BEAT, SLOW_BEAT)
     }
 
-    /// Answers the beats that are due, but not many more than are on average. News for everyone puts
-    /// all workers in step, and their beats would go on coming as a wall.
+    /// Answers the beats that are due, but not many more than are on average. News for everyone
+    /// puts all workers in step, and their beats would go on coming as a wall.
     fn prompt(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.prompted, now);
         let mean = self.names.len() as f64 * elapsed.div_duration_f64(self.beat_interval());

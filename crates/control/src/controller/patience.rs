@@ -1,9 +1,9 @@
 //! How late a worker's beat may be.
 //!
-//! A failure is sharp: some workers stop, and the rest are as punctual as ever. Overload is not: beats
-//! come a little late, then later, from all over. So patience is kept at a few times the lateness of
-//! the beats that do come, and stays ahead of an overload as that builds up, before any takeover has
-//! added to it. A false alarm raises it too. It wears off slowly.
+//! A failure is sharp: some workers stop, and the rest are as punctual as ever. Overload is not:
+//! beats come a little late, then later, from all over. So patience is kept at a few times the
+//! lateness of the beats that do come, and stays ahead of an overload as that builds up, before any
+//! takeover has added to it. A false alarm raises it too. It wears off slowly.
 
 use std::time::Duration;
 

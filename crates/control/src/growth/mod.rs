@@ -111,7 +111,8 @@ impl Catalog {
         Err(Rejection::InvalidMove(reason))
     }
 
-    /// A new job's tasks must be where their outputs are, which may have changed since its planning.
+    /// A new job's tasks must be where their outputs are, which may have changed since its
+    /// planning.
     pub(crate) fn check_homes(&self, plan: &Plan) -> Result<(), Rejection> {
         for task in &plan.tasks {
             for (stream, partition) in plan.partitions(task, Access::Write) {

@@ -64,7 +64,8 @@ pub struct Caller<'a> {
     address: IpAddr,
     /// None only if the door is not secured.
     login: Option<Login>,
-    /// Whether it has said that it is built on librdkafka, to which [`metadata`] tells a little more.
+    /// Whether it has said that it is built on librdkafka, to which [`metadata`] tells a little
+    /// more.
     is_librdkafka: AtomicBool,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,

@@ -6,7 +6,8 @@
 //! twice. Those behind are therefore given an error after which they are simply sent again.
 //!
 //! librdkafka is also sent to [stand-ins](super::metadata), so any of its batches may be behind one
-//! that failed at another node, although nothing has happened here. It always gets that error first.
+//! that failed at another node, although nothing has happened here. It always gets that error
+//! first.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;

@@ -31,8 +31,8 @@ pub(super) enum Purpose {
 
 impl Session {
     /// Has `shard`'s leader carry out `operation`, however long it takes to find one.
-    /// Ends with [`Event::Answered`]. Calls may take effect in any order. A publish follows its tags
-    /// if they have all moved to one shard.
+    /// Ends with [`Event::Answered`]. Calls may take effect in any order. A publish follows its
+    /// tags if they have all moved to one shard.
     pub fn call(&mut self, shard: ShardId, operation: impl Into<Operation>) -> CallId {
         let operation = operation.into();
         self.refuse_invalid(&operation)
@@ -72,8 +72,9 @@ impl Session {
         self.inquire(node, Inquiry::Owner(question))
     }
 
-    /// As [`Session::inquire`], for a caller that decides for itself when a node has taken too long.
-    /// While the node has only such questions, its connection is kept through ten seconds of silence.
+    /// As [`Session::inquire`], for a caller that decides for itself when a node has taken too
+    /// long. While the node has only such questions, its connection is kept through ten seconds of
+    /// silence.
     pub fn linger(&mut self, node: NodeId, inquiry: Inquiry) -> CallId {
         let call = CallId(self.next_key());
         let id = self.router.open_as(node, Debt::Held, |id| Request::Inquire(id, inquiry));
@@ -86,7 +87,8 @@ impl Session {
         self.calls.remove(&call);
     }
 
-    /// A node would hang up on it, along with everything else in flight, and it would be sent again.
+    /// A node would hang up on it, along with everything else in flight, and it would be sent
+    /// again.
     fn refuse_invalid(&mut self, operation: &Operation) -> Option<CallId> {
         let result = Err(Refusal::Invalid(operation.vet_for_sending().err()?).into());
         let call = CallId(self.next_key());

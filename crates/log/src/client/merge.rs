@@ -1,8 +1,8 @@
 //! One read: a subscription on each shard that writes its tags, merged for the reader.
 //!
 //! The read starts at its tags' anchors, which name the other shards. Every shard is asked for all
-//! of the read's tags, whether or not it has joined them or they have moved there, so that one stamp
-//! per shard is a complete cursor.
+//! of the read's tags, whether or not it has joined them or they have moved there, so that one
+//! stamp per shard is a complete cursor.
 
 use std::collections::{BTreeMap, VecDeque};
 

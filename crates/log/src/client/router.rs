@@ -166,8 +166,9 @@ impl Router {
         self.links.values().filter_map(Vigil::stride).chain(self.is_cover_stale.then_some(1)).min()
     }
 
-    /// A new leader tells all whom its node feeds. So a node need not be watched closely if, of each
-    /// shard that it feeds us, there are other replicas, and all are on nodes that feed us too.
+    /// A new leader tells all whom its node feeds. So a node need not be watched closely if, of
+    /// each shard that it feeds us, there are other replicas, and all are on nodes that feed us
+    /// too.
     fn review_cover(&mut self) {
         let is_feeding = |node| self.links.get(&node).is_some_and(|it| it.feeds().next().is_some());
         let has_heralds = |shard| {

@@ -107,7 +107,8 @@ impl Session {
         !self.events.is_empty()
     }
 
-    /// How many ticks may come at once, if there is a limit. Only the last of them can lead to anything.
+    /// How many ticks may come at once, if there is a limit. Only the last of them can lead to
+    /// anything.
     pub fn stride(&self) -> Option<u32> {
         let retry = self.parked.next_due().map(|due| due.saturating_sub(self.ticks).max(1) as u32);
         retry.into_iter().chain(self.router.stride()).min()

@@ -49,7 +49,8 @@ impl Trails {
         }
     }
 
-    /// Whether a shard that has come to `frontier` has no more for the read, until a tag moves there.
+    /// Whether a shard that has come to `frontier` has no more for the read, until a tag moves
+    /// there.
     #[inline]
     pub fn is_spent(&self, shard: ShardId, frontier: Stamp) -> bool {
         let is_over =

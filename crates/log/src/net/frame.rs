@@ -29,12 +29,13 @@ const FULL_BYTES: usize = 128 << 10;
 const MAX_MESSAGES: usize = 4096;
 /// Frames up to this size need no share of the budget.
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
-/// Handling a frame of this size can keep a node that is short of CPU silent for an election's time.
-/// It is above what gathers under load, so it takes a record of nearly that size.
+/// Handling a frame of this size can keep a node that is short of CPU silent for an election's
+/// time. It is above what gathers under load, so it takes a record of nearly that size.
 const HUGE_BYTES: usize = 3584 << 10;
 /// A frame that holds a share of the budget has this long for each [`SMALL_BYTES`] of it.
 const LARGE_FRAME_TIME: Duration = Duration::from_secs(30);
-/// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is longer.
+/// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is
+/// longer.
 const PROGRESS_TIME: Duration = Duration::from_millis(50);
 
 /// Why a connection was closed.

@@ -34,7 +34,8 @@ impl Metronome {
         tokio::task::yield_now().await;
     }
 
-    /// The ticks since the last count. Those beyond the stride were missed, and are not made up for.
+    /// The ticks since the last count. Those beyond the stride were missed, and are not made up
+    /// for.
     pub fn count(&mut self, stride: impl FnOnce() -> Option<u32>) -> u32 {
         let ticks = (self.counted.elapsed().as_nanos() / TICK.as_nanos()) as u32;
         self.counted += TICK * ticks;

@@ -1,8 +1,9 @@
 //! Sockets and a timer for a [`Session`].
 //!
 //! Reads from followers have a connection of their own to each node, so that a replay is never in
-//! front of an append's answer or a live slice. The session sees the two as one, and both end together.
-//! It watches only the live one, so the other is pinged here, and dropped if it alone falls silent.
+//! front of an append's answer or a live slice. The session sees the two as one, and both end
+//! together. It watches only the live one, so the other is pinged here, and dropped if it alone
+//! falls silent.
 
 use std::collections::BTreeMap;
 
@@ -100,7 +101,8 @@ impl Transport {
     }
 
     /// Sends what the session has to send, then waits until something has come in or the session
-    /// needs a tick, and hands that to the session. It waits at most a second, and not at all if the session has events already.
+    /// needs a tick, and hands that to the session. It waits at most a second, and not at all if
+    /// the session has events already.
     ///
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {

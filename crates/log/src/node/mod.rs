@@ -69,7 +69,8 @@ pub enum Output {
     },
     /// Run this off the node's thread, and give the result to [`Node::handle_done`].
     Job(Job),
-    /// Put this to the node's owner, and send the client a [`Reply::Owner`](crate::protocol::Reply).
+    /// Put this to the node's owner, and send the client a
+    /// [`Reply::Owner`](crate::protocol::Reply).
     Question(ConnectionId, RequestId, Bytes),
     /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
     Failed(String),

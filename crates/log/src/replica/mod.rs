@@ -2,7 +2,8 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
-//! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going wrong.
+//! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going
+//! wrong.
 
 mod audience;
 mod copier;

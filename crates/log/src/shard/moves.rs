@@ -5,9 +5,9 @@
 //! what the seal returned, and carries on above it. Each can be repeated at any later time without
 //! effect, so whoever finds a move unfinished simply starts it again.
 //!
-//! A refusal is for good, even if its reason passes. Otherwise one mover could give up while another
-//! seals, and nobody would adopt. If it was the seal that was refused, the new home is told to
-//! *withdraw* what it expects.
+//! A refusal is for good, even if its reason passes. Otherwise one mover could give up while
+//! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
+//! to *withdraw* what it expects.
 
 use std::collections::BTreeSet;
 use std::hash::Hash;
@@ -23,7 +23,8 @@ use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
-/// So many writers, tags and holds fit in one message, with room for holds that come after the seal.
+/// So many writers, tags and holds fit in one message, with room for holds that come after the
+/// seal.
 const MAX_MOVED: usize = 100_000;
 /// A shard remembers so many moves that were given up, and takes all older ones for given up too.
 pub(super) const MAX_GIVEN_UP: usize = 1000;

@@ -9,7 +9,8 @@ use crate::{Mark, Published, Refusal, Serial, Spaces, Tag};
 
 /// How many of a source's slices can still be recognised when they come again.
 const REMEMBERED: usize = 5;
-/// At this many pairs of tag and source, the idle and the retired are forgotten. If none is, new ones wait.
+/// At this many pairs of tag and source, the idle and the retired are forgotten. If none is, new
+/// ones wait.
 pub(super) const MAX_SOURCES: usize = 200_000;
 /// A forgotten source's retry would be stored again, so this is well above how long clients retry.
 pub(super) const IDLE_MS: u64 = 15 * 60_000;

@@ -1,4 +1,5 @@
-//! What a shard knows of each tag: where it ends, where it starts, who holds it, who else writes it.
+//! What a shard knows of each tag: where it ends, where it starts, who holds it, who else writes
+//! it.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -122,7 +122,8 @@ impl Folder {
         self.spare_bytes -= self.lengths[&spare];
     }
 
-    /// How many spare segments leave room for new files, since not every one can be made from a spare.
+    /// How many spare segments leave room for new files, since not every one can be made from a
+    /// spare.
     fn affordable(&self, config: &StoreConfig) -> u64 {
         self.free_bytes(config).saturating_sub(config.low_space_bytes) / config.segment_bytes.max(1)
     }

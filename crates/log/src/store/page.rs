@@ -4,10 +4,10 @@
 //! page = payload, label: u64, checksum of the label: u32, checksum of the page: u32
 //! ```
 //!
-//! The checksums depend on the folder's salt, the file's name and the page's number, so a page left from
-//! a file's earlier use, written to the wrong place, or from before a wipe, is never valid.
-//! Labels and checksums lie at fixed
-//! offsets that payload never reaches, so no payload can forge them.
+//! The checksums depend on the folder's salt, the file's name and the page's number, so a page left
+//! from a file's earlier use, written to the wrong place, or from before a wipe, is never valid.
+//! Labels and checksums lie at fixed offsets that payload never reaches, so no payload can forge
+//! them.
 
 use std::io;
 use std::ops::Range;

@@ -127,8 +127,8 @@ fn may_hide(gap: &Gap, seek: Seek, found: Option<Mark>) -> bool {
 impl Store {
     /// Reads the slices of each tag above its stamp, up to `through`, in order of stamp and tag.
     ///
-    /// The [`Event::Read`] has whole records of about `max_bytes` of [`Slice::weight`](crate::Slice::weight),
-    /// and at least one if there is one before any damage.
+    /// The [`Event::Read`] has whole records of about `max_bytes` of
+    /// [`Slice::weight`](crate::Slice::weight), and at least one if there is one before any damage.
     pub fn read(
         &mut self,
         shard: ShardId,

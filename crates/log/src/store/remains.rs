@@ -1,8 +1,9 @@
 //! A folder so damaged that the store cannot tell what it has lost.
 //!
 //! The store goes on with what it can read, which may be nothing, and leaves a note in the folder.
-//! While the note is there, it says that it may have lost anything, even across restarts. Files that
-//! it could not read are set aside under other names until its owner has found their contents elsewhere.
+//! While the note is there, it says that it may have lost anything, even across restarts. Files
+//! that it could not read are set aside under other names until its owner has found their contents
+//! elsewhere.
 
 use std::io;
 

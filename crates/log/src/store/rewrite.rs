@@ -241,9 +241,10 @@ impl Rewrite {
             if let (None, Source::Table(block, _)) = (&items, &piece.source) {
                 self.losses.push(loss(block.first, block.last.stamp));
             }
-            // A repair copies its whole range, so whatever in it was not lost is then here twice. To
-            // keep gaps few, a range may span under a page of intact slices. It never spans a jump
-            // in offsets, which stands for any amount that an earlier repair put in other tables.
+            // A repair copies its whole range, so whatever in it was not lost is then here twice.
+            // To keep gaps few, a range may span under a page of intact slices. It never spans a
+            // jump in offsets, which stands for any amount that an earlier repair put in other
+            // tables.
             let (mut lost, mut intact_bytes, mut next_offset) = (None::<Loss>, 0, 0);
             for item in items.into_iter().flatten() {
                 let is_far =

@@ -118,7 +118,8 @@ pub(super) struct Shard {
     pub log: RaftLog,
     pub tails: FxHashMap<Tag, Tail>,
     pub retired: Spaces,
-    /// None of them reaches below its tag's trim point. Each is reported once, and mended by itself.
+    /// None of them reaches below its tag's trim point. Each is reported once, and mended by
+    /// itself.
     pub gaps: Vec<Gap>,
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
     /// Until that cut, a manifest must still list it.

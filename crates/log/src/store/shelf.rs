@@ -158,8 +158,8 @@ impl Shelf {
         self.shelved.values().filter(move |it| it.age(now) >= wait)
     }
 
-    /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an eighth
-    /// will do: whoever has just deleted something to make room must get it.
+    /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an
+    /// eighth will do: whoever has just deleted something to make room must get it.
     fn wasteful(&self, situation: &Situation) -> Vec<&Shelved> {
         let mut live_in = BTreeMap::<u32, u64>::new();
         for Shelved { table, live, .. } in self.shelved.values() {

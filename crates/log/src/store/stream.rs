@@ -19,9 +19,10 @@ use super::{FileName, WriteMark};
 /// When the stream has been quiet for this long, an empty batch is written, as proof that the last
 /// real one was synced.
 const WITNESS_DELAY: Duration = Duration::from_millis(50);
-/// A small batch on pages never written before is followed by this many pages of zeros. Syncing pages
-/// that were written before changes no metadata, which is faster on most file systems. A fast stream
-/// does without: its next batch would pass them anyway, and they would add half to what it writes.
+/// A small batch on pages never written before is followed by this many pages of zeros. Syncing
+/// pages that were written before changes no metadata, which is faster on most file systems. A fast
+/// stream does without: its next batch would pass them anyway, and they would add half to what it
+/// writes.
 const GROWTH_PAGES: u32 = 64;
 
 /// Where a batch starts, or will.

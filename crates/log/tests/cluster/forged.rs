@@ -1,5 +1,6 @@
-//! Entries that no leader wrote, and letters that no peer sent. They can make replicas disagree, but
-//! must never crash one: what was stored is read again at every start, so it would not come back.
+//! Entries that no leader wrote, and letters that no peer sent. They can make replicas disagree,
+//! but must never crash one: what was stored is read again at every start, so it would not come
+//! back.
 
 use std::sync::Arc;
 

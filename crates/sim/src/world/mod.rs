@@ -103,7 +103,8 @@ impl World {
         Self::build(shape, seed, bug, true)
     }
 
-    /// A new cluster whose nodes have the limits of real ones, for loads that would not fit otherwise.
+    /// A new cluster whose nodes have the limits of real ones, for loads that would not fit
+    /// otherwise.
     pub fn full_size(shape: Shape, seed: u64) -> Self {
         Self::build(shape, seed, None, false)
     }

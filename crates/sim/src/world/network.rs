@@ -17,7 +17,8 @@ use crate::ms;
 const RETRANSMIT_TIME: Duration = ms(20);
 /// The longest that a straggling message is held.
 const STRAGGLE_TIME: Duration = ms(1500);
-/// In a cramped world, a client with this many responses on their way counts as not reading its socket.
+/// In a cramped world, a client with this many responses on their way counts as not reading its
+/// socket.
 const CONGESTED_FRAMES: usize = 12;
 
 /// How the network and the disks behave where no particular fault has struck.

@@ -1,4 +1,5 @@
-//! What keeps a large cluster's messages in step with its size. `simulate --crowd` runs larger ones.
+//! What keeps a large cluster's messages in step with its size. `simulate --crowd` runs larger
+//! ones.
 
 use tagline_log::{Order, ReadSpec, ShardId, Tag};
 use tagline_sim::{Crowd, Program, Shape, ms};

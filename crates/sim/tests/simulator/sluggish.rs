@@ -1,4 +1,5 @@
-//! Timeouts may affect speed only: a cluster that is slower than all of them still gets its work done.
+//! Timeouts may affect speed only: a cluster that is slower than all of them still gets its work
+//! done.
 
 use tagline_log::NodeId;
 use tagline_sim::{Fate, Stop, ms};

@@ -14,8 +14,8 @@ use crate::{Params, PlanError, Reject, Source, Stream, millis};
 ///
 /// Every job has the parameter `marker-interval`. If it is set, tasks commit at that interval
 /// instead of as soon as they have output, which trades latency for fewer, larger markers.
-/// It also has `history`: how long its markers are kept beyond need, for [`inspect`](crate::inspect).
-/// Both are [adjustable](Job::adjustable).
+/// It also has `history`: how long its markers are kept beyond need, for
+/// [`inspect`](crate::inspect). Both are [adjustable](Job::adjustable).
 pub struct Job {
     graph: Rc<RefCell<Graph>>,
     rejects: Outlet<Reject>,

@@ -151,7 +151,8 @@ struct Pace {
 }
 
 impl Pace {
-    /// Puts off a pane that has just closed. All that are due share one wait, however many they are.
+    /// Puts off a pane that has just closed. All that are due share one wait, however many they
+    /// are.
     fn stagger(&mut self, step: &Step, end: Time, watermark: Time) {
         if Some(end) > self.staggered_through && !step.stagger.is_zero() {
             self.staggered_through = Some(watermark);

@@ -1,8 +1,9 @@
 //! Making outputs that were there first suit a new job.
 //!
 //! Clients may be reading and writing them all the while. So partitions are only added, or moved by
-//! the log with their offsets and their producers' numbers: no record depends on who knew what when.
-//! Each step follows from the catalog alone, so a start that was cut short can simply be repeated.
+//! the log with their offsets and their producers' numbers: no record depends on who knew what
+//! when. Each step follows from the catalog alone, so a start that was cut short can simply be
+//! repeated.
 
 use tagline_control::{Access, Catalog, Edit, Movable};
 

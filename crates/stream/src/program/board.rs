@@ -1,4 +1,5 @@
-//! A worker's `/metrics`, `/healthz` and `/readyz`, made from the reports that its tasks send anyway.
+//! A worker's `/metrics`, `/healthz` and `/readyz`, made from the reports that its tasks send
+//! anyway.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

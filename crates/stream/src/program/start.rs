@@ -21,7 +21,8 @@ pub struct StartArgs {
     /// Its name [default: its kind]
     #[arg(long)]
     name: Option<String>,
-    /// Partitions for its outputs, and for inputs that do not exist yet [default: as they exist, or as suits the tasks]
+    /// Partitions for its outputs, and for inputs that do not exist yet
+    /// [default: as they exist, or as suits the tasks]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
     /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
@@ -123,7 +124,8 @@ async fn fit_outputs(
         if edits.is_empty() && !(is_moving && edited.is_some()) {
             return Ok(catalog);
         } else if is_moving {
-            // These may be the very moves that are wanted, of this start or of one that was cut short.
+            // These may be the very moves that are wanted, of this start or of one that was cut
+            // short.
             tokio::time::sleep(POLL_PAUSE).await;
         } else {
             for edit in edits.into_iter().take(EDITS_AT_ONCE) {

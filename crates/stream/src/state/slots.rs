@@ -69,8 +69,8 @@ pub(super) struct Slots<V> {
     index: Index,
     free: Vec<u32>,
     dirty: Vec<u32>,
-    /// The place, slot and edition of each entry that was logged whole, oldest first. Outdated items
-    /// are skipped.
+    /// The place, slot and edition of each entry that was logged whole, oldest first. Outdated
+    /// items are skipped.
     ages: VecDeque<(u64, u32, u16)>,
     pending_bytes: usize,
     live_bytes: u64,

@@ -13,7 +13,8 @@ use super::{SharedStore, View};
 use crate::Data;
 use crate::encoding::{put, recall};
 
-/// A map that is saved with each of its task's commits. Made by [`State::table`](crate::State::table).
+/// A map that is saved with each of its task's commits. Made by
+/// [`State::table`](crate::State::table).
 pub struct Table<K, V> {
     slots: Rc<RefCell<Slots<V>>>,
     key: Vec<u8>,

@@ -294,7 +294,8 @@ impl Task {
         self.offsets().into_iter().filter(move |&((tag, _), _)| !is_watermarks(tag))
     }
 
-    /// The least watermark that matters among its inputs, and the partition that has it, if one does.
+    /// The least watermark that matters among its inputs, and the partition that has it, if one
+    /// does.
     pub fn watermark(&self) -> Option<(Time, Option<String>)> {
         let clock = |input| match input {
             Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),

@@ -89,7 +89,8 @@ impl Outbox {
         }
     }
 
-    /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has `hash`.
+    /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has
+    /// `hash`.
     pub fn send(
         &mut self,
         shuffle: usize,

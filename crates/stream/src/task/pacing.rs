@@ -1,4 +1,5 @@
-//! Leaving in the log an input that is far ahead of its partner: see [`Job::pace`](crate::Job::pace).
+//! Leaving in the log an input that is far ahead of its partner: see
+//! [`Job::pace`](crate::Job::pace).
 //!
 //! A feed is read in one order, so to stop at one of its partitions would stop the very heartbeat
 //! that is waited for. Instead the partition moves to a feed of its own, with its own cursor and
@@ -40,8 +41,8 @@ impl Task {
         self.inputs.queues.iter().any(|(&feed, queue)| !queue.is_empty() && !waits(feed))
     }
 
-    /// Whether its [feeds](Task::feeds) have changed since this was last asked. If so it has dropped
-    /// all that it was offered, and every feed must be subscribed to afresh.
+    /// Whether its [feeds](Task::feeds) have changed since this was last asked. If so it has
+    /// dropped all that it was offered, and every feed must be subscribed to afresh.
     pub fn poll_regrouped(&mut self) -> bool {
         std::mem::take(&mut self.inputs.is_regrouped)
     }

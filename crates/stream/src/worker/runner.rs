@@ -279,7 +279,8 @@ impl Runner {
                 task.resume(self.report.instance, self.suspect)?;
                 task.count(now, &mut self.report);
                 let mut live = Live::open(link, task);
-                // When a job starts, one task on each shard has it join, and the others find it done.
+                // When a job starts, one task on each shard has it join, and the others find it
+                // done.
                 if self.report.instance > 1 || task.is_pioneer() {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }

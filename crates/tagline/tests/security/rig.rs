@@ -33,7 +33,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// `ann` administers `ads.*`, `rob` reads it, and `root` may do all. `payroll` is for no one else.
+    /// `ann` administers `ads.*`, `rob` reads it, and `root` may do all. `payroll` is for no one
+    /// else.
     pub fn start(log_nodes: u16, workers: u16) -> Self {
         let arguments = vec!["--secure".into()];
         let layout = Layout { log_nodes, workers, arguments, ..Layout::default() };

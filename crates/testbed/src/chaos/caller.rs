@@ -1,7 +1,8 @@
 //! Which process is at the other end of a loopback connection.
 //!
 //! The kernel is asked about that one socket, as `ss` would ask (see `sock_diag(7)`). Reading all
-//! of `/proc/net/tcp` would do too, but takes longer than an election when connections are churning.
+//! of `/proc/net/tcp` would do too, but takes longer than an election when connections are
+//! churning.
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpStream};

@@ -20,7 +20,8 @@ use crate::cluster::Process;
 /// Each connection has two threads. Beyond this many, callers are turned away.
 const MAX_LINKS: usize = 1_000;
 
-/// A process of the cluster, across its restarts. Log nodes come first, in the order of their ports.
+/// A process of the cluster, across its restarts. Log nodes come first, in the order of their
+/// ports.
 pub(super) type Member = usize;
 
 /// The directions that one partition blocks, each as from and to.

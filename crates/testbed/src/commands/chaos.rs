@@ -37,8 +37,8 @@ pub struct Chaos {
     /// no charge may wait for one
     #[arg(long, conflicts_with = "seconds")]
     zombies: bool,
-    /// Keep the outputs only this long, such as 2m, so that a long run's disk can level off. Each is
-    /// then read again halfway through that time
+    /// Keep the outputs only this long, such as 2m, so that a long run's disk can level off. Each
+    /// is then read again halfway through that time
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     output_retention: Option<Duration>,
     /// Restart and drain processes and upgrade the job, amid kills, pauses and partitions

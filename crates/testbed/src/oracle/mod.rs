@@ -158,7 +158,8 @@ impl Oracle {
         }
     }
 
-    /// Takes note of the next beat. All that are due by the time of a [`Self::read`] must precede it.
+    /// Takes note of the next beat. All that are due by the time of a [`Self::read`] must precede
+    /// it.
     pub fn play(&mut self, script: &mut Script, beat: u64) {
         let due = script.due(beat);
         for stream in Stream::INPUTS {

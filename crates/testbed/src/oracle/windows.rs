@@ -103,9 +103,9 @@ impl Windows {
         Ok(())
     }
 
-    /// Times the row last read for the window that holds `ts`, from the closing that obliged the job
-    /// to write it. Which closing that is depends on the charges that it counts, so if they have not
-    /// been read yet, it is left for a call after they have.
+    /// Times the row last read for the window that holds `ts`, from the closing that obliged the
+    /// job to write it. Which closing that is depends on the charges that it counts, so if they
+    /// have not been read yet, it is left for a call after they have.
     pub fn time(
         &mut self,
         advertiser: Advertiser,

@@ -120,7 +120,8 @@ impl Shared {
 }
 
 impl Trial {
-    /// Starts sending to the brokers at `bootstrap`, where the job must be running on empty streams.
+    /// Starts sending to the brokers at `bootstrap`, where the job must be running on empty
+    /// streams.
     pub fn start(bootstrap: &str, plan: Plan) -> Result<Self> {
         let directory =
             Directory::open_as(plan.login.clone(), bootstrap, Stream::all().map(Stream::name))?;

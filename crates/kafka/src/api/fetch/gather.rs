@@ -12,8 +12,8 @@ use crate::partitions::{Allowance, Standing, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
-/// The same if it lacks little in all, as when its partitions have just changed leader. A read waits
-/// for a commit, so hundreds in turn would hold the consumer up for hundreds of milliseconds.
+/// The same if it lacks little in all, as when its partitions have just changed leader. A read
+/// waits for a commit, so hundreds in turn would hold the consumer up for hundreds of milliseconds.
 const CONCURRENT_SMALL_READS: usize = 256;
 const LITTLE_BYTES: u64 = 8 << 20;
 /// What a small read may take beyond twice its likely size.

@@ -29,7 +29,8 @@ const RACKS: u16 = 10;
 /// Runs billing on clusters of several sizes, and kills a tenth of each one's workers.
 #[derive(Debug, clap::Args)]
 pub struct BenchCrowd {
-    /// Each cluster's worker processes. It has as many tasks, and shards and log nodes in proportion
+    /// Each cluster's worker processes. It has as many tasks, and shards and log nodes in
+    /// proportion
     #[arg(long, default_value = "250,500,1000", value_delimiter = ',', value_name = "N,..")]
     #[arg(value_parser = clap::value_parser!(u16).range(i64::from(RACKS)..=5000))]
     workers: Vec<u16>,
