@@ -11,7 +11,7 @@ import socket
 import struct
 from pathlib import Path
 
-from .cluster import free_ports
+from .cluster import Hang, free_ports
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
@@ -19,6 +19,7 @@ NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 class Network:
     def relay(self, first_port, nodes):
         """Starts the proxies, and returns the port of the first."""
+        _demand_sock_diag()
         while abs((port := free_ports()) - first_port) < 100:
             pass
         self.pipe, theirs = multiprocessing.Pipe()
@@ -33,11 +34,14 @@ class Network:
         try:
             yield
         finally:
-            self._tell(set(), {}, reset)
+            callers = self._tell(set(), {}, reset)
+        if not callers:
+            raise Hang("the proxies knew no caller, so nothing was cut")
 
     def _tell(self, *order):
+        """Returns the processes that were recognised under the last order."""
         self.pipe.send(order)
-        self.pipe.recv()
+        return self.pipe.recv()
 
 
 class _Proxies:
@@ -48,12 +52,13 @@ class _Proxies:
     async def serve(self, port, first_port, nodes):
         for n in range(nodes):
             await asyncio.start_server(lambda *ends, n=n: self._connect(*ends, f"node-{n + 1}", first_port + n), "127.0.0.1", port + n)
+        self.pipe.send(None)
         while True:
-            self.pipe.send(None)
             self.links, self.pids, self.reset = await asyncio.to_thread(self.pipe.recv)
-            self.callers = {}
+            known, self.callers = set(self.callers.values()) - {None}, {}
             self.healed.set()
             self.healed = asyncio.Event()
+            self.pipe.send(known)
 
     def _caller(self, ports):
         if ports not in self.callers:
@@ -86,6 +91,15 @@ def _descriptors(pid):
     for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
         with contextlib.suppress(OSError):
             yield os.readlink(descriptor)
+
+
+def _demand_sock_diag():
+    """Without it no caller is known, and a run would pass for having cut nothing."""
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as caller:
+        with contextlib.suppress(OSError, struct.error):
+            if _inode(caller.getsockname()[1], server.getsockname()[1]) == os.fstat(caller.fileno()).st_ino:
+                return
+    raise OSError("cuts need sock_diag(7) for TCP, and this kernel does not answer it")
 
 
 def _inode(port, peer_port):
