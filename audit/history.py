@@ -60,6 +60,7 @@ class History:
     final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
     batches: dict = field(default_factory=dict)  # (input, partition): its batches, at the end
     ends: list = field(default_factory=list)  # (when it was asked, (stream, partition), first offset, end)
+    exchanges: dict = field(default_factory=dict)  # stream: what each node said of its bounds, on the wire
     lives: list = field(default_factory=list)  # of a topic that is made and deleted: (what was acknowledged, what was read)
     changes: list = field(default_factory=list)  # the planned ones that were made
     appends: list = field(default_factory=list)  # to the raw log: the position of each, or None if unknown

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import re
 import threading
 import time
 from collections import Counter
@@ -10,6 +11,7 @@ from collections import Counter
 import kafka
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
+from .bounds import Bounds
 from .clients import LOGIN, settings
 from .cluster import Hang, wait_for
 from .probes import in_background
@@ -52,14 +54,17 @@ class Neighbours:
         self.cluster.insist("stream", "create", "heavy", "--partitions", WIDTH, unless=["exists"])
         self.cluster.insist("stream", "alter", "heavy", "--partition-bytes", BALLAST_KEPT)
         helpers = [in_background(self.history, work) for work in (self._read_ballast, lambda: self._wander("heavy"))]
-        producer = Producer(settings(self.cluster.address) | {"enable.idempotence": True, "message.max.bytes": 4_000_000, "message.timeout.ms": 0})
-        sent = 0
+        bounds, inferences = Bounds(self.cluster.address, self.history, "heavy", WIDTH, self.seed, 0.1), _Inferences()
+        own = {"enable.idempotence": True, "message.max.bytes": 4_000_000, "message.timeout.ms": 0, "debug": "eos", "logger": inferences}
+        producer, sent, bare = Producer(settings(self.cluster.address) | own), 0, Counter()
         while not self.stopping.is_set():
             number, partition = divmod(sent, WIDTH)
 
             def answered(error, message, number=number):
                 self.seen["ballast bytes"] += len(message)
-                if error or message.offset() not in (number, None):  # none, if librdkafka inferred the answer from the next one
+                if not error and message.offset() is None:
+                    bare[message.partition()] += 1
+                elif error or message.offset() != number:
                     self._broken("idempotence", f"record {number} of heavy/{message.partition()} got {error or message.offset()}")
 
             if len(producer) < 100:
@@ -69,6 +74,11 @@ class Neighbours:
             producer.poll(0 if len(producer) < 100 else 0.1)
         if producer.flush(120):
             raise Hang("ballast is unanswered")
+        producer.poll(0.1)  # for the last of its log
+        self.seen["answers inferred"] = inferences.counts.total()
+        if bare != inferences.counts:
+            self._broken("idempotence", f"by partition, {dict(bare)} answers had no offset, but {dict(inferences.counts)} were inferred")
+        self.seen.update({f"{what} on the wire": count for what, count in bounds.stop().items()})
         for helper in helpers:
             helper.join()
 
@@ -88,22 +98,40 @@ class Neighbours:
                     spans[partition] = now
                     return now
 
+        def is_trimmed(error):
+            place = error.partition()
+            return error.error().code() == KafkaError._AUTO_OFFSET_RESET and wait_for("a span", lambda: span(place), 120)[0] > error.offset()
+
+        def take(partition, offset):
+            """librdkafka fetches ahead, and an error that it meets there outlives `assign`. Each earlier read may cause one."""
+            while (message := consumer.poll(120)) is not None and message.error() and (message.partition(), message.offset()) != (partition, offset):
+                self.seen["reads overtaken after they were left"] += 1
+                cause = next((it for it in left if it[0] == message.partition() and it[1] <= (message.offset() or 0)), None)
+                if cause is None or not is_trimmed(message):
+                    self._broken("trimming", f"heavy/{message.partition()} at {message.offset()}, in {spans}, having left {left[-3:]}: {message.error()}")
+                del left[: left.index(cause) + 1 if cause else 0]
+                left.append((partition, offset))
+                consumer.assign([TopicPartition("heavy", partition, offset)])  # the error may have stopped this read as well
+            return message
+
+        left = []  # the (partition, first offset) of each earlier read, since the last whose error came late
         while not self.stopping.wait(0.3):
             partition = chance.randrange(WIDTH)
             first, end = wait_for("the span of ballast", lambda: span(partition), 120)
             consumer.assign([TopicPartition("heavy", partition, first)])
             for offset in range(first, min(end, first + chance.choice([3, 10, 100]))):
-                if (message := consumer.poll(120)) is None:
+                if (message := take(partition, offset)) is None:
                     raise Hang(f"heavy/{partition} gives nothing at {offset}")
                 if message.error():
                     self.seen["reads overtaken"] += 1
-                    if message.error().code() != KafkaError._AUTO_OFFSET_RESET or wait_for("a span", lambda: span(partition), 120)[0] <= offset:
+                    if not is_trimmed(message):
                         self._broken("trimming", f"heavy/{partition} at {offset}, in {spans[partition]}: {message.error()}")
                     break
                 self.seen["ballast read"] += 1
                 if (message.offset(), message.value()) != (offset, _ballast(partition, offset)):
                     self._broken("trimming", f"heavy/{partition} gave {message.value()[:20]} at {message.offset()}, in place of {offset}")
                     break
+            left.append((partition, first))
         consumer.close()
 
     def group(self):
@@ -202,6 +230,17 @@ class Neighbours:
                     self._broken("rights", "an intruder read charges")
         for consumer in consumers:
             consumer.close()
+
+
+class _Inferences:
+    """A log for librdkafka. When a batch's answer is lost and the next one succeeds, it says so, and reports the first with no offset."""
+
+    def __init__(self):
+        self.counts = Counter()  # of such records, by partition
+
+    def log(self, _level, form, *parts):
+        if found := re.search(r"\[(\d+)\] (\d+) message\(s\) implicitly acked", form % parts):
+            self.counts[int(found[1])] += int(found[2])
 
 
 def _ballast(partition, number):

@@ -3,7 +3,7 @@
 import json
 import time
 
-from . import judge_billing, judge_log
+from . import bounds, judge_billing, judge_log
 from .batches import read_batches
 from .changes import Changes
 from .clients import Reader, Writers
@@ -19,7 +19,7 @@ def verdict(history):
     """Every (promise, what is wrong)."""
     if not history.batches:  # the second reading never happened, and the troubles say why
         return history.troubles
-    return [*judge_log.judge(history), *judge_billing.judge(history)]
+    return [*judge_log.judge(history), *judge_billing.judge(history), *bounds.judge(history)]
 
 
 def record(cluster, history, options, start_job, make_faults):

@@ -6,6 +6,8 @@ import struct
 
 from .clients import LOGIN
 
+EARLIEST, LATEST = -2, -1
+
 _CRC_TABLE = list(range(256))
 for _ in range(8):
     _CRC_TABLE = [crc >> 1 ^ 0x82F63B78 * (crc & 1) for crc in _CRC_TABLE]
@@ -35,11 +37,24 @@ class Connection:
         self.socket.sendall(blob(struct.pack(">hhih", api, version, 0, -1) + body))
         return self.answers.read(*struct.unpack(">i", self.answers.read(4)))[4:]
 
-    def produce(self, stream, partition, batches):
+    def produce(self, stream, partition, batches, acks=-1):
         """The error code, and the first offset."""
         topic = struct.pack(">i", 1) + string(stream)
-        answer = self.ask(0, 7, struct.pack(">hhi", -1, -1, 10_000) + topic + struct.pack(">ii", 1, partition) + blob(batches))
+        answer = self.ask(0, 7, struct.pack(">hhi", -1, acks, 10_000) + topic + struct.pack(">ii", 1, partition) + blob(batches))
         return struct.unpack_from(">hq", answer, len(topic) + 8)
+
+    def offset(self, stream, partition, when):
+        """The error code, and the offset at a time, or the EARLIEST or LATEST."""
+        topic = struct.pack(">i", 1) + string(stream)
+        answer = self.ask(2, 1, struct.pack(">i", -1) + topic + struct.pack(">iiq", 1, partition, when))
+        return struct.unpack_from(">h8xq", answer, len(topic) + 8)
+
+    def fetch(self, stream, partition, offset, most_bytes):
+        """The error code, and the batches. It does not wait for any."""
+        topic = struct.pack(">i", 1) + string(stream)
+        answer = self.ask(1, 4, struct.pack(">iiiib", -1, 0, 1, most_bytes, 1) + topic + struct.pack(">iiqi", 1, partition, offset, most_bytes))
+        before_records = struct.Struct(f">4x{len(topic)}x8xh16x8x")
+        return *before_records.unpack_from(answer), answer[before_records.size :]
 
 
 def string(text):
