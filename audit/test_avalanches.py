@@ -30,9 +30,9 @@ def wide(number):
 
 
 class Billing(unittest.TestCase):
-    def start(self, *options, up=()):
+    def start(self, *options, up=(), nodes=3):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="audit-")))
-        self.cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "2", "--workers", "2", *up])
+        self.cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "2", "--workers", "2", *up], nodes)
         self.addCleanup(self.cluster.stop, signal.SIGKILL)
         self.cluster.insist("job", "start", "billing", "--partitions", 2, *options)
         own = {"enable.idempotence": True, "queue.buffering.max.messages": 0, "compression.type": "zstd", "linger.ms": 100,
