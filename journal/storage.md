@@ -115,7 +115,10 @@ such gain for small writes here. A stream that fills a segment a second now does
 - **That what an opening recovers is safe.** Its last batch had no later label, so a bit flipped there looked like a torn tail (seed
   2899). Opening now saves a manifest, and on a full disk, the roll call alone.
 - **That the roll call always fits.** Manifests are padded, but one that nearly fills its padding must grow to take it, and on a disk with no byte free
-  the opening went on without (seed 1999). Now it fails, and says why. Such a node could write nothing anyway. A reserve in the padding would let it start; that is not built.
+  the opening went on without (seed 1999). Now the padding has a reserve, which only a full disk gives up. If even that is too little, the opening fails and says why.
+- **That the roll call says how far a log ever reached.** It says where the log last stood, which is lower after a shard is removed and made anew. In seed 8872,
+  damage undid such a removal, so an opening handed out 16 entries while the roll call said none. The disk was full, so that roll call was all that was saved. More damage
+  then took four of the entries, and nothing vouched for them. The saved roll call now covers whatever the opening handed out.
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
   (seed 4846). Labels have their own checksum.
 
@@ -124,9 +127,6 @@ reported, a gap forgotten before its repair was durable, and no sync at opening.
 
 ## Limits
 
-- **Open:** seed 8872 of the model test fails at `889ab8f` (`STORE_SEEDS=8872..8873 cargo test --test store flipped_bits`), the only one of 12,000. After six flipped bits,
-  and a spell in which nothing could be synced, an opening came back four entries short in one shard and did not report it. The cause is not known. A restarted replica
-  does not trust its disk, which should cover it, but the store promises to tell.
 - Damage to the very last batch, before anything vouches for it, cannot be told from a torn write. Nor can the loss of every later
   label. Both look like a disk that was rolled back, which the rule for returning replicas covers.
 - Memory and the manifest still grow with the log, slowly: an outline for each table and for each 256 blocks. Large slices that stay

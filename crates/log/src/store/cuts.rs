@@ -168,7 +168,8 @@ impl Store {
         }
         let Cuts { has_unsaved_changes, witness, saved_cut, .. } = &self.cuts;
         if *has_unsaved_changes && witness.next_batch > saved_cut.at.batch {
-            let reason = "the disk is too full to note what was recovered; free a megabyte on it";
+            let reason = "there is no room to note what was recovered; free a megabyte on the \
+                disk, or if it is not full, raise the limit on open files";
             return Err(io::Error::new(io::ErrorKind::StorageFull, reason));
         }
         Ok(())

@@ -27,7 +27,8 @@ use super::{Disk, FileName, Identity, StoreConfig};
 use crate::{FORMAT, ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
-/// A copy is padded to a multiple of this many pages, so that it seldom has to grow.
+/// A copy is padded to a multiple of this many pages, so that it seldom has to grow. At least a
+/// quarter of that is padding, unless the disk is full: then there is room for a witness.
 const PADDING_PAGES: usize = 16;
 
 /// The node's state at one point of the stream.
@@ -156,10 +157,18 @@ impl Manifest {
         fields.put_u32_le(FORMAT);
         fields.put_u32_le(body_len);
         sum.put_u32_le(checksum(covered));
-        bytes.resize(bytes.len().next_multiple_of(Self::least_bytes(self.page_bytes)), 0);
+        let (needed, step) = (bytes.len(), Self::least_bytes(self.page_bytes));
+        bytes.resize((needed + step / 4).next_multiple_of(step), 0);
         for _ in 0..2 {
-            disk.write(FileName::Manifest(*weaker), 0, &bytes)?;
-            synced(disk.sync(FileName::Manifest(*weaker)))?;
+            let copy = FileName::Manifest(*weaker);
+            match disk.write(copy, 0, &bytes).map_err(Setback::from) {
+                Err(Setback::NoRoom(_)) => {
+                    bytes.truncate(needed);
+                    disk.write(copy, 0, &bytes)?;
+                }
+                written => written?,
+            }
+            synced(disk.sync(copy))?;
             *weaker ^= 1;
         }
         Ok(bytes.len() as u64)

@@ -248,7 +248,7 @@ impl Replay<'_> {
                 Witness { next_batch: self.next_batch, standings: self.shards.standings() };
             return self.shards;
         }
-        let standings = &self.witness.standings;
+        let standings = &mut self.witness.standings;
         tracing::warn!(
             batch = self.next_batch,
             "synced writes are damaged; peers must resend them"
@@ -261,6 +261,8 @@ impl Replay<'_> {
             let log = &mut self.shards.admit(id).log;
             log.ballot = standing.ballot;
             log.note_loss(standing.end);
+            // If the lost writes shortened the log, the owner is about to rely on the longer one.
+            standing.end = standing.end.max(log.end());
         }
         self.shards
     }

@@ -60,6 +60,49 @@ fn damage_to_what_an_opening_recovered_is_a_loss_even_if_the_disk_was_full() {
     assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }));
 }
 
+/// Found by seed 8872 of the model.
+#[test]
+fn a_removed_shard_that_damage_brought_back_reports_what_it_loses_next() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    rig.store.import(vec![slice(tag(0), 1, 10)]);
+    rig.drain();
+    rig.store.append(SHARD, vec![entry(1, 1, "brought back")]);
+    rig.drain();
+    rig.store.remove_shard(SHARD);
+    rig.store.append(ShardId(2), vec![entry(1, 1, "beside the removal")]);
+    rig.drain();
+    rig.store.set_ballot(SHARD, Ballot { term: 2, vote: 0 });
+    rig.drain();
+    disk.set_capacity(disk.used_bytes());
+
+    damage(&disk, "beside the removal");
+    assert_eq!(Rig::on(&disk).recovered.shards[&SHARD].entries.len(), 1);
+    damage(&disk, "brought back");
+    let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
+    assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }));
+}
+
+/// Found by seed 1999 of the model.
+#[test]
+fn a_disk_with_no_byte_free_opens_and_vouches_for_its_last_write_whatever_the_manifests_size() {
+    for topology_bytes in (0..5000).step_by(13) {
+        let disk = MemoryDisk::new(0);
+        let mut rig = Rig::on(&disk);
+        rig.store.set_topology(vec![7; topology_bytes].into());
+        rig.wait(Duration::from_millis(100));
+        rig.store.import(vec![slice(tag(0), 1, 10)]);
+        rig.store.append(SHARD, vec![entry(1, 1, "last")]);
+        rig.store.set_ballot(SHARD, Ballot { term: u64::MAX, vote: 1 });
+        rig.drain();
+        disk.set_capacity(disk.used_bytes());
+        drop(Rig::on(&disk));
+        damage(&disk, "last");
+        let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
+        assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }), "{topology_bytes}");
+    }
+}
+
 /// Imports what was reported damaged, and says how many slices that was.
 fn mend(rig: &mut Rig, slices: &[Slice]) -> usize {
     let mut copied = 0;
