@@ -119,6 +119,8 @@ such gain for small writes here. A stream that fills a segment a second now does
 - **That the roll call says how far a log ever reached.** It says where the log last stood, which is lower after a shard is removed and made anew. In seed 8872,
   damage undid such a removal, so an opening handed out 16 entries while the roll call said none. The disk was full, so that roll call was all that was saved. More damage
   then took four of the entries, and nothing vouched for them. The saved roll call now covers whatever the opening handed out.
+- **That a report of damage can wait in a queue.** In seed 25305 the shard was removed first. The repair then put one slice into the shard's next stay, and a catch-up
+  resumed above it. Removing a shard now withdraws its reports.
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
   (seed 4846). Labels have their own checksum.
 

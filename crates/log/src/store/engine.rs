@@ -171,6 +171,8 @@ impl Store {
     /// Forgets everything of a shard. It may be created anew later.
     pub fn remove_shard(&mut self, shard: ShardId) {
         self.write(Head::Remove(shard), Bytes::new());
+        // A repair would put slices into its next stay, and a catch-up would resume above them.
+        self.events.retain(|it| !matches!(it, Event::Damaged { shard: of, .. } if *of == shard));
         self.cuts.hasten_cut();
     }
 

@@ -141,6 +141,19 @@ fn scrubbing_finds_a_damaged_slice_and_it_stays_unreadable_across_restarts_until
     assert_eq!(Rig::on(&disk).events, []);
 }
 
+/// Found by seed 25305 of the model.
+#[test]
+fn a_shard_that_is_removed_asks_for_no_repair() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, _) = hundred_slices(&disk);
+    damage(&disk, "<42>");
+    rig.settle();
+
+    let (mut store, _) = Store::open(Arc::new(disk), &identity(), StoreConfig::tiny()).unwrap();
+    store.remove_shard(SHARD);
+    assert_eq!(store.poll_event(), None);
+}
+
 #[test]
 fn what_is_damaged_again_during_its_repair_stays_unreadable_when_that_repair_ends() {
     let disk = MemoryDisk::new(0);
