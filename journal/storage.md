@@ -122,7 +122,7 @@ such gain for small writes here. A stream that fills a segment a second now does
 - **That a report of damage can wait in a queue.** In seed 25305 the shard was removed first. The repair then put one slice into the shard's next stay, and a catch-up
   resumed above it. Removing a shard now withdraws its reports.
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
-  (seed 4846). Labels have their own checksum.
+  (seed 4846). Labels have their own checksum. In seed 23806 the second flip hit the label itself, so one wrong bit there is now mended, if the page's checksum agrees.
 
 The model test caught each of five planted bugs within 300 seeds: no sync of a new name, checksums not keyed by file, a loss not
 reported, a gap forgotten before its repair was durable, and no sync at opening.

@@ -9,9 +9,10 @@
 //! Labels and checksums lie at fixed offsets that payload never reaches, so no payload can forge
 //! them.
 
+use std::array::from_fn;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, BufMut, Bytes};
 use rustix::io::Errno;
@@ -67,14 +68,38 @@ pub(super) fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+fn label_checksum(label: u64) -> u32 {
+    checksum(&label.to_le_bytes())
+}
+
 impl<'a> Content<'a> {
     fn of(page: &'a [u8], key: u32) -> Self {
         let (payload, mut trailer) = page.split_at(page.len() - TRAILER_BYTES);
         let (label, label_sum) = (trailer.get_u64_le(), trailer.get_u32_le());
         let is_whole = trailer.get_u32_le() == checksum(&page[..page.len() - CHECKSUM_BYTES]) ^ key;
-        let has_label = is_whole || label_sum == checksum(&label.to_le_bytes()) ^ key;
-        Self { label: has_label.then_some(label), payload: is_whole.then_some(payload) }
+        let has_label = is_whole || label_sum == label_checksum(label) ^ key;
+        let label = has_label.then_some(label).or_else(|| mended_label(page, key));
+        Self { label, payload: is_whole.then_some(payload) }
     }
+}
+
+/// The label of a page whose only fault is one bit of the label or of its checksum. It may be all
+/// that proves an earlier batch to have been synced.
+#[cold]
+fn mended_label(page: &[u8], key: u32) -> Option<u64> {
+    /// What each bit of a label changes in its checksum.
+    static EFFECTS: LazyLock<[u32; 64]> =
+        LazyLock::new(|| from_fn(|bit| label_checksum(1 << bit) ^ label_checksum(0)));
+
+    let (payload, mut trailer) = page.split_at(page.len() - TRAILER_BYTES);
+    let found = trailer.get_u64_le();
+    let label = match trailer.get_u32_le() ^ key ^ label_checksum(found) {
+        error if error.is_power_of_two() => found,
+        error => found ^ 1 << EFFECTS.iter().position(|&effect| effect == error)?,
+    };
+    let sum = label_checksum(label) ^ key;
+    let mended = [payload, &label.to_le_bytes(), &sum.to_le_bytes()].concat();
+    (trailer.get_u32_le() == checksum(&mended) ^ key).then_some(label)
 }
 
 impl Pages {
@@ -112,7 +137,7 @@ impl Pages {
             let (start, page) = (index * page_bytes, first + index as u32);
             buffer.resize(start + payload_bytes, 0);
             buffer.put_u64_le(label_of(page));
-            buffer.put_u32_le(checksum(&buffer[start + payload_bytes..]) ^ self.key(file, page));
+            buffer.put_u32_le(label_checksum(label_of(page)) ^ self.key(file, page));
             buffer.put_u32_le(checksum(&buffer[start..]) ^ self.key(file, page));
         };
         buffer.clear();

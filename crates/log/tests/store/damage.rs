@@ -46,6 +46,23 @@ fn damage_to_the_last_write_is_told_from_a_torn_tail_a_moment_later() {
     assert_eq!(shards[&ShardId(2)].lost_through, None);
 }
 
+/// Found by seed 23806 of the model.
+#[test]
+fn no_flipped_bit_in_the_page_that_vouches_for_a_damaged_write_hides_the_loss() {
+    let page_bytes = u64::from(StoreConfig::tiny().page_bytes);
+    for byte in 0..page_bytes {
+        let disk = MemoryDisk::new(byte);
+        let mut rig = Rig::on(&disk);
+        rig.store.append(SHARD, vec![entry(1, 1, "last")]);
+        rig.wait(Duration::from_millis(100));
+        damage(&disk, "last");
+        let mut files = disk.list().unwrap().into_keys();
+        let segment = files.rfind(|file| matches!(file, FileName::Segment(_))).unwrap();
+        disk.flip_bit_at(segment, page_bytes + byte);
+        assert!(Rig::on(&disk).store.has_lost_track(), "byte {byte}");
+    }
+}
+
 #[test]
 fn damage_to_what_an_opening_recovered_is_a_loss_even_if_the_disk_was_full() {
     let disk = MemoryDisk::new(0);
