@@ -171,7 +171,7 @@ impl Node {
                 replica.close(cx);
                 let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
                 for (_, (_, errand)) in orphans {
-                    if let Errand::Seek(asker) | Errand::Last(asker) = errand {
+                    if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
                         cx.answer(asker, Err(Refusal::NotLeader(None).into()));
                     }
                 }

@@ -12,7 +12,7 @@ use crate::{Answer, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
 /// Why the store was asked to read.
 pub(crate) enum Errand {
     Page(Asker),
-    Seek(Asker),
+    Seek(Asker, Tag),
     Last(Asker),
     Copy(NodeId, u64),
 }
@@ -79,7 +79,7 @@ impl Replica {
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
             Query::Seek(tag, seek) => {
                 let ticket = cx.store.seek(self.shard, tag, seek);
-                return cx.await_store(ticket, self.shard, Errand::Seek(asker));
+                return cx.await_store(ticket, self.shard, Errand::Seek(asker, tag));
             }
             Query::Last(tag) => {
                 let last = tags.last_stamp(tag);
@@ -146,11 +146,17 @@ impl Replica {
             (Errand::Last(asker), Event::Read { result: Ok(mut page), .. }) => {
                 cx.answer(asker, Ok(Answer::Last(page.slices.pop())));
             }
-            (Errand::Seek(asker), Event::Found { result: Ok(mark), .. }) => {
+            // A trim has overtaken it. Asked again, this replica will point to the next home.
+            (Errand::Seek(asker, tag), Event::Found { result: Ok(None), .. })
+                if self.state.tags.moved(tag).is_some() =>
+            {
+                cx.answer(asker, Err(Refusal::Busy.into()));
+            }
+            (Errand::Seek(asker, _), Event::Found { result: Ok(mark), .. }) => {
                 cx.answer(asker, Ok(Answer::Found(mark)));
             }
             // Trimmed meanwhile, or being mended: asking again will do.
-            (Errand::Last(asker) | Errand::Seek(asker), _) => {
+            (Errand::Last(asker) | Errand::Seek(asker, _), _) => {
                 cx.answer(asker, Err(Refusal::Busy.into()))
             }
             (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),

@@ -1,8 +1,8 @@
 //! The rules for moving a writer or a partition to another shard, each played out on the raw log.
 
 use tagline_log::{
-    Answer, Command, Failure, HolderId, Item, Move, Order, Placement, Position, ReadError,
-    ReadSpec, Refusal, Serial, ShardId, Stamp, Tag, Violation, WriterId, WriterSpec,
+    Answer, Command, Failure, HolderId, Item, Move, Order, Placement, Position, Query, ReadError,
+    ReadSpec, Refusal, Seek, Serial, ShardId, Stamp, Tag, Violation, WriterId, WriterSpec,
 };
 use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
 
@@ -241,6 +241,26 @@ fn a_hold_goes_along_and_no_read_skips_the_gap_that_a_trim_of_the_new_home_leave
     stage.wait_for("the read to fail", |it| it.history.borrow()[overtaken].failure.is_some());
     assert_eq!(stage.history.borrow()[overtaken].failure, Some(ReadError::Trimmed(ORDERS)));
     assert_eq!(stage.seen(overtaken), [first]);
+}
+
+#[test]
+fn a_seek_that_a_trim_of_the_old_home_overtakes_does_not_say_that_the_tag_is_empty() {
+    let mut stage = three_shards();
+    let (clerk, seeker) = (stage.clerk(1), stage.user());
+    let old = stage.save(clerk, ORDERS);
+    stage.relocate(HOME, SECOND);
+    let new = stage.save(clerk, ORDERS);
+    stage.run_for(ms(500));
+
+    stage.slow_disk(NODES[0], ms(100));
+    let seek = stage.client(seeker).call(HOME, Query::Seek(ORDERS, Seek::Offset(0)));
+    // It has been through the log by now, and is with the store.
+    stage.run_for(ms(130));
+    stage.slow_disk(NODES[0], ms(0));
+    stage.command(HOME, Command::Trim(vec![(ORDERS, old.stamp)]));
+    stage.wait_for("an answer", |it| it.client(seeker).is_settled());
+    let (_, answer) = stage.history.borrow()[seek].answer.clone().unwrap();
+    assert!(matches!(answer, Ok(Answer::Found(Some(it))) if it.stamp == new.stamp), "{answer:?}");
 }
 
 #[test]
