@@ -56,13 +56,15 @@ it had found. All runs were on one machine that was very busy with other work, s
 | A full disk can be cured | `test_room.py`. |
 | A frozen client holds up no other | `test_hogs.py`. |
 | P1 and P3 for a job of one's own; each key goes from old code to new once | `test_jobs.py`: scans behind both kinds of shuffle, timers, hopping windows, sessions and a join. |
+| A partition's bounds never go back; only a trim puts an offset out of range; an empty fetch is true | `bounds.py` asks every node by hand, beside the ballast and in `test_bounds.py`. |
+| `acks=1` waits for a majority; a record that all disks lost is not skipped; a cutoff shares its charge's commit; a stable group is not rebalanced; a moved task does not restart; placement by rack | `test_small_print.py`. |
 | All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
 
 **Not checked here:** every figure for speed, size or recovery time; bounded memory and disk, apart from the above; the lapse of a group's offsets;
 malformed frames; clients other than librdkafka and kafka-python; folders of another format; the limits before a login, and rights other than those above;
-deployment, metrics and the console; `table_join`, and a job that panics; that a moved task does not restart; the raw log's frontiers and causality;
-the 4 GiB limit on a partition's state; that a damaged majority stops its shard; placement by rack; the limits on producers, groups and connections;
-forged messages between peers; that a cutoff shares its charge's commit; the order of producers that are not idempotent; how *soon*
+deployment, metrics and the console; `table_join`, and a job that panics; the raw log's frontiers and causality;
+the 4 GiB limit on a partition's state; a high watermark beside data; fetch sessions; the limits on producers, groups and connections;
+forged messages between peers; who may vouch for a node; the order of producers that are not idempotent; how *soon*
 a client recovers, since one that a later fault frees is not noticed.
 
 ## The first round
@@ -532,7 +534,69 @@ ran on the same machine. `audit/all` took 6 minutes 35 seconds. **74 of 75 were 
 that offset as the first. The checker is the likely cause. It assigns one consumer again and again, and takes any error to be about the newest assignment.
 Against librdkafka's own mock broker, with no Tagline, we saw this same error outlive its assignment and come first in the next, even from another partition.
 But the checker did not note the error's own partition and offset, so a false `OFFSET_OUT_OF_RANGE` is not ruled out. Partitions were being moved at the time.
-**This is open.** The checker is unchanged. It should judge an error by the partition and offset that the error carries.
+This stayed open until the sixth round.
 
 **The fix** was read, and we found no mistake that endangers data. No log of run 611 has its refusal. Two small things remain. Too many open files is the same
 setback as a full disk, so it could get the same advice, to free a megabyte. And the commit adds no test that pins the case of seed 1999.
+
+## The sixth round
+
+By an eighth auditor, on release builds, on a machine whose load was 40 to 90 on 32 cores. The whole audit was not run.
+
+### Run 611
+
+**The check was wrong.** Whether the cluster was wrong as well in that one run cannot be known, since the errors' own offsets were not kept. Nothing suggests it.
+
+- On a healthy cluster we let librdkafka fetch ahead into a trim, and then assigned it the first offset. In 6 tries of 6 the first poll gave 611's very error,
+  and the second gave the record. The error named the *earlier* read's partition and offset.
+- We ran the old and the new checker side by side, with no faults or moves. Both had a slower reader, shorter reads and twice the ballast. The old one said `trimming` 8 times,
+  in 611's words, and thrice in seven seconds on one partition. The new one met 8 such late errors, each for an offset that had been trimmed.
+  A first try, with only the slower reader, met none in either. So they are rare, as they were in the audit.
+- We tried to make the cluster do it, with no library in between. `test_bounds.py` asks every node for the bounds, and fetches there, while partitions are trimmed and moved,
+  replicas are moved, and nodes fail. Its five right runs on `7cb60b8` and `55add6a` had 807 moves and 201 refusals, and a trim explained each. Its two wrong runs are finding 19.
+
+The reader now judges an error by the partition and offset that it carries. One that is not about the present read must fit an earlier one, and its offset must have been trimmed.
+The present read then goes on. A late error is judged later, which gives a trim more time to excuse it. So `bounds.py` now asks every node beside that reader, and asks again at once after a refusal.
+
+### Finding 19
+
+19. **A moved partition could give its end as its first offset.** A search by time could likewise find nothing. A consumer that started then would have skipped all that was kept, with no error.
+    `test_bounds.py` saw the first offset go back, from 1,751 to 1,739 with seed 2 and from 1,229 to 1,151 with seed 3. It takes no fault. The old home began a search, a trim took its last record meanwhile,
+    and it answered "none" instead of pointing to the new home. A test aimed at that moment was wrong for 6 partitions of 10. It does not explain 611, where the first offset was not too high.
+    **Fixed** in `55add6a`. The test passes unchanged, with seeds 1, 2 and 3.
+
+### The checker's weak spots
+
+An answer for ballast may lack its offset only if librdkafka's own log says that it inferred it. The two counts must be equal for each partition.
+To allow none would be wrong, since librdkafka does infer answers. A cut now fails the run if the proxies knew no caller, and the run does not begin without `sock_diag`. We tried only the latter, with a stub.
+
+Faults were planted in a scratch copy of the door. Each checker had one run of each, with no other fault.
+
+| planted | the old checker | the new one |
+| --- | --- | --- |
+| One read of history in 20 is "out of range" | 6 times `trimming`, and other readers broke too | 29 times `trimming` |
+| One first offset in 20 is too low by one | **missed** | 52 times `fresh offsets`, 8 times `trimming` |
+| One answer in 200 has no offset | **missed** | caught: 7 had none, and none was inferred |
+| One stored batch in 5 is answered with a timeout, which is allowed | not run | right, with 26 answers inferred |
+
+### Runs
+
+Each was made once on each build. 700 and 710 to 712 are not in `runs.txt`.
+
+| build | run | result |
+| --- | --- | --- |
+| `7cb60b8` | 611, with the new checker | right; 76,832 acknowledged |
+| | 700: kills and pauses; 710: all cuts, with moves; 711: five nodes, ambushes, wipes and failing reads; 712: two cores, rollbacks and starvation. All had ballast | right; 22,700, 85,009, 84,500 and 71,932 |
+| | `test_bounds.py`, seeds 1 to 4 | **finding 19** with 2 and 3 |
+| | `test_small_print.py` | all six pass |
+| `55add6a` | 611 and 652 | right; 74,662 and 160,841 |
+| | `test_bounds.py`, seeds 1 to 3; `test_small_print.py`, `test_room.py`, `test_backups.py` | all pass |
+
+No fault was planted for `test_small_print.py`, so it has not been seen to fail.
+
+### Tests that were changed by their authors
+
+| change | is the new one as strict? |
+| --- | --- |
+| Two loops of the simulator's `moves.rs` share a body (`5712ff0`); comments were wrapped (`cf47b1d`) | Yes: the same commands in the same order, and only comments. |
+| Four tests in `store/damage.rs`, and one in `moves.rs` (`57af54a` to `55add6a`) | Yes: they only add. |
