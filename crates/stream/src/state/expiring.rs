@@ -292,8 +292,8 @@ impl Store for Arena {
         Ok(())
     }
 
-    /// A replay cuts chunks at other entries than the task did, so some have survivors that the task
-    /// never had cause to write again. They are put off no longer.
+    /// A replay cuts chunks at other entries than the task did, so some have survivors that the
+    /// task never had cause to write again. They are put off no longer.
     fn resume(&mut self) {
         let overdue = (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_overdue);
         let ids = overdue.map(|(number, chunk)| ChunkId { number, generation: chunk.generation });
