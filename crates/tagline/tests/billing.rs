@@ -20,6 +20,13 @@ fn report(command: &mut Command) -> (Value, bool) {
     (serde_json::from_slice(&output.stdout).unwrap(), output.status.success())
 }
 
+/// A benchmark, aimed at this cluster.
+fn bench(cluster: &LocalCluster, line: &str) -> Command {
+    let mut command = Command::new(TAGLINE);
+    command.args(words(line)).args(["--cluster", cluster.address()]);
+    command
+}
+
 fn with_job(job: &str) -> LocalCluster {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     cluster.cli().run(&words(job)).unwrap();
@@ -29,13 +36,32 @@ fn with_job(job: &str) -> LocalCluster {
 #[test]
 fn the_benchmark_starts_a_cluster_and_finds_every_kind_of_output_right() {
     let mut command = Command::new(TAGLINE);
-    command.env_remove("TAGLINE_CLUSTER").args(words(MESSY_LOAD));
+    command.args(words(MESSY_LOAD));
     let (report, success) = report(command.args(words("--workers 2 --tasks 6 --audit")));
 
     assert!(success, "{:#}", report["violations"]);
     assert!(report["rows"].as_object().unwrap().values().all(|count| count.as_u64() > Some(0)));
     assert!(report["audited"].as_u64() > Some(0));
     assert!(["per_second", "p50_ms", "p99_ms"].iter().all(|it| report[it].as_f64() > Some(0.0)));
+}
+
+#[test]
+fn benchmarks_leave_alone_a_cluster_that_only_the_environment_names() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let pids = || Vec::from_iter(cluster.cli().status().unwrap().nodes.iter().map(|it| it.pid));
+    let before = pids();
+    for line in [
+        "bench recovery --json --job tally --state-mb 1 --history-mb 2",
+        "bench billing --json --rate 1000 --seconds 1 --attribution 1s --lateness 500ms",
+    ] {
+        let mut command = Command::new(TAGLINE);
+        command.env("TAGLINE_CLUSTER", cluster.address()).env("TAGLINE_TLS", "/nowhere");
+        command.args(words(line));
+        let (report, success) = report(command.args(words("--workers 2 --racks 2 --tasks 4")));
+        assert_eq!(cluster.cli().run(&words("stream list --json")).unwrap(), "[]\n");
+        assert_eq!(pids(), before);
+        assert!(success, "{report:#}");
+    }
 }
 
 #[test]
@@ -55,7 +81,7 @@ fn a_crowd_loses_a_tenth_of_its_workers_and_every_kind_of_process_is_counted() {
 #[test]
 fn every_answer_is_right_on_a_secured_cluster_too() {
     let mut command = Command::new(TAGLINE);
-    command.env_remove("TAGLINE_CLUSTER").args(words(MESSY_LOAD));
+    command.args(words(MESSY_LOAD));
     let (report, success) = report(command.args(words("--workers 2 --tasks 6 --secure")));
     assert!(success, "{:#}", report["violations"]);
 }
@@ -63,8 +89,7 @@ fn every_answer_is_right_on_a_secured_cluster_too() {
 #[test]
 fn the_benchmark_fails_a_job_that_keeps_other_rules() {
     let cluster = with_job("job start billing --param attribution=1m --param lateness=500ms");
-    let (report, success) =
-        report(cluster.cli().command().args(words(MESSY_LOAD)).args(["--seed", "1"]));
+    let (report, success) = report(bench(&cluster, MESSY_LOAD).args(["--seed", "1"]));
 
     assert!(!success);
     assert_eq!(report["violations"]["examples"][0]["rule"], "outcome");
@@ -85,8 +110,8 @@ fn spread_over_three(options: &str) {
     let cluster = with_job(job);
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
     let share = |index| {
-        let mut command = cluster.cli().command();
-        command.args(words(&format!("{MESSY_LOAD} --seed 2 --start-at {start} --share {index}/2")));
+        let mut command = bench(&cluster, MESSY_LOAD);
+        command.args(words(&format!("--seed 2 --start-at {start} --share {index}/2")));
         command.args(options.split_whitespace());
         command
     };
@@ -108,7 +133,7 @@ fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
 
     let load = MESSY_LOAD.replace("--seconds 4", "--seconds 10 --audit");
     let (report, success) = std::thread::scope(|scope| {
-        let run = scope.spawn(|| report(cluster.cli().command().args(words(&load))));
+        let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
         for node in leaving.map(Option::unwrap) {
             cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
             node.process().kill().unwrap();
@@ -127,7 +152,7 @@ fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
 
     let load = MESSY_LOAD.replace("--seconds 4", "--seconds 8 --audit");
     let (report, success) = std::thread::scope(|scope| {
-        let run = scope.spawn(|| report(cluster.cli().command().args(words(&load))));
+        let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
         let has_load = |it: &Status| it.tasks.iter().any(|task| task.markers > 20);
         cluster.cli().wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
         json("shard add 3 --json").unwrap();
@@ -149,8 +174,8 @@ fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
     let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
     cli.run(&words(job)).unwrap();
     let load = MESSY_LOAD.replace("--seconds 4", "--seconds 15 --audit");
-    let mut command = cli.command();
-    let run = std::thread::spawn(move || report(command.args(words(&load))));
+    let mut command = bench(&cluster, &load);
+    let run = std::thread::spawn(move || report(&mut command));
     std::thread::sleep(Duration::from_secs(2));
 
     for node in cli.status().unwrap().nodes {

@@ -88,7 +88,8 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
     let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s \
                 --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25";
     thread::scope(|scope| {
-        let load = scope.spawn(|| fleet.tagline(load));
+        let load =
+            scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
         thread::sleep(Duration::from_secs(2));
         let refusal = fleet.run("billing-2", "upgrade billing --param attribution=2s").unwrap_err();
         assert!(refusal.contains("attribution was 1s and would be 2s"), "{refusal}");

@@ -23,7 +23,7 @@ const CONTRACT_ATTRIBUTION: Duration = Duration::from_secs(600);
 pub struct BenchBilling {
     /// Use this cluster, and start none. It may be any Kafka cluster with a billing job on empty
     /// streams; on a Tagline cluster that has no such job, one is started
-    #[arg(long, env = "TAGLINE_CLUSTER", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     cluster: Option<String>,
     /// Secure the cluster that is started: TLS on every connection, and clients that log in
     #[arg(long, conflicts_with = "cluster")]

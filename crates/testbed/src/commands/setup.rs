@@ -55,6 +55,9 @@ impl Setup {
         if let Some(address) = address {
             return Ok((Cli::new(tagline, address), None));
         }
+        if std::env::var_os("TAGLINE_CLUSTER").is_some() {
+            eprintln!("starting a cluster: a benchmark heeds --cluster, but not TAGLINE_CLUSTER");
+        }
         // A process that dies in a benchmark should show, and not be replaced.
         let cluster = LocalCluster::start(tagline, &Layout { restart: false, ..self.layout() })?;
         Ok((cluster.cli().clone(), Some(cluster)))

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[command(mut_arg("racks", |racks| racks.default_value("8")))]
 pub struct BenchRecovery {
     /// Use this cluster, and start none. It must be on this machine, and have no jobs yet
-    #[arg(long, env = "TAGLINE_CLUSTER", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     cluster: Option<String>,
     /// The job to run
     #[arg(long, value_enum, default_value_t = Job::Billing)]
