@@ -43,23 +43,23 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
         keyless_partition: rand::random_range(0..stream.partitions()),
         partitions: BTreeMap::new(),
         gathered_bytes: 0,
+        count: 0,
     };
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
         let mut line = Vec::new();
         while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
-            producer.gather(stream, &args, line.strip_suffix(b"\n").unwrap_or(&line))?;
+            producer
+                .gather(client, stream, &args, line.strip_suffix(b"\n").unwrap_or(&line))
+                .await?;
             line.clear();
-            if producer.gathered_bytes >= ROUND_BYTES || !input.buffer().contains(&b'\n') {
+            if !input.buffer().contains(&b'\n') {
                 producer.send(client).await?;
             }
         }
     }
     for record in &args.records {
-        producer.gather(stream, &args, record.as_bytes())?;
-        if producer.gathered_bytes >= ROUND_BYTES {
-            producer.send(client).await?;
-        }
+        producer.gather(client, stream, &args, record.as_bytes()).await?;
     }
     producer.send(client).await
 }
@@ -70,11 +70,19 @@ struct Producer {
     /// The records that wait for each partition, and the number of the first of them.
     partitions: BTreeMap<Tag, (BatchBuilder, u32)>,
     gathered_bytes: usize,
+    /// How many records have been gathered in all.
+    count: u64,
 }
 
 impl Producer {
-    fn gather(&mut self, stream: &Stream, args: &Args, line: &[u8]) -> anyhow::Result<()> {
-        ensure!(line.len() <= MAX_LINE_BYTES, "a record may take at most {MAX_LINE_BYTES} bytes");
+    /// Adds a record. What was gathered is sent first, if the round or the record's batch is full.
+    async fn gather(
+        &mut self,
+        client: &Client,
+        stream: &Stream,
+        args: &Args,
+        line: &[u8],
+    ) -> anyhow::Result<()> {
         let split = args.key_separator.and_then(|it| line.iter().position(|&b| b == it as u8));
         let (key, value) = match split {
             Some(at) => (Some(&line[..at]), &line[at + 1..]),
@@ -83,6 +91,22 @@ impl Producer {
         let hash = |key| murmur2::murmur2(key, murmur2::KAFKA_SEED) & i32::MAX as u32;
         let partition = args.partition.or(key.map(|key| hash(key) % stream.partitions()));
         let tag = super::partition_tag(stream, partition.unwrap_or(self.keyless_partition))?;
+        // The header, which this counts again, is more than a later place in a batch adds.
+        let alone = size_alone(key, value);
+        let limit = stream.max_batch_bytes.map_or(MAX_BATCH_BYTES, |it| it as usize);
+        let waiting = self.partitions.get(&tag).map_or(0, |it| it.0.size());
+        let is_too_long = line.len() > MAX_LINE_BYTES;
+        if is_too_long || waiting + alone > limit || self.gathered_bytes >= ROUND_BYTES {
+            self.send(client).await?;
+        }
+        self.count += 1;
+        let stopped =
+            |why| format!("record {} and all after it were not written: {why}", self.count);
+        if is_too_long {
+            bail!(stopped(format!("a record may take at most {MAX_LINE_BYTES} bytes")));
+        } else if alone > limit {
+            bail!(stopped(format!("it takes {alone} bytes, and max.message.bytes is {limit}")));
+        }
         let (builder, _) = self.partitions.entry(tag).or_default();
         let before = builder.size();
         builder.push(now_ms() as i64, key, Some(value));
@@ -110,6 +134,13 @@ impl Producer {
         }
         Ok(())
     }
+}
+
+/// The size of a batch that has only this record.
+fn size_alone(key: Option<&[u8]>, value: &[u8]) -> usize {
+    let mut batch = BatchBuilder::default();
+    batch.push(0, key, Some(value));
+    batch.size()
 }
 
 fn now_ms() -> u64 {
