@@ -35,6 +35,20 @@ Now the sum only says when to look. If it is near the cap, the catalog is measur
 Assignments are never refused. By arithmetic, 200,000 tasks that were all accepted before any had a worker could have overflowed it,
 so a cluster now runs at most 40,000.
 
+## An edit names only what is to change
+
+One writer judges every edit, so we took edits to be free of races. But some carried a whole value, which the client had read and changed.
+A reviewer saw it in `settings` and `stream alter`. Tests that run the commands side by side (`tests/control/races.rs`) lost a confirmed
+change within three rounds there, in Kafka's IncrementalAlterConfigs and in `job upgrade --param`. `job start` wrote back the standbys that
+it had read, and its `--input-retention` reset an input's limits on size with no race at all. Users, partitions and nodes were sound.
+
+Now an edit lists the fields that it sets, and the controller fills in the rest. That needs no retry, and a node's stale catalog cannot matter.
+A release cannot be made so, because only the job's program can make one. It names the revision that it came from, and the command makes it
+afresh if that has passed. Comparing the whole catalog's version would have been simpler, but every assignment of a task raises that.
+
+The test for running jobs found one thing more. An upgrade that another overtook waited for its own revision, which no task would ever
+run, until its time was up. It now follows the later one, if that keeps what it asked for.
+
 ## Placement moves as little as it can
 
 A lost task goes to its standby at once. Everything else waits for two calm seconds, so that new standbys' restores do not compete

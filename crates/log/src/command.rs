@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp, Tag, Violation,
+    Capacity, Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp, Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -301,9 +301,9 @@ pub enum Refusal {
     /// The tag is local to another shard, or shared but not joined.
     #[error("tag {0} cannot be written on this shard")]
     ForeignTag(Tag),
-    /// The shard has as many tags, or holds and guests of tags, as it can keep track of.
-    #[error("the shard has too many tags or holds; spread them over more shards")]
-    TooManyTags,
+    /// The shard has as much of something as it can keep track of.
+    #[error("{0}")]
+    NoRoom(Capacity),
     /// The client is a visitor, and its pass does not allow this. Or an item that
     /// [had to be a repeat](Item::is_repeat) is none.
     #[error("this login has no right to that")]

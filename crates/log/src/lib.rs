@@ -5,6 +5,7 @@
 //! get only their own slices. Start at [`Client`].
 
 mod appender;
+mod capacity;
 mod client;
 mod command;
 mod net;
@@ -25,6 +26,7 @@ mod vetting;
 use std::time::Duration;
 
 pub use appender::Appender;
+pub use capacity::Capacity;
 pub use client::*;
 pub use command::*;
 pub use net::*;
@@ -42,7 +44,7 @@ pub use vetting::{MAX_OPERATION_BYTES, Violation};
 /// The version of all that is stored or sent, by the log and by whatever is built on it.
 ///
 /// A folder or a peer of any other is refused. It must rise whenever an encoding changes.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

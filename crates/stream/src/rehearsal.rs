@@ -91,8 +91,11 @@ impl Rehearsal {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
         let topology = Topology { shards, ..Topology::default() };
         let catalog = Catalog::founded("rehearsal", &topology, Settings::default());
-        let start =
-            Edit::StartJob { plan: definition.plan(spec, &catalog)?, input_retention: None };
+        let start = Edit::StartJob {
+            plan: definition.plan(spec, &catalog)?,
+            input_retention: None,
+            keeps_standbys: false,
+        };
         let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
         let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };
         let mut rehearsal = Self {

@@ -9,6 +9,7 @@ mod homes;
 mod job;
 mod member;
 mod release;
+mod settings;
 mod stream;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use change::Change;
 pub use job::*;
 pub use member::*;
 pub use release::*;
+pub use settings::*;
 pub use stream::*;
 
 /// The tag that holds the catalog.
@@ -30,25 +32,6 @@ pub const CATALOG_TAG: Tag = Tag::local(ShardId::CONTROL, 0, 0);
 pub const NAMED_SPACE: u32 = 3;
 /// Spaces below this belong to the system. The catalog hands out the rest, each only once.
 pub const FIRST_SPACE: u32 = 64;
-
-/// Choices that hold for a whole cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// Whether a Kafka client that names an unknown topic creates it.
-    pub auto_create: bool,
-    /// The partitions of a stream whose creator gave no number.
-    pub default_partitions: u32,
-    /// How long a log node must be silent before its replicas are rebuilt on other nodes.
-    pub heal_after_ms: u64,
-    /// Whether tasks are drawn to workers on the machine that should lead their home shard.
-    pub colocate: bool,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self { auto_create: false, default_partitions: 1, heal_after_ms: 30_000, colocate: true }
-    }
-}
 
 /// One version of everything that a cluster knows about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

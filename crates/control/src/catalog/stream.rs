@@ -30,6 +30,19 @@ impl Stream {
         Self { name: name.into(), space, homes, retention, max_batch_bytes: None, owner: None }
     }
 
+    /// The same stream with these limits, and its others as they are.
+    pub(crate) fn limited(mut self, limits: &[Limit]) -> Self {
+        for &limit in limits {
+            match limit {
+                Limit::Ms(it) => self.retention.ms = it,
+                Limit::PartitionBytes(it) => self.retention.partition_bytes = it,
+                Limit::StreamBytes(it) => self.retention.stream_bytes = it,
+                Limit::BatchBytes(it) => self.max_batch_bytes = it,
+            }
+        }
+        self
+    }
+
     /// How many partitions it has.
     pub fn partitions(&self) -> u32 {
         self.homes.len() as u32
@@ -44,6 +57,19 @@ impl Stream {
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
         (0..self.partitions()).filter_map(|partition| self.tag(partition))
     }
+}
+
+/// A new value for one of a stream's limits. `None` lifts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    /// For [`Retention::ms`].
+    Ms(Option<u64>),
+    /// For [`Retention::partition_bytes`].
+    PartitionBytes(Option<u64>),
+    /// For [`Retention::stream_bytes`].
+    StreamBytes(Option<u64>),
+    /// For [`Stream::max_batch_bytes`].
+    BatchBytes(Option<u32>),
 }
 
 /// When a stream's old records may go: once any limit is passed, and no job still needs them.
@@ -63,10 +89,4 @@ impl Retention {
         Self { ms: Some(7 * 24 * 3_600_000), partition_bytes: None, stream_bytes: None };
     /// For an input that a job creates: what the job has read is only kept for the curious.
     pub const JOB_INPUT: Self = Self { stream_bytes: Some(1 << 30), ..Self::DEFAULT };
-}
-
-impl Default for Retention {
-    fn default() -> Self {
-        Self::DEFAULT
-    }
 }

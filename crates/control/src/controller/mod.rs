@@ -139,7 +139,7 @@ impl Controller {
                 | Edit::RemoveJob(_)
                 | Edit::Configure(_)
                 | Edit::Drain(..)
-                | Edit::UpgradeJob(..)
+                | Edit::UpgradeJob { .. }
         ) {
             self.place_at = Some(now);
         }

@@ -1,6 +1,7 @@
 //! The rules for starting, resuming, upgrading and removing jobs.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tagline_log::{ShardId, Tag};
 
@@ -18,7 +19,8 @@ impl Catalog {
     pub(super) fn start_job(
         &self,
         plan: &Plan,
-        inputs: Option<Retention>,
+        input_retention: Option<Duration>,
+        keeps_standbys: bool,
     ) -> Result<Vec<Change>, Rejection> {
         self.check_plan(plan)?;
         let earlier = self.job(&plan.name);
@@ -36,8 +38,8 @@ impl Catalog {
         let mut stream_spaces = Vec::new();
         for used in &plan.streams {
             let mut stream = self.fit_stream(id, used, next_space)?;
-            if let (Access::Read, Some(retention)) = (used.access, inputs) {
-                stream.retention = retention;
+            if let (Access::Read, Some(time)) = (used.access, input_retention) {
+                stream.retention.ms = Some(time.as_millis().min(i64::MAX as u128) as u64);
             }
             next_space = next_space.max(stream.space + 1);
             stream_spaces.push(stream.space);
@@ -52,14 +54,23 @@ impl Catalog {
         }
         let (revision, previous) =
             earlier.map_or((1, None), |it| (it.revision, it.previous.clone()));
-        let plan = plan.clone();
+        let kept = earlier.filter(|_| keeps_standbys).map(|job| job.plan.standbys);
+        let plan = Plan { standbys: kept.unwrap_or(plan.standbys), ..plan.clone() };
         let job = Job { id, plan, stream_spaces, first_space, running: true, revision, previous };
         changes.push(job.into());
         Ok(changes)
     }
 
-    pub(super) fn upgrade_job(&self, name: &str, release: &Release) -> Result<Job, Rejection> {
+    pub(super) fn upgrade_job(
+        &self,
+        name: &str,
+        from: (JobId, u32),
+        release: &Release,
+    ) -> Result<Job, Rejection> {
         let mut job = self.known_job(name)?;
+        if from != (job.id, job.revision) && job.plan.release != *release {
+            return Err(Rejection::Outdated(name.into()));
+        }
         job.plan.release.check_successor(release).map_err(Rejection::Misfit)?;
         if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
             return Err(Rejection::NoWorker(release.code.to_string()));

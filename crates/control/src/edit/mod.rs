@@ -1,18 +1,23 @@
 //! What people and clients may ask to have changed, and the rules by which it is refused.
 //!
 //! Judging is pure: it turns an [`Edit`] into [`Change`]s, all of which are logged together.
+//!
+//! No edit undoes another by accident. Each names only what is to change, and the rest is filled in
+//! here, from the latest catalog. A release, which only the job's program can make, names the one
+//! that it was made from.
 
 mod jobs;
 mod nodes;
 mod streams;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId};
 
 use crate::{
-    Catalog, Change, Job, MAX_PARTITIONS, Movable, Node, Plan, Release, Retention, Settings,
+    Catalog, Change, Job, JobId, Limit, MAX_PARTITIONS, Movable, Node, Plan, Release, Setting,
     Stream, UserEdit,
 };
 
@@ -27,8 +32,8 @@ pub enum Edit {
         name: String,
         /// How many partitions; by default, what the cluster's settings say.
         partitions: Option<u32>,
-        /// How much of it is kept.
-        retention: Retention,
+        /// Those of its limits that are not to be the usual ones.
+        limits: Vec<Limit>,
     },
     /// Deletes the stream of this name. Its records are trimmed away soon after.
     DeleteStream(String),
@@ -39,33 +44,40 @@ pub enum Edit {
         /// How many it should have in all.
         partitions: u32,
     },
-    /// Replaces the retention of the stream of this name.
-    SetRetention(String, Retention),
+    /// Sets these limits of the stream of this name.
+    LimitStream(String, Vec<Limit>),
     /// Gives each of these names a shared tag of the raw log, unless it has one.
     NameTags(Vec<String>),
     /// Starts a job, or resumes a stopped one that had the same plan, standbys aside.
     StartJob {
         /// What it needs.
         plan: Plan,
-        /// Replaces the retention of its inputs.
-        input_retention: Option<Retention>,
+        /// How long its inputs are to be kept from now on.
+        input_retention: Option<Duration>,
+        /// Whether a job that exists keeps its number of standbys, whatever the plan says.
+        keeps_standbys: bool,
     },
     /// Stops the job of this name, keeping its state.
     StopJob(String),
     /// Removes the job of this name and its state. Its streams stay.
     RemoveJob(String),
-    /// Replaces the settings.
-    Configure(Settings),
+    /// Changes these settings.
+    Configure(Vec<Setting>),
     /// Adds a log node, or confirms one that is known at this address.
     AddNode(NodeId, Node),
     /// Adds, changes or removes the user of this name.
     User(String, UserEdit),
     /// Has everything moved off the node or worker with this id, or lets it be used again.
     Drain(u32, bool),
-    /// Sets the largest batch that clients may write to the stream of this name.
-    LimitBatches(String, Option<u32>),
-    /// Has the job of this name go on from its state with another release.
-    UpgradeJob(String, Release),
+    /// Has a job go on from its state with another release.
+    UpgradeJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when the release was made. If they have changed, it is refused.
+        from: (JobId, u32),
+        /// What it goes on with.
+        release: Release,
+    },
     /// Removes the node or worker with this id, which must hold nothing.
     Forget(u32),
     /// Adds a data shard on some of these nodes. It starts only once all that it is on are up.
@@ -79,8 +91,7 @@ impl Edit {
     pub fn stream(&self) -> Option<&str> {
         match self {
             Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
-            Self::DeleteStream(name) | Self::SetRetention(name, _) => Some(name),
-            Self::LimitBatches(name, _) => Some(name),
+            Self::DeleteStream(name) | Self::LimitStream(name, _) => Some(name),
             _ => None,
         }
     }
@@ -93,7 +104,7 @@ impl Edit {
                 | Self::GrowStream { .. }
                 | Self::NameTags(_)
                 | Self::StartJob { .. }
-                | Self::UpgradeJob(..)
+                | Self::UpgradeJob { .. }
                 | Self::User(_, UserEdit::Add(..) | UserEdit::Grant(_))
                 | Self::Move(..)
         )
@@ -132,6 +143,9 @@ pub enum Rejection {
     /// The release cannot go on from the job's state.
     #[error("the new version does not fit the job's state, so the old one goes on: {0}")]
     Misfit(String),
+    /// The job no longer has the release from which the new one was made.
+    #[error("job {0} was changed at the same time; see `tagline job show {0}`, and ask again")]
+    Outdated(String),
     /// No worker has the code to which a running job is to be upgraded.
     #[error("no worker has {0}; start some first")]
     NoWorker(String),
@@ -162,31 +176,29 @@ impl Catalog {
     /// The changes that would make `edit`, or why it must not be made.
     pub fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
         let change = match edit {
-            Edit::CreateStream { name, partitions, retention } => {
-                self.create_stream(name, *partitions, *retention)?
+            Edit::CreateStream { name, partitions, limits } => {
+                self.create_stream(name, *partitions, limits)?
             }
             Edit::DeleteStream(name) => Change::StreamGone(self.idle_stream(name)?.name),
             Edit::GrowStream { name, partitions } => self.grow_stream(name, *partitions)?,
-            Edit::SetRetention(name, retention) => {
-                Stream { retention: *retention, ..self.known_stream(name)? }.into()
-            }
-            Edit::LimitBatches(name, bytes) => {
-                Stream { max_batch_bytes: *bytes, ..self.known_stream(name)? }.into()
-            }
+            Edit::LimitStream(name, limits) => self.known_stream(name)?.limited(limits).into(),
             Edit::NameTags(names) => return self.name_tags(names),
-            Edit::StartJob { plan, input_retention } => {
-                return self.start_job(plan, *input_retention);
+            Edit::StartJob { plan, input_retention, keeps_standbys } => {
+                return self.start_job(plan, *input_retention, *keeps_standbys);
             }
             Edit::StopJob(name) => Job { running: false, ..self.known_job(name)? }.into(),
             Edit::RemoveJob(name) => return Ok(self.remove_job(self.known_job(name)?.id)),
-            Edit::Configure(settings) => {
+            Edit::Configure(changes) => {
+                let settings = self.settings.clone().with(changes);
                 check_partitions(settings.default_partitions)?;
-                Change::Settings(settings.clone())
+                Change::Settings(settings)
             }
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
-            Edit::UpgradeJob(name, release) => self.upgrade_job(name, release)?.into(),
+            Edit::UpgradeJob { name, from, release } => {
+                self.upgrade_job(name, *from, release)?.into()
+            }
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,
             Edit::Move(what, to) => self.start_move(what, *to)?,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tagline_log::Tag;
 
 use super::{Rejection, check_name, check_partitions};
-use crate::{Catalog, Change, NAMED_SPACE, Retention, Stream};
+use crate::{Catalog, Change, Limit, NAMED_SPACE, Retention, Stream};
 
 /// Named tags cannot be deleted, so they must never fill a shard, or the catalog.
 const MAX_NAMED_TAGS: usize = 100_000;
@@ -16,7 +16,7 @@ impl Catalog {
         &self,
         name: &str,
         partitions: Option<u32>,
-        retention: Retention,
+        limits: &[Limit],
     ) -> Result<Change, Rejection> {
         let partitions = partitions.unwrap_or(self.settings.default_partitions);
         check_name(name)?;
@@ -28,7 +28,7 @@ impl Catalog {
         let (shards, space) = (self.data_shards(), self.next_space());
         let turn = if (partitions as usize) < shards.len() { space as usize } else { 0 };
         let homes = (0..partitions as usize).map(|i| shards[(turn + i) % shards.len()]).collect();
-        Ok(Stream::new(name, space, homes, retention).into())
+        Ok(Stream::new(name, space, homes, Retention::DEFAULT).limited(limits).into())
     }
 
     pub(super) fn grow_stream(&self, name: &str, partitions: u32) -> Result<Change, Rejection> {

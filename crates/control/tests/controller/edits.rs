@@ -1,13 +1,13 @@
 //! Edits of the catalog: each is made once, or refused for a reason, whoever is the controller.
 
 use tagline_control::protocol::decode;
-use tagline_control::{Catalog, Edit, MAX_TASKS, Plan, Rejection, Retention};
+use tagline_control::{Catalog, Edit, MAX_TASKS, Plan, Rejection};
 
 use crate::world::{World, plan};
 
 fn create(name: &str, partitions: u32) -> Edit {
     let (name, partitions) = (name.into(), Some(partitions));
-    Edit::CreateStream { name, partitions, retention: Retention::DEFAULT }
+    Edit::CreateStream { name, partitions, limits: Vec::new() }
 }
 
 #[test]

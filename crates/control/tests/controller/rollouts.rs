@@ -6,7 +6,23 @@ use tagline_log::NodeId;
 use crate::world::{World, millis, release};
 
 fn upgrade(world: &mut World, release: Release) -> Result<u64, Rejection> {
-    world.edit(Edit::UpgradeJob("count".into(), release))
+    let from = world.catalog.job("count").map(|job| (job.id, job.revision)).unwrap();
+    world.edit(Edit::UpgradeJob { name: "count".into(), from, release })
+}
+
+#[test]
+fn a_release_that_was_made_from_an_earlier_one_is_refused_unless_it_changes_nothing() {
+    let mut world = World::with_job(1, 1, 0);
+    let from = (world.catalog.job("count").unwrap().id, 1);
+    let set = |param: &str| {
+        let release = Release { params: [(param.into(), "1".into())].into(), ..release(1) };
+        Edit::UpgradeJob { name: "count".into(), from, release }
+    };
+    world.edit(set("a")).unwrap();
+    world.replace_controller();
+    assert_eq!(world.edit(set("b")), Err(Rejection::Outdated("count".into())));
+    world.edit(set("a")).unwrap();
+    assert_eq!(world.catalog.job("count").unwrap().revision, 2);
 }
 
 fn add_workers(world: &mut World, count: usize, version: u32) {

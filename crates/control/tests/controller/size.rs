@@ -11,7 +11,7 @@ use crate::world::{World, millis, plan, release};
 /// A stream that takes 100 kB of the catalog.
 fn wide_stream(number: usize) -> Edit {
     let (name, partitions) = (format!("wide-{number}"), Some(MAX_PARTITIONS));
-    Edit::CreateStream { name, partitions, retention: Retention::DEFAULT }
+    Edit::CreateStream { name, partitions, limits: Vec::new() }
 }
 
 /// Makes an edit a round until one is refused, which must be for lack of room.
@@ -51,7 +51,7 @@ fn a_full_catalog_still_takes_workers() {
 fn edits_that_come_all_at_once_do_not_overflow_a_record() {
     let mut world = World::new(0);
     world.edit(wide_stream(0)).unwrap();
-    let changes = (0..100).map(|_| Edit::SetRetention("wide-0".into(), Retention::DEFAULT));
+    let changes = (0..100).map(|_| Edit::LimitStream("wide-0".into(), Vec::new()));
     for (token, edit) in (1 << 32..).zip((1..100).map(wide_stream).chain(changes)) {
         world.controller.handle_edit(world.now, Asker(token), token, &edit);
     }
@@ -81,5 +81,9 @@ fn releases_count_towards_the_limit() {
             .unwrap();
     }
     let large = Release { params: [("list".into(), "x".repeat(500_000))].into(), ..release(1) };
-    fill(&mut world, |job| Edit::UpgradeJob(format!("job-{job}"), large.clone()));
+    let catalog = world.catalog.clone();
+    fill(&mut world, |job| {
+        let name = format!("job-{job}");
+        Edit::UpgradeJob { from: (catalog.job(&name).unwrap().id, 1), name, release: large.clone() }
+    });
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tagline_control::controller::TICK;
-use tagline_control::{Code, Edit, Plan, Release, Settings};
+use tagline_control::{Code, Edit, Plan, Release, Setting};
 use tagline_log::ShardId;
 
 use crate::world::{World, millis, plan};
@@ -277,7 +277,7 @@ fn on_machines(homes: &[u16], colocate: bool) -> World {
         world.add_worker();
         world.workers[at].worker.host = format!("host-{}", at + 1);
     }
-    world.edit(Edit::Configure(Settings { colocate, ..Settings::default() })).unwrap();
+    world.edit(Edit::Configure(vec![Setting::Colocate(colocate)])).unwrap();
     let mut plan = plan(48, 1);
     plan.tasks.iter_mut().zip(homes.iter().cycle()).for_each(|(it, &home)| it.home = ShardId(home));
     world.start(plan).unwrap();
@@ -308,7 +308,7 @@ fn tasks_sit_beside_their_leaders_up_to_half_again_the_mean_load() {
 fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
     let mut world = on_machines(&[1, 2, 3, 4, 5, 6], false);
     assert_eq!(world.loads(), [6; 8]);
-    world.edit(Edit::Configure(Settings::default())).unwrap();
+    world.edit(Edit::Configure(vec![Setting::Colocate(true)])).unwrap();
     world.run(millis(10_000));
     assert_eq!(count_at_home(&world), 48);
 
@@ -317,7 +317,7 @@ fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
     world.run(millis(10_000));
     assert_eq!(count_at_home(&world), 48);
 
-    world.edit(Edit::Configure(Settings { colocate: false, ..Settings::default() })).unwrap();
+    world.edit(Edit::Configure(vec![Setting::Colocate(false)])).unwrap();
     world.run(millis(10_000));
     assert_eq!(world.loads(), [6; 8]);
 }

@@ -140,7 +140,7 @@ impl World {
     }
 
     pub fn start(&mut self, plan: Plan) -> Result<u64, Rejection> {
-        self.edit(Edit::StartJob { plan, input_retention: None })
+        self.edit(Edit::StartJob { plan, input_retention: None, keeps_standbys: false })
     }
 
     pub fn edit(&mut self, edit: Edit) -> Result<u64, Rejection> {

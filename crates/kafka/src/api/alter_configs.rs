@@ -1,4 +1,4 @@
-//! IncrementalAlterConfigs: changes a topic's settings.
+//! IncrementalAlterConfigs: changes those of a topic's settings that it names, all or none.
 
 use kafka_protocol::ResponseError::{InvalidConfig, InvalidRequest};
 use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
@@ -6,10 +6,9 @@ use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsRe
 use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest as Request, IncrementalAlterConfigsResponse as Response,
 };
-use tagline_control::{Edit, Right};
+use tagline_control::Edit;
 
-use super::topics::{self, Config};
-use super::{Call, Complaint};
+use super::{Call, Complaint, topics};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
@@ -36,20 +35,15 @@ async fn alter(
     if resource.resource_type != topics::TOPIC {
         return Err(Complaint::new(InvalidRequest, "only topics have settings"));
     }
-    let name = resource.resource_name.to_string();
-    let before = Config::from(&*call.caller.stream(Right::Admin, &name)?);
-    let mut after = before;
+    let mut limits = Vec::new();
     for config in &resource.configs {
         let value = match config.config_operation {
             SET => config.value.as_deref(),
             DELETE => None,
             _ => return Err(Complaint::new(InvalidConfig, "no setting is a list")),
         };
-        topics::set(&mut after, &config.name, value)?;
+        limits.extend(topics::limit(&config.name, value)?);
     }
-    if after.max_batch_bytes != before.max_batch_bytes {
-        let edit = Edit::LimitBatches(name.clone(), after.max_batch_bytes);
-        topics::edit(call.caller, edit, only_judge).await?;
-    }
-    topics::edit(call.caller, Edit::SetRetention(name, after.retention), only_judge).await
+    let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
+    topics::edit(call.caller, edit, only_judge).await
 }

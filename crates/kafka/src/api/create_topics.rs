@@ -6,8 +6,7 @@ use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use tagline_control::Edit;
 
-use super::topics::{self, Config};
-use super::{Call, Complaint};
+use super::{Call, Complaint, topics};
 
 pub async fn serve(call: &Call<'_>, request: CreateTopicsRequest) -> CreateTopicsResponse {
     let mut results = Vec::new();
@@ -34,15 +33,10 @@ async fn create(
         -1 => None,
         count => Some(count.try_into().map_err(|_| InvalidPartitions)?),
     };
-    let mut settings = Config::default();
+    let mut limits = Vec::new();
     for config in &topic.configs {
-        topics::set(&mut settings, &config.name, config.value.as_deref())?;
+        limits.extend(topics::limit(&config.name, config.value.as_deref())?);
     }
-    let (name, Config { retention, max_batch_bytes }) = (topic.name.to_string(), settings);
-    let edit = Edit::CreateStream { name: name.clone(), partitions, retention };
-    topics::edit(call.caller, edit, only_judge).await?;
-    if max_batch_bytes.is_some() && !only_judge {
-        topics::edit(call.caller, Edit::LimitBatches(name, max_batch_bytes), false).await?;
-    }
-    Ok(())
+    let edit = Edit::CreateStream { name: topic.name.to_string(), partitions, limits };
+    topics::edit(call.caller, edit, only_judge).await
 }

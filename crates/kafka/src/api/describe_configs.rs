@@ -8,7 +8,7 @@ use kafka_protocol::messages::describe_configs_response::{
 };
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 
-use super::topics::{self, Config, Setting};
+use super::topics::{self, Setting};
 use super::{Call, Complaint};
 
 /// Where a value comes from, in Kafka's numbering.
@@ -48,7 +48,7 @@ fn settings(
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
-    let mut settings = topics::settings(Config::from(&*call.caller.visible_stream(name)?));
+    let mut settings = topics::settings(&*call.caller.visible_stream(name)?);
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
         settings.retain(|setting| keys.iter().any(|key| key == setting.name));
     }

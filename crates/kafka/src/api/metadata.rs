@@ -17,7 +17,7 @@ use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
-use tagline_control::{Catalog, Edit, Node, Retention, Right};
+use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
 
 use super::{Call, Caller, Complaint, code_of, topics};
@@ -107,8 +107,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
 }
 
 async fn create(caller: &Caller<'_>, name: &str) -> Found {
-    let retention = Retention::DEFAULT;
-    let edit = Edit::CreateStream { name: name.into(), partitions: None, retention };
+    let edit = Edit::CreateStream { name: name.into(), partitions: None, limits: Vec::new() };
     match topics::edit(caller, edit, false).await {
         Err(Complaint(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
         _ => caller.visible_stream(name).or(Err(LeaderNotAvailable)),

@@ -238,7 +238,7 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
         Failure::Refused(
-            Refusal::TooManyTags | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,
+            Refusal::NoRoom(_) | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,
         ) => PolicyViolation,
     };
     Complaint::new(code, failure)

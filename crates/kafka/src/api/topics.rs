@@ -2,7 +2,7 @@
 //! stream's settings.
 
 use kafka_protocol::ResponseError::*;
-use tagline_control::{AdminError, Edit, Rejection, Retention, Right, Stream};
+use tagline_control::{AdminError, Edit, Limit, Rejection, Retention, Right, Stream};
 
 use super::{Caller, Complaint, MAX_BATCH_BYTES};
 
@@ -43,13 +43,14 @@ pub fn placement_is_ours() -> Complaint {
     Complaint::new(InvalidReplicaAssignment, "replicas are placed by shard, not by partition")
 }
 
-type Limit = fn(&mut Retention) -> &mut Option<u64>;
+type Getter = fn(Retention) -> Option<u64>;
+type Setter = fn(Option<u64>) -> Limit;
 
-/// The settings that can be changed. For each, -1 means no limit.
-const LIMITS: [(&str, Limit); 3] = [
-    ("retention.ms", |it| &mut it.ms),
-    ("retention.bytes", |it| &mut it.partition_bytes),
-    ("retention.topic.bytes", |it| &mut it.stream_bytes),
+/// The settings of retention. For each, -1 means no limit.
+const LIMITS: [(&str, Getter, Setter); 3] = [
+    ("retention.ms", |it| it.ms, Limit::Ms),
+    ("retention.bytes", |it| it.partition_bytes, Limit::PartitionBytes),
+    ("retention.topic.bytes", |it| it.stream_bytes, Limit::StreamBytes),
 ];
 
 /// Settings that are accepted, whatever their value, because they tune only how Kafka stores or
@@ -76,19 +77,6 @@ const FIXED: [(&str, &str); 2] =
 
 const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 
-/// Those of a stream's settings that Kafka clients can change.
-#[derive(Clone, Copy, Default)]
-pub struct Config {
-    pub retention: Retention,
-    pub max_batch_bytes: Option<u32>,
-}
-
-impl From<&Stream> for Config {
-    fn from(stream: &Stream) -> Self {
-        Self { retention: stream.retention, max_batch_bytes: stream.max_batch_bytes }
-    }
-}
-
 /// One of a topic's settings.
 pub struct Setting {
     pub name: &'static str,
@@ -97,9 +85,9 @@ pub struct Setting {
     pub is_fixed: bool,
 }
 
-pub fn settings(Config { mut retention, max_batch_bytes }: Config) -> Vec<Setting> {
-    let limits = LIMITS.map(|(name, limit)| {
-        let (value, default) = (*limit(&mut retention), *limit(&mut Retention::default()));
+pub fn settings(&Stream { retention, max_batch_bytes, .. }: &Stream) -> Vec<Setting> {
+    let limits = LIMITS.map(|(name, get, _)| {
+        let (value, default) = (get(retention), get(Retention::DEFAULT));
         let text = value.map_or("-1".into(), |value| value.to_string());
         Setting { name, value: text, is_default: value == default, is_fixed: false }
     });
@@ -118,28 +106,31 @@ pub fn settings(Config { mut retention, max_batch_bytes }: Config) -> Vec<Settin
     limits.into_iter().chain([batch]).chain(fixed).collect()
 }
 
-/// Changes one setting, to its default if there is no value.
-pub fn set(config: &mut Config, name: &str, value: Option<&str>) -> Result<(), Complaint> {
+/// The limit, if any, that gives a setting this value, or else its default.
+pub fn limit(name: &str, value: Option<&str>) -> Result<Option<Limit>, Complaint> {
     let invalid = |problem: &str| Err(Complaint::new(InvalidConfig, format!("{name} {problem}")));
     let number = value.map(|value| value.trim().parse::<i64>());
-    if let Some((_, limit)) = LIMITS.iter().find(|(it, _)| *it == name) {
-        *limit(&mut config.retention) = match number {
-            None => *limit(&mut Retention::default()),
-            Some(Ok(number @ -1..)) => number.try_into().ok(),
-            Some(_) => return invalid("must be a whole number, or -1 for no limit"),
-        };
+    if let Some((_, get, set)) = LIMITS.iter().find(|it| it.0 == name) {
+        match number {
+            None => Ok(Some(set(get(Retention::DEFAULT)))),
+            Some(Ok(number @ -1..)) => Ok(Some(set(number.try_into().ok()))),
+            Some(_) => invalid("must be a whole number, or -1 for no limit"),
+        }
     } else if let Some((_, only)) = FIXED.iter().find(|(it, _)| *it == name) {
-        if value.is_some_and(|value| value != *only) {
-            return invalid(&format!("can only be {only}"));
+        match value.is_none_or(|value| value == *only) {
+            true => Ok(None),
+            false => invalid(&format!("can only be {only}")),
         }
     } else if name == MAX_MESSAGE_BYTES {
-        config.max_batch_bytes = match number {
+        let bytes = match number {
             None => None,
             Some(Ok(bytes @ 0..)) if bytes <= MAX_BATCH_BYTES as i64 => Some(bytes as u32),
             Some(_) => return invalid(&format!("must be from 0 to {MAX_BATCH_BYTES}")),
         };
-    } else if !IGNORED.contains(&name) {
-        return invalid("is not a topic setting that Tagline has");
+        Ok(Some(Limit::BatchBytes(bytes)))
+    } else if IGNORED.contains(&name) {
+        Ok(None)
+    } else {
+        invalid("is not a topic setting that Tagline has")
     }
-    Ok(())
 }

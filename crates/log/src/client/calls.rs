@@ -182,7 +182,7 @@ fn next_step(
     done: &Operation,
     result: &Result<Answer, Failure>,
 ) -> Option<(ShardId, Command, Purpose)> {
-    use Refusal::{GivenUp, TooManyTags, Unmovable};
+    use Refusal::{GivenUp, NoRoom, Unmovable};
     let Operation::Command(done) = done else { return None };
     match (done, result) {
         (Command::Expect(it), Ok(_)) => Some((it.from, Command::Seal(it.clone()), Purpose::Move)),
@@ -190,7 +190,7 @@ fn next_step(
             Some((it.to, Command::Adopt(handover.clone()), Purpose::Move))
         }
         // These are the shard's own verdicts, so no attempt has sealed it or ever will.
-        (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | TooManyTags | Unmovable)))) => {
+        (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | NoRoom(_) | Unmovable)))) => {
             Some((it.to, Command::Withdraw(it.number), Purpose::Withdrawal(*why)))
         }
         _ => None,

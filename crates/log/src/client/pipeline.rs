@@ -181,7 +181,7 @@ impl Pipeline {
             Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,
             Refusal::Replaced
             | Refusal::ForeignTag(_)
-            | Refusal::TooManyTags
+            | Refusal::NoRoom(_)
             | Refusal::Retired(_)
             | Refusal::Invalid(_)
             | Refusal::Unmovable

@@ -19,7 +19,7 @@ use super::serials::MovedSerials;
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
-use crate::{Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
+use crate::{Capacity, Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
@@ -129,7 +129,7 @@ impl<K: Copy + Eq + Hash> Register<K> {
 
     fn check_room(&self, keys: &[K]) -> Result<(), Refusal> {
         let new = keys.iter().filter(|key| !self.0.contains_key(key)).count();
-        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::TooManyTags)
+        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(Capacity::Stays))
     }
 
     fn expect(&mut self, key: K, from: ShardId, number: u64) {
@@ -218,7 +218,7 @@ impl ShardState {
         // What is sealed and cannot be adopted would wait for ever.
         let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
         let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
-        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::TooManyTags)
+        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::NoRoom(Capacity::Move))
     }
 
     pub(super) fn seal(&mut self, what: Move, effects: &mut Effects) -> Result<Handover, Refusal> {

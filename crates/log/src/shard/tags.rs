@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::moves::Register;
 use crate::vetting::MAX_COUNT;
-use crate::{HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
+use crate::{Capacity, HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
 
 /// Keeps a shard's state small enough to be sent in one message.
 const MAX_TAGS: usize = 250_000;
@@ -135,7 +135,7 @@ impl Tags {
     pub fn describe_all(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Refusal> {
         let ties: usize =
             tags.iter().filter_map(|it| self.states.get(it)).map(TagState::ties).sum();
-        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::TooManyTags)?;
+        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(Capacity::Answer))?;
         Ok(tags.iter().map(|&tag| self.describe(tag)).collect())
     }
 
@@ -149,7 +149,7 @@ impl Tags {
     #[inline]
     pub(super) fn check_room(&self, tag: Tag) -> Result<(), Refusal> {
         let has_room = self.states.len() < MAX_TAGS || self.states.contains_key(&tag);
-        has_room.then_some(()).ok_or(Refusal::TooManyTags)
+        has_room.then_some(()).ok_or(Refusal::NoRoom(Capacity::Tags))
     }
 
     /// Raising a hold that is there is always allowed, since that is what lets data go.
@@ -165,7 +165,7 @@ impl Tags {
         for same in tags.chunk_by(Tag::eq) {
             self.check_room(same[0])?;
             if of(same[0]).len() + same.len() > MAX_HOLDS_OF_TAG {
-                return Err(Refusal::TooManyTags);
+                return Err(Refusal::NoRoom(Capacity::HoldsOfTag));
             }
         }
         self.check_room_for_ties(tags.len())
@@ -178,7 +178,9 @@ impl Tags {
     }
 
     fn check_room_for_ties(&self, new: usize) -> Result<(), Refusal> {
-        (new == 0 || self.ties + new <= MAX_TIES).then_some(()).ok_or(Refusal::TooManyTags)
+        (new == 0 || self.ties + new <= MAX_TIES)
+            .then_some(())
+            .ok_or(Refusal::NoRoom(Capacity::Ties))
     }
 
     #[inline(always)]
@@ -242,7 +244,7 @@ impl Tags {
     pub(super) fn retire(&mut self, spaces: &Spaces, stamp: Stamp) -> Result<(), Refusal> {
         let retired = self.retired.union(spaces);
         if retired.ranges().len() > MAX_TAGS {
-            return Err(Refusal::TooManyTags);
+            return Err(Refusal::NoRoom(Capacity::Retirements));
         } else if retired != self.retired {
             (self.retired, self.retired_through) = (retired, stamp);
         }

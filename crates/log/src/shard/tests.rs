@@ -1,7 +1,7 @@
 //! The rules of a shard, one by one.
 
 use super::*;
-use crate::{Fence, HolderId, Move, Record, Serial, WriterId};
+use crate::{Capacity, Fence, HolderId, Move, Record, Serial, WriterId};
 
 const HERE: ShardId = ShardId(1);
 const LOCAL: Tag = Tag::local(HERE, 100, 0);
@@ -203,12 +203,26 @@ fn a_shard_that_is_full_of_tags_has_room_again_once_they_are_retired() {
         Command::Hold(tags.map(|tag| (HolderId(1), tag, Stamp::ZERO)).collect())
     };
     (200..205).for_each(|space| assert_eq!(shard.run(hold(space)), Ok(Answer::Done)));
-    assert_eq!(shard.run(hold(205)), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(hold(205)), Err(Refusal::NoRoom(Capacity::Tags)));
     (200..205).for_each(|space| assert_eq!(shard.run(retire(space..space + 1)), Ok(Answer::Done)));
     // A late hold must not bring them back.
     shard.run(hold(200)).unwrap();
     assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
     assert_eq!(shard.run(hold(205)), Ok(Answer::Done));
+}
+
+#[test]
+fn a_shard_that_can_remember_no_more_deletions_says_so_and_takes_those_that_merge() {
+    let mut shard = Shard::new();
+    let apart = |spaces: std::ops::Range<u32>| {
+        Command::Retire(Vec::from_iter(spaces.map(|it| 2 * it..2 * it + 1)).into())
+    };
+    for first in (100..250_100).step_by(50_000) {
+        shard.run(apart(first..first + 50_000)).unwrap();
+    }
+    let refusal = shard.run(apart(250_100..250_101)).unwrap_err();
+    assert!(refusal.to_string().contains("too many deletions"), "{refusal}");
+    assert_eq!(shard.run(retire(200..500_202)), Ok(Answer::Done));
 }
 
 #[test]
@@ -229,11 +243,11 @@ fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
         let tag = Tag::local(HERE, 100, index);
         Command::Hold(holders.map(|it| (HolderId(it), tag, Stamp(stamp))).collect())
     };
-    assert_eq!(shard.run(hold(0, 0..20_001, 1)), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(hold(0, 0..20_001, 1)), Err(Refusal::NoRoom(Capacity::HoldsOfTag)));
     (0..100).for_each(|index| assert_eq!(shard.run(hold(index, 0..20_000, 1)), Ok(Answer::Done)));
     let admit = || Command::Admit { guest: ShardId(2), tags: vec![Tag::shared(HERE, 101, 0)] };
-    assert_eq!(shard.run(hold(100, 0..1, 1)), Err(Refusal::TooManyTags));
-    assert_eq!(shard.run(admit()), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(hold(100, 0..1, 1)), Err(Refusal::NoRoom(Capacity::Ties)));
+    assert_eq!(shard.run(admit()), Err(Refusal::NoRoom(Capacity::Ties)));
     assert_eq!(shard.run(hold(0, 0..1, 2)), Ok(Answer::Done));
     shard.run(Command::Release(vec![(HolderId(0), LOCAL)])).unwrap();
     assert!(shard.run(admit()).is_ok());
@@ -296,7 +310,7 @@ fn a_move_that_found_no_room_stays_refused_when_there_is_some() {
         let tags = (0..50_000).map(|index| Tag::local(HERE, space, index));
         shard.run(Command::Hold(tags.map(|it| (HolderId(1), it, Stamp::ZERO)).collect())).unwrap();
     }
-    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::TooManyTags));
+    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::NoRoom(Capacity::Tags)));
     shard.run(retire(200..205)).unwrap();
     assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::GivenUp));
     assert_eq!(shard.run(arrival(2, tag)), Ok(Answer::Done));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::moves::{Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
 use crate::vetting::MAX_COUNT;
-use crate::{Append, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId};
+use crate::{Append, Capacity, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId};
 
 /// Beyond this many writers, the idler half of those without a claim is forgotten.
 const MAX_WRITERS: usize = 50_000;
@@ -55,7 +55,7 @@ impl Writers {
     pub fn retire(&mut self, spaces: &Spaces) -> Result<(), Refusal> {
         let retired = self.retired.union(spaces);
         if retired.ranges().len() > MAX_WRITERS {
-            return Err(Refusal::TooManyTags);
+            return Err(Refusal::NoRoom(Capacity::Retirements));
         }
         self.retired = retired;
         self.writers.retain(|id, _| !spaces.contains(id.space()));

@@ -270,6 +270,6 @@ async fn a_short_question_that_would_take_gigabytes_to_answer_is_refused() {
         Err(Failure::Unknown) => None,
         result => Some(result.err()),
     };
-    assert_eq!(eventually(refusal).await, Some(Refusal::TooManyTags.into()));
+    assert_eq!(eventually(refusal).await, Some(Refusal::NoRoom(Capacity::Answer).into()));
     assert_serves(&cluster).await;
 }

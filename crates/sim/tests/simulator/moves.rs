@@ -1,8 +1,9 @@
 //! The rules for moving a writer or a partition to another shard, each played out on the raw log.
 
 use tagline_log::{
-    Answer, Command, Failure, HolderId, Item, Move, Order, Placement, Position, Query, ReadError,
-    ReadSpec, Refusal, Seek, Serial, ShardId, Stamp, Tag, Violation, WriterId, WriterSpec,
+    Answer, Capacity, Command, Failure, HolderId, Item, Move, Order, Placement, Position, Query,
+    ReadError, ReadSpec, Refusal, Seek, Serial, ShardId, Stamp, Tag, Violation, WriterId,
+    WriterSpec,
 };
 use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
 
@@ -293,7 +294,7 @@ fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed()
     assert_eq!(stage.carry(of(tags(100_000))), Err(refusal.into()));
 
     stage.hold_to_the_limit(&tags(6));
-    assert_eq!(stage.carry(of(tags(6))), Err(Refusal::TooManyTags.into()));
+    assert_eq!(stage.carry(of(tags(6))), Err(Refusal::NoRoom(Capacity::Move).into()));
     assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
 }
 
@@ -304,7 +305,7 @@ impl Stage {
         self.hold_to_the_limit(&tags);
         tags.push(ORDERS);
         let what = Move { number: 1, from: HOME, to: SECOND, writers: vec![CLERK], tags };
-        assert_eq!(self.carry(what.clone()), Err(Refusal::TooManyTags.into()));
+        assert_eq!(self.carry(what.clone()), Err(Refusal::NoRoom(Capacity::Move).into()));
         self.command(HOME, Command::Retire(vec![90..91, 102..103].into()));
         what
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tagline_control::{Admin, AdminError, Catalog, Edit, Plan, Retention};
+use tagline_control::{Admin, AdminError, Catalog, Edit, Plan};
 
 use crate::{Definition, JobSpec};
 
@@ -96,16 +96,15 @@ impl StartArgs {
         let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
-        let standbys = standbys.unwrap_or(earlier.standbys);
+        let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
         let params = earlier.release.params.into_iter().chain(params).collect();
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
-        let ms = input_retention.map(|time| u64::try_from(time.as_millis()).unwrap_or(u64::MAX));
-        let input_retention = ms.map(|ms| Retention { ms: Some(ms), ..Retention::JOB_INPUT });
-        admin.edit(Edit::StartJob { plan: plan.clone(), input_retention }).await?;
+        let input_retention = input_retention.map(Duration::from);
+        admin.edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys }).await?;
         Ok(plan)
     }
 }

@@ -1,16 +1,20 @@
 //! Rolling out a release of a job: the controller judges whether it fits, and replaces the tasks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
-use tagline_control::{Admin, Edit, Rejection, Release};
+use tagline_control::status::JobStatus;
+use tagline_control::{Admin, AdminError, Code, Edit, Job, Rejection, Release};
 use tokio::time::{Instant, sleep};
 
 use super::start::parameter;
 use crate::Definition;
 
 const POLL: Duration = Duration::from_millis(100);
+/// How often an upgrade is made afresh because another came first.
+const MAX_ATTEMPTS: usize = 32;
 
 /// The arguments of `tagline job upgrade`.
 #[derive(Clone, Debug, clap::Args)]
@@ -45,8 +49,28 @@ impl UpgradeArgs {
         admin: &Admin,
         definitions: &[Definition],
     ) -> anyhow::Result<String> {
-        let (catalog, name) = (admin.catalog().await?, &self.job.name);
-        let job = catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
+        let name = &self.job.name;
+        for _ in 0..MAX_ATTEMPTS {
+            let job = find(admin, name).await?;
+            let release = self.release(&job, definitions)?;
+            let code = release.code.clone();
+            if self.check {
+                job.plan.release.check_successor(&release).map_err(Rejection::Misfit)?;
+                return Ok(format!("{code} fits the state of {name}"));
+            }
+            let mut asked = release.params.clone();
+            asked.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
+            match admin.edit(replacement(&job, release)).await {
+                Err(AdminError::Rejected(Rejection::Outdated(_))) => sleep(POLL).await,
+                version => return self.job.follow(admin, version?, &code, &asked).await,
+            }
+        }
+        Err(Rejection::Outdated(name.clone()).into())
+    }
+
+    /// The job's release, with what was asked for.
+    fn release(&self, job: &Job, definitions: &[Definition]) -> anyhow::Result<Release> {
+        let name = &self.job.name;
         let Release { code, params, .. } = &job.plan.release;
         let definition = Definition::find(definitions, &code.kind, self.to).with_context(|| {
             let version = self.to.map(|it| format!("version {it} of ")).unwrap_or_default();
@@ -57,42 +81,62 @@ impl UpgradeArgs {
             self.to.is_some() || new >= old,
             "{name} is at version {old}, and this program has only {new}; to go back, say --to {new}"
         );
-        let release = definition.release(&definition.inherit(params, self.params))?;
-        if self.check {
-            let verdict = job.plan.release.check_successor(&release);
-            verdict.map_err(Rejection::Misfit)?;
-            return Ok(format!("{} fits the state of {name}", release.code));
-        }
-        self.job.roll_out(admin, release, job.running).await
+        Ok(definition.release(&definition.inherit(params, self.params.clone()))?)
     }
+}
+
+async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
+    let catalog = admin.catalog().await?;
+    Ok(Job::clone(catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.into()))?))
+}
+
+fn replacement(job: &Job, release: Release) -> Edit {
+    Edit::UpgradeJob { name: job.plan.name.clone(), from: (job.id, job.revision), release }
 }
 
 impl RolloutArgs {
     /// Has the job go on with the release that it had before, and gives a line that says so.
+    ///
+    /// It fails if an upgrade comes in between, since that is not the one that was to be undone.
     pub async fn roll_back(self, admin: &Admin) -> anyhow::Result<String> {
-        let (catalog, name) = (admin.catalog().await?, &self.name);
-        let job = catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
+        let (job, name) = (find(admin, &self.name).await?, &self.name);
         let previous =
             job.previous.clone().with_context(|| format!("{name} was never upgraded"))?;
-        self.roll_out(admin, previous, job.running).await
+        let version = admin.edit(replacement(&job, previous.clone())).await?;
+        self.follow(admin, version, &previous.code, &previous.params).await
     }
 
-    async fn roll_out(self, admin: &Admin, release: Release, runs: bool) -> anyhow::Result<String> {
-        let (Self { name, wait }, code) = (self, release.code.clone());
-        let version = admin.edit(Edit::UpgradeJob(name.clone(), release)).await?;
-        if !runs {
+    /// Waits until all tasks run the release that the catalog got at `version`, or a later one that
+    /// still has this code and these parameters.
+    async fn follow(
+        &self,
+        admin: &Admin,
+        version: u64,
+        code: &Code,
+        params: &BTreeMap<String, String>,
+    ) -> anyhow::Result<String> {
+        let (Self { name, wait }, catalog) = (self, admin.catalog_with(version).await?);
+        let job = catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
+        if !job.running {
             return Ok(format!("{name} will resume as {code}"));
         }
-        let catalog = admin.catalog_with(version).await?;
-        let job = catalog.job(&name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
-        let (tasks, deadline) = (job.plan.tasks.len(), Instant::now() + *wait);
+        let (tasks, deadline) = (job.plan.tasks.len(), Instant::now() + **wait);
         let bar = ProgressBar::new(tasks as u64);
         loop {
             let status = admin.status().await;
-            let now = status.jobs.iter().find(|it| it.name == name && it.revision == job.revision);
+            let now = status.jobs.iter().find(|it| it.name == *name && it.revision >= job.revision);
+            let is_kept = |it: &JobStatus| {
+                it.version == code.version
+                    && params.iter().all(|(name, value)| it.params.get(name) == Some(value))
+            };
+            ensure!(
+                now.is_none_or(is_kept),
+                "a later change has replaced this one; see `tagline job show {name}`"
+            );
+            let revision = now.map_or(job.revision, |it| it.revision);
             let done = now.map_or(0, |it| it.tasks_current);
-            let tasks_now = status.tasks.iter().filter(|it| it.job == name);
-            let mut replaced = tasks_now.filter(|it| it.report.revision == job.revision);
+            let tasks_now = status.tasks.iter().filter(|it| it.job == *name);
+            let mut replaced = tasks_now.filter(|it| it.report.revision == revision);
             if let Some(failure) = now.and_then(|it| it.rollout_failure.as_ref()) {
                 bail!("{failure}. The rollout waits; `tagline job rollback {name}` undoes it");
             } else if let Some(error) = replaced.find_map(|it| it.report.error.as_ref()) {

@@ -1,6 +1,6 @@
 //! Any numbers of tasks and partitions either give a sound plan or are refused with the reason.
 
-use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Retention, Settings};
+use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Settings};
 use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
 use tagline_stream::{Definition, Job, JobSpec, PlanError, Sink, Source, Worker};
 
@@ -20,7 +20,7 @@ fn cluster(shards: u16, streams: &[(&str, u32)]) -> Catalog {
     let mut catalog = Catalog::founded("test", &topology, Settings::default());
     for &(name, partitions) in streams {
         let (name, partitions) = (name.into(), Some(partitions));
-        edit(&mut catalog, Edit::CreateStream { name, partitions, retention: Retention::DEFAULT });
+        edit(&mut catalog, Edit::CreateStream { name, partitions, limits: Vec::new() });
     }
     catalog
 }
@@ -53,7 +53,10 @@ fn the_numbers_are_exact_and_every_output_partition_is_at_home_with_a_task_that_
                 assert!(stream.homes.iter().all(|&home| homes().any(|it| it == home)));
                 assert!(homes().all(|home| stream.homes.contains(&home)));
             }
-            edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+            edit(
+                &mut catalog,
+                Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+            );
             assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
         }
     }
@@ -66,7 +69,10 @@ fn a_lone_task_is_at_home_with_the_outputs_of_every_stage() {
         let plan = JOIN.plan(&spec(partitions, Some(1)), &catalog).unwrap();
         let [task] = &plan.tasks[..] else { panic!("{:?}", plan.tasks) };
         assert!(plan.streams.iter().flat_map(|it| &it.homes).all(|&home| home == task.home));
-        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        edit(
+            &mut catalog,
+            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+        );
         assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
     }
 }
@@ -111,7 +117,10 @@ fn a_job_starts_and_resumes_whatever_streams_clients_have_made_and_no_partition_
                 let wanted = if is_input { input } else { partitions.unwrap_or(output) };
                 assert_eq!(it.homes.len() as u32, wanted);
             }
-            edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+            edit(
+                &mut catalog,
+                Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+            );
             assert_eq!(JOIN.plan(&JobSpec::default(), &catalog), Ok(plan), "it resumes as it was");
         }
     }
@@ -158,7 +167,10 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
     for (partitions, tasks) in [(8, 16), (24, 12), (4, 20), (6, 1)] {
         let mut catalog = cluster(2, &[("idle", 10)]);
         let plan = JOIN.plan(&spec(Some(partitions), Some(tasks)), &catalog).unwrap();
-        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        edit(
+            &mut catalog,
+            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+        );
         (0..2).for_each(|_| edit(&mut catalog, Edit::AddShard(vec![NodeId(1)])));
         catalog.rebalancing().into_iter().for_each(|it| relocate(&mut catalog, it.0, it.2));
         assert_eq!(catalog.rebalancing(), []);
@@ -172,7 +184,10 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
 
         edit(&mut catalog, Edit::RemoveJob(plan.name));
         let plan = JOIN.plan(&spec(None, Some(tasks)), &catalog).unwrap();
-        edit(&mut catalog, Edit::StartJob { plan: plan.clone(), input_retention: None });
+        edit(
+            &mut catalog,
+            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+        );
         assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan));
         let job = catalog.job("join").unwrap();
         for (task, plan) in job.tasks() {
@@ -185,7 +200,7 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
 fn an_output_partition_takes_along_every_task_that_writes_it_and_no_other() {
     let mut catalog = cluster(2, &[]);
     let plan = JOIN.plan(&spec(Some(2), Some(8)), &catalog).unwrap();
-    edit(&mut catalog, Edit::StartJob { plan, input_retention: None });
+    edit(&mut catalog, Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
     relocate(&mut catalog, Movable::Partition { stream: "far".into(), partition: 0 }, ShardId(2));
 
     let job = catalog.job("join").unwrap();
@@ -201,7 +216,8 @@ fn a_plan_that_a_move_has_overtaken_is_refused() {
     let homes = &catalog.stream("near").unwrap().homes;
     let spare = (1..=3).map(ShardId).find(|it| !homes.contains(it)).unwrap();
     relocate(&mut catalog, Movable::Partition { stream: "near".into(), partition: 0 }, spare);
-    let verdict = catalog.judge(&Edit::StartJob { plan, input_retention: None });
+    let verdict =
+        catalog.judge(&Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
     assert!(verdict.unwrap_err().to_string().contains("has just been moved"));
 }
 
@@ -209,7 +225,7 @@ fn a_plan_that_a_move_has_overtaken_is_refused() {
 fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_release() {
     let mut catalog = cluster(1, &[]);
     let plan = JOIN.plan(&spec(None, Some(1)), &catalog).unwrap();
-    edit(&mut catalog, Edit::StartJob { plan, input_retention: None });
+    edit(&mut catalog, Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
     let job = catalog.jobs.values().next().unwrap();
     let tasks = job.tasks().map(|(task, _)| (task, Duty::Run { claim: 1 })).collect();
 

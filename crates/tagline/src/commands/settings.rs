@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_control::{Admin, Edit, Settings};
+use tagline_control::{Admin, Edit, Setting, Settings};
 
 use crate::{ClusterArg, output};
 
@@ -38,16 +38,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 impl Changes {
     /// Makes the changes, if there are any, and returns the settings.
     pub async fn apply(&self, admin: &Admin) -> anyhow::Result<Settings> {
-        let old = admin.catalog().await?.settings;
-        let new = Settings {
-            auto_create: self.auto_create.unwrap_or(old.auto_create),
-            default_partitions: self.default_partitions.unwrap_or(old.default_partitions),
-            heal_after_ms: self.heal_after.map_or(old.heal_after_ms, |it| it.as_millis() as u64),
-            colocate: self.colocate.unwrap_or(old.colocate),
+        let changes = [
+            self.auto_create.map(Setting::AutoCreate),
+            self.default_partitions.map(Setting::DefaultPartitions),
+            self.heal_after.map(|it| Setting::HealAfterMs(it.as_millis() as u64)),
+            self.colocate.map(Setting::Colocate),
+        ];
+        let changes = Vec::from_iter(changes.into_iter().flatten());
+        let catalog = match changes.is_empty() {
+            true => admin.catalog().await?,
+            false => admin.catalog_with(admin.edit(Edit::Configure(changes)).await?).await?,
         };
-        if new != old {
-            admin.edit(Edit::Configure(new.clone())).await?;
-        }
-        Ok(new)
+        Ok(catalog.settings)
     }
 }

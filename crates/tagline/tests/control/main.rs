@@ -5,6 +5,7 @@ mod job_commands;
 mod jobs;
 mod monitoring;
 mod nodes;
+mod races;
 mod raw_log;
 mod retention;
 mod rig;

@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use futures::{StreamExt, stream};
+use tagline_control::Edit;
 use tagline_control::status::Status;
-use tagline_control::{Edit, Retention};
 use tagline_log::NodeId;
 use tagline_testbed::cluster::{Cli, Process, free_ports};
 
@@ -147,8 +147,7 @@ async fn with_the_control_shard_down_status_answers_and_other_shards_go_on() {
 async fn edits_made_while_controllers_are_killed_are_each_made_once() {
     let mut cluster = cluster(3, &[]);
     let admin = connect(&cluster).await;
-    let create =
-        |name| Edit::CreateStream { name, partitions: None, retention: Retention::DEFAULT };
+    let create = |name| Edit::CreateStream { name, partitions: None, limits: Vec::new() };
     for round in 0..3 {
         let whole = |status: &Status| is_whole(status) && status.controller.is_some();
         let status = status_when(&admin, "all is well", whole).await;

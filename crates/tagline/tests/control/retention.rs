@@ -1,6 +1,8 @@
 //! What a running cluster trims, and what it must keep.
 
-use tagline_control::{Admin, Edit, JobId, Retention, TaskId};
+use std::time::Duration;
+
+use tagline_control::{Admin, Edit, JobId, Limit, Retention, TaskId};
 use tagline_log::{Command, NodeId, Refusal, Seek, Stamp, Tag};
 
 use crate::rig::{cluster, connect, eventually, hundred_bytes, plan};
@@ -10,7 +12,12 @@ const AT_ONCE: Retention = Retention { ms: Some(1), ..FOR_EVER };
 
 /// Creates a stream, and gives its first partition ten slices of 100 bytes.
 async fn filled(admin: &Admin, name: &str, retention: Retention) -> Tag {
-    let create = Edit::CreateStream { name: name.into(), partitions: Some(1), retention };
+    let limits = vec![
+        Limit::Ms(retention.ms),
+        Limit::PartitionBytes(retention.partition_bytes),
+        Limit::StreamBytes(retention.stream_bytes),
+    ];
+    let create = Edit::CreateStream { name: name.into(), partitions: Some(1), limits };
     let catalog = admin.catalog_with(admin.edit(create).await.unwrap()).await.unwrap();
     fill(admin, catalog.stream(name).unwrap().tag(0).unwrap()).await
 }
@@ -67,7 +74,11 @@ async fn a_stream_that_is_never_idle_loses_its_old_slices_and_no_young_ones() {
 async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
     let cluster = cluster(1, &[]);
     let admin = connect(&cluster).await;
-    let start = Edit::StartJob { plan: plan(1), input_retention: Some(AT_ONCE) };
+    let start = Edit::StartJob {
+        plan: plan(1),
+        input_retention: Some(Duration::from_millis(1)),
+        keeps_standbys: false,
+    };
     let catalog = admin.catalog_with(admin.edit(start).await.unwrap()).await.unwrap();
     let job = catalog.job("count").unwrap();
     let input = fill(&admin, job.tag("in", 0).unwrap()).await;

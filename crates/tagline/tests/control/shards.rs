@@ -1,7 +1,7 @@
 //! Adding shards to a running cluster, and moving partitions between them.
 
 use serde_json::{Value, json};
-use tagline_control::{Edit, Movable, Retention};
+use tagline_control::{Edit, Limit, Movable};
 use tagline_log::{Command, Item, Move, ShardId};
 use tagline_testbed::cluster::{LocalCluster, free_ports};
 
@@ -45,8 +45,8 @@ fn a_partition_keeps_its_records_and_offsets_wherever_it_is_moved() {
 async fn retention_counts_a_moved_partition_as_one_and_clears_what_it_left_behind() {
     let cluster = cluster(1, &[]);
     let admin = connect(&cluster).await;
-    let retention = Retention { stream_bytes: Some(1_000), ..Retention::DEFAULT };
-    let create = Edit::CreateStream { name: "notes".into(), partitions: Some(1), retention };
+    let limits = vec![Limit::StreamBytes(Some(1_000))];
+    let create = Edit::CreateStream { name: "notes".into(), partitions: Some(1), limits };
     let catalog = admin.catalog_with(admin.edit(create).await.unwrap()).await.unwrap();
     let (client, tag) = (admin.client(), catalog.stream("notes").unwrap().tag(0).unwrap());
     let write = async |slices| {

@@ -55,7 +55,10 @@ async fn tasks_leave_a_dead_worker_outlive_the_controller_and_spread_to_a_new_wo
     let cluster = cluster(3, &[]);
     let admin = connect(&cluster).await;
     let workers = ["a", "b", "c"].map(|name| worker(&cluster, name));
-    admin.edit(Edit::StartJob { plan: plan(6), input_retention: None }).await.unwrap();
+    admin
+        .edit(Edit::StartJob { plan: plan(6), input_retention: None, keeps_standbys: false })
+        .await
+        .unwrap();
     status_when(&admin, "all three have tasks", |it| loads(it) == [2, 2, 2]).await;
 
     workers[0].abort();
@@ -75,7 +78,10 @@ async fn workers_and_their_tasks_are_still_seen_with_the_control_shard_down() {
     let cluster = cluster(3, &[]);
     let admin = connect(&cluster).await;
     let _worker = worker(&cluster, "a");
-    admin.edit(Edit::StartJob { plan: plan(2), input_retention: None }).await.unwrap();
+    admin
+        .edit(Edit::StartJob { plan: plan(2), input_retention: None, keeps_standbys: false })
+        .await
+        .unwrap();
     status_when(&admin, "the tasks run", |it| loads(it) == [2]).await;
 
     for node in [log_node(&cluster, 1), log_node(&cluster, 2)] {
@@ -94,7 +100,14 @@ async fn a_worker_is_still_heard_when_all_of_its_many_tasks_fail_at_length() {
         let error = Some("panicked ".repeat(200));
         TaskReport { phase: Phase::Failed, revision: 1, error, ..TaskReport::default() }
     });
-    admin.edit(Edit::StartJob { plan: plan(TASKS as u32), input_retention: None }).await.unwrap();
+    admin
+        .edit(Edit::StartJob {
+            plan: plan(TASKS as u32),
+            input_retention: None,
+            keeps_standbys: false,
+        })
+        .await
+        .unwrap();
     let failures = |it: &Status| it.tasks.iter().filter(|it| it.report.error.is_some()).count();
     status_when(&admin, "every failure is shown", |it| failures(it) == TASKS).await;
 }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use serde::Serialize;
-use tagline_control::{Admin, Catalog, Edit, Retention, Stream};
+use tagline_control::{Admin, Catalog, Edit, Limit, Retention, Stream};
 use tagline_log::{Client, ShardId, Tag, TagInfo};
 
 use crate::output::{self, line};
@@ -53,37 +53,38 @@ pub enum Action {
 pub struct Limits {
     /// How long records are kept, such as 12h, or "unlimited" [at first: 7days]
     #[arg(long, value_parser = parse_time, value_name = "TIME")]
-    retention: Option<Limit>,
+    retention: Option<Amount>,
     /// How much of each partition is kept, such as 500MiB [at first: unlimited]
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
-    partition_bytes: Option<Limit>,
+    partition_bytes: Option<Amount>,
     /// How much of the whole stream is kept [at first: unlimited]
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
-    stream_bytes: Option<Limit>,
+    stream_bytes: Option<Amount>,
 }
 
 #[derive(Clone, Copy)]
-struct Limit(Option<u64>);
+struct Amount(Option<u64>);
 
 const UNLIMITED: &str = "unlimited";
 
-fn parse_time(text: &str) -> Result<Limit, humantime::DurationError> {
+fn parse_time(text: &str) -> Result<Amount, humantime::DurationError> {
     let time = (text != UNLIMITED).then(|| humantime::parse_duration(text)).transpose()?;
-    Ok(Limit(time.map(|time| time.as_millis().min(i64::MAX as u128) as u64)))
+    Ok(Amount(time.map(|time| time.as_millis().min(i64::MAX as u128) as u64)))
 }
 
-fn parse_size(text: &str) -> Result<Limit, String> {
+fn parse_size(text: &str) -> Result<Amount, String> {
     let size = (text != UNLIMITED).then(|| text.parse::<ByteSize>()).transpose()?;
-    Ok(Limit(size.map(|size| size.0)))
+    Ok(Amount(size.map(|size| size.0)))
 }
 
 impl Limits {
-    fn over(&self, old: Retention) -> Retention {
-        Retention {
-            ms: self.retention.map_or(old.ms, |it| it.0),
-            partition_bytes: self.partition_bytes.map_or(old.partition_bytes, |it| it.0),
-            stream_bytes: self.stream_bytes.map_or(old.stream_bytes, |it| it.0),
-        }
+    fn given(&self) -> Vec<Limit> {
+        let limits = [
+            self.retention.map(|it| Limit::Ms(it.0)),
+            self.partition_bytes.map(|it| Limit::PartitionBytes(it.0)),
+            self.stream_bytes.map(|it| Limit::StreamBytes(it.0)),
+        ];
+        limits.into_iter().flatten().collect()
     }
 }
 
@@ -93,15 +94,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List => list(&catalog, args.json),
         Action::Create { name, partitions, limits } => {
-            let retention = limits.over(Retention::DEFAULT);
-            edit(&admin, Edit::CreateStream { name, partitions, retention }).await
+            edit(&admin, Edit::CreateStream { name, partitions, limits: limits.given() }).await
         }
         Action::Alter { name, partitions, limits } => {
             let stream = known(&catalog, &name)?;
             if let Some(partitions) = partitions.filter(|&it| it != stream.partitions()) {
                 edit(&admin, Edit::GrowStream { name: name.clone(), partitions }).await?;
             }
-            edit(&admin, Edit::SetRetention(name, limits.over(stream.retention))).await
+            edit(&admin, Edit::LimitStream(name, limits.given())).await
         }
         Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,

@@ -1,0 +1,74 @@
+//! A topic's settings: changing them, and whom they bind.
+
+use kafka_protocol::messages::IncrementalAlterConfigsRequest;
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use serde_json::{Value, json};
+use tagline_log::{Client, ReadSpec};
+
+use crate::harness::Cluster;
+use crate::wire::*;
+
+fn set(wire: &mut Wire, name: &'static str, value: u64) {
+    let config = AlterableConfig::default()
+        .with_name(name.into())
+        .with_value(Some(value.to_string().into()));
+    let resource = AlterConfigsResource::default()
+        .with_resource_type(2)
+        .with_resource_name(TOPIC.into())
+        .with_configs(vec![config]);
+    let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+    wire.send_frame(&encode(0, &request).unwrap()).unwrap();
+    let response = wire.receive_version::<IncrementalAlterConfigsRequest>(0).unwrap();
+    assert_eq!(response.responses[0].error_code, 0);
+}
+
+#[test]
+fn settings_that_are_changed_at_once_through_different_nodes_all_stay() {
+    let cluster = Cluster::start(&[]);
+    let names = ["retention.ms", "retention.bytes", "retention.topic.bytes", "max.message.bytes"];
+    let mut wires = [0, 1, 2, 0].map(|node| cluster.connect(node));
+    for round in 1000..1015 {
+        std::thread::scope(|scope| {
+            for (wire, name) in wires.iter_mut().zip(names) {
+                scope.spawn(move || set(wire, name, round));
+            }
+        });
+        let listed = cluster.cli().run(&["stream", "list", "--json"]).unwrap();
+        let retention = json!({"ms": round, "partition_bytes": round, "stream_bytes": round});
+        assert_eq!(serde_json::from_str::<Value>(&listed).unwrap()[0]["retention"], retention);
+    }
+}
+
+#[tokio::test]
+async fn the_command_line_keeps_to_a_lowered_limit_on_batches() {
+    let cluster = Cluster::start(&[]);
+    set(&mut cluster.leader(), "max.message.bytes", 1000);
+    let write =
+        |records: &[&str]| cluster.cli().run(&[&["stream", "write", TOPIC], records].concat());
+    // Alone in a batch, a record takes 70 bytes more than its value.
+    let [small, largest, too_large] = [100, 930, 931].map(|len| "x".repeat(len));
+    let mut records = vec![small.as_str(); 50];
+    records.push(&largest);
+    write(&records).unwrap();
+
+    let complaint = write(&["before", &too_large, "after"]).unwrap_err().to_string();
+    assert!(
+        complaint.contains("record 2 ") && complaint.contains("max.message.bytes"),
+        "{complaint}"
+    );
+    records.push("before");
+    assert_eq!(cluster.read_all(), rows(0, &records));
+
+    let client = Client::connect(cluster.local.address()).await.unwrap();
+    let catalog = tagline_control::Admin::new(client.clone()).catalog().await.unwrap();
+    let mut reader = client.reader(ReadSpec::new(Vec::from_iter(catalog.streams[TOPIC].tags())));
+    let mut count = 0;
+    while count < records.len() {
+        for slice in &reader.next().await.unwrap().unwrap().slices {
+            assert!(slice.data.len() <= 1000, "a batch takes {} bytes", slice.data.len());
+            count += slice.mark.count as usize;
+        }
+    }
+}
