@@ -1,12 +1,16 @@
 //! Putting a [`Status`] together from what each node says for itself.
 //!
-//! So it needs no controller, and a node that does not answer promptly is simply reported as down.
+//! So it needs no controller, and a node that does not answer is simply reported as down. When all
+//! are slow, that is more likely load than death, so they are given longer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
-use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId};
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
+use tokio::time::{Instant, timeout_at};
 
 use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus};
 use crate::protocol::Sightings;
@@ -14,8 +18,10 @@ use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
 };
 
-/// How long a node has to answer.
-const PATIENCE: Duration = Duration::from_millis(800);
+/// A node has so many times as long to answer as a majority took, within these limits.
+const STRAGGLER_FACTOR: u32 = 3;
+const LEAST_PATIENCE: Duration = Duration::from_millis(350);
+const PATIENCE: Duration = Duration::from_millis(1700);
 
 /// What the nodes said.
 struct Survey {
@@ -30,25 +36,41 @@ struct Survey {
 }
 
 impl Admin {
-    /// The state of the cluster. It takes well under two seconds, whatever is down.
+    /// The state of the cluster. It takes under two seconds, whatever is down.
     pub async fn status(&self) -> Status {
-        let admin = Self::new(self.client().with_patience(PATIENCE));
+        let admin = Self::new(self.client().with_patience(PATIENCE).lingering());
         let topology = admin.client().topology().await;
-        let ask = |&node| join(admin.client().status(node), admin.ask(node, &Request::Sightings));
-        let mut nodes = BTreeMap::new();
-        let mut sightings = BTreeMap::new();
-        let answers = join_all(topology.nodes.keys().map(ask)).await;
-        for (&id, (status, reply)) in topology.nodes.keys().zip(answers) {
-            nodes.extend(status.ok().map(|status| (id, status)));
-            if let Some(Reply::Sightings(seen)) = reply {
-                sightings.insert(id, seen);
-            }
-        }
+        let (nodes, sightings) = admin.call_roll(&topology).await;
         let best = sightings.iter().max_by_key(|(_, it)| (it.catalog_version, it.controller));
         let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
         let catalog =
             catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
         Survey::new(catalog, nodes, sightings).into_status()
+    }
+
+    /// What each node says of itself and of the workers, if it is not much slower than most.
+    async fn call_roll(
+        &self,
+        topology: &Topology,
+    ) -> (BTreeMap<NodeId, log::NodeStatus>, BTreeMap<NodeId, Sightings>) {
+        let ask = async |&node| {
+            (node, join(self.client().status(node), self.ask(node, &Request::Sightings)).await)
+        };
+        let mut answers: FuturesUnordered<_> = topology.nodes.keys().map(ask).collect();
+        let (mut nodes, mut sightings) = (BTreeMap::new(), BTreeMap::new());
+        let (began, mut wait) = (Instant::now(), PATIENCE);
+        while let Ok(Some((id, (status, reply)))) = timeout_at(began + wait, answers.next()).await {
+            nodes.extend(status.ok().map(|status| (id, status)));
+            if let Some(Reply::Sightings(seen)) = reply {
+                sightings.insert(id, seen);
+            }
+            if 2 * nodes.len() > topology.nodes.len() {
+                wait = wait.min(LEAST_PATIENCE.max(STRAGGLER_FACTOR * began.elapsed()));
+            }
+        }
+        let silent = topology.nodes.keys().filter(|node| !nodes.contains_key(node));
+        silent.for_each(|&node| self.client().probe(node));
+        (nodes, sightings)
     }
 }
 

@@ -48,6 +48,7 @@ const UNSAVED_BYTES: usize = 2 * MAX_RECORD_BYTES;
 pub struct Client {
     errands: mpsc::UnboundedSender<Errand>,
     patience: Duration,
+    is_lingering: bool,
 }
 
 impl Client {
@@ -61,12 +62,23 @@ impl Client {
     pub fn spawn(transport: Transport, session: Session) -> Self {
         let (errands, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Task::run(transport, session, inbox));
-        Self { errands, patience: Duration::from_secs(10) }
+        Self { errands, patience: Duration::from_secs(10), is_lingering: false }
     }
 
     /// The same connection, giving up after `patience`.
     pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { errands: self.errands.clone(), patience }
+        Self { patience, ..self.clone() }
+    }
+
+    /// The same connection, whose questions to nodes [linger](Session::linger): they do not fail
+    /// just because a node is silent for a moment. [Probe](Client::probe) one that never answered.
+    pub fn lingering(&self) -> Self {
+        Self { is_lingering: true, ..self.clone() }
+    }
+
+    /// Has the connection to `node` closed, with all that lingers on it, unless it answers soon.
+    pub fn probe(&self, node: NodeId) {
+        self.run(move |task| _ = task.session.inquire(node, Inquiry::Status));
     }
 
     /// Has `shard`'s leader carry out an operation. It starts now, not when it is awaited.
@@ -212,8 +224,9 @@ impl Client {
 
     /// Puts a question to one node, once.
     pub async fn inquire(&self, node: NodeId, inquiry: Inquiry) -> Result<Reply, Failure> {
+        let put = if self.is_lingering { Session::linger } else { Session::inquire };
         let reply = self.request(move |task, caller| {
-            task.inquiries.insert(task.session.inquire(node, inquiry), caller);
+            task.inquiries.insert(put(&mut task.session, node, inquiry), caller);
         });
         reply.await?.ok_or(Failure::Unknown)
     }

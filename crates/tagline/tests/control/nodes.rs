@@ -1,6 +1,7 @@
 //! Log nodes as processes: joining, being replaced, and what `status` says when they are stuck.
 
 use std::process::Command;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tagline_control::Edit;
@@ -8,7 +9,7 @@ use tagline_control::status::Status;
 use tagline_log::NodeId;
 use tagline_testbed::cluster::{Cli, Process, free_ports};
 
-use crate::rig::{TAGLINE, cluster, connect, kill, log_node, status_when};
+use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
 
 fn words(text: &str) -> Vec<String> {
     text.split(' ').map(String::from).collect()
@@ -115,6 +116,23 @@ async fn status_says_that_a_damaged_majority_has_stopped_and_how_to_go_on() {
     status_when(&admin, "status says what to do", |it| it.warnings.iter().any(is_advice)).await;
     cluster.cli().run(&["node", "vouch", "2"]).unwrap();
     status_when(&admin, "both have caught up", is_whole).await;
+}
+
+#[tokio::test]
+async fn status_does_not_call_every_node_down_when_all_are_only_slow() {
+    let cluster = cluster(3, &[]);
+    let nodes = [1, 2, 3].map(|id| log_node(&cluster, id));
+    eventually("a first status outwaits a stall", async || {
+        let admin = connect(&cluster).await;
+        nodes.iter().for_each(|it| it.pause().unwrap());
+        let wake = async {
+            tokio::time::sleep(Duration::from_millis(900)).await;
+            nodes.iter().for_each(|it| it.resume().unwrap());
+        };
+        let (status, ()) = tokio::join!(admin.status(), wake);
+        (status.nodes.iter().filter(|it| it.up).count() == 3).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
