@@ -86,8 +86,14 @@ impl Context {
         self.now.monotonic
     }
 
+    /// For how long nothing has come from `node`.
+    pub fn silence_ticks(&self, node: NodeId) -> u64 {
+        let unknown = if node == self.me { 0 } else { u64::MAX };
+        self.peers.get(&node).map_or(unknown, |peer| self.ticks - peer.heard_tick)
+    }
+
     pub fn is_heard(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| self.ticks <= peer.heard_tick + HEARD_TICKS)
+        self.silence_ticks(node) <= HEARD_TICKS
     }
 
     /// The time, by this node's clock unless most of the shard's holders disagree. So one bad

@@ -9,14 +9,13 @@ use rand::RngExt;
 
 use super::Replica;
 use super::message::{Message, Report};
+use super::patience::LEASE_TICKS;
 use super::thrift::WINDOW_MESSAGES;
 use crate::node::Context;
 use crate::store::LogEnd;
 use crate::{NodeId, Tuning};
 
 const HEARTBEAT_TICKS: usize = 5;
-/// A follower refuses to vote, and a leader stays, for this long after last hearing the other.
-const LEASE_TICKS: usize = 20;
 /// Elections start between one lease and this much later.
 const SPREAD_TICKS: usize = 10;
 /// When the leader's connection closes, followers campaign in turn, this far apart.
@@ -45,9 +44,19 @@ pub(super) fn draw_timeout(cx: &mut Context) -> usize {
     LEASE_TICKS + cx.rng.random_range(1..=SPREAD_TICKS)
 }
 
+/// A pre-vote, and its grant, name the term that is to come.
+fn senders_term(message: &RaftMessage) -> u64 {
+    match message.msg_type {
+        MessageType::MsgRequestPreVote => message.term - 1,
+        MessageType::MsgRequestPreVoteResponse if !message.reject => message.term - 1,
+        _ => message.term,
+    }
+}
+
 impl Replica {
     /// Gives a message to Raft, unless this replica must not act on it.
     pub(super) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
+        self.patience.hear(NodeId(message.from as u32), senders_term(&message), cx.me);
         if message.msg_type == MessageType::MsgRequestPreVote {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
             // terms that a returning replica must sit out.
@@ -119,8 +128,34 @@ impl Replica {
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
+        let leader = self.leader();
+        let silence_ticks = leader.map(|leader| self.silence_ticks(leader, cx));
+        self.patience.handle_tick(self.raft.raft.term, silence_ticks);
+        self.count_down(cx);
+        if let (Some(leader), None) = (leader, self.leader()) {
+            self.patience.give_up(leader);
+        }
+    }
+
+    /// The longest silence that it might sit out. A leader looks for its majority once a lease.
+    pub fn patience_ticks(&self) -> u64 {
+        (2 * LEASE_TICKS * self.patience.factor()) as u64
+    }
+
+    /// For how long a follower has not heard its leader, or a leader a majority.
+    fn silence_ticks(&self, leader: NodeId, cx: &Context) -> u64 {
+        if leader != cx.me {
+            return cx.silence_ticks(leader);
+        }
+        let mut all =
+            Vec::from_iter(self.state.members.voters.iter().map(|&it| cx.silence_ticks(it)));
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// Lets a leader step down, or a follower campaign, when it has waited long enough.
+    fn count_down(&mut self, cx: &mut Context) {
         let raft = &mut self.raft.raft;
-        self.patience.handle_tick(raft.term, raft.leader_id != raft::INVALID_ID);
         // Raft's own waits are fixed, so it is their clock that is slowed. Heartbeats keep theirs.
         if !cx.ticks.is_multiple_of(self.patience.factor() as u64) {
             let Some(earlier) = raft.election_elapsed.checked_sub(1) else { return };

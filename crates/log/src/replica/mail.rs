@@ -11,6 +11,8 @@ impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
+            self.patience.note_restart(from, cx.me);
+            self.probation.note_restart(from);
         }
         match letter.message {
             _ if !letter.message.is_in_range() => {}

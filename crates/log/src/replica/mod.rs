@@ -13,6 +13,7 @@ mod leader;
 mod mail;
 mod message;
 mod patience;
+mod probation;
 mod reading;
 mod ready;
 mod relief;
@@ -32,6 +33,7 @@ use leader::Leadership;
 pub(crate) use message::Letter;
 use message::Life;
 use patience::Patience;
+use probation::Probation;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
 use standing::Standing;
@@ -53,6 +55,7 @@ pub(crate) struct Replica {
     /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
     election_ticks: usize,
     patience: Patience,
+    probation: Probation,
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
@@ -102,6 +105,7 @@ impl Replica {
             raft,
             election_ticks: election::draw_timeout(cx),
             patience: Patience::default(),
+            probation: Probation::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             thrift: Thrift::default(),

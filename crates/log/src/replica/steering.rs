@@ -1,6 +1,6 @@
 //! A leader's housekeeping: changing the group towards the topology, and handing over when another
 //! replica should lead, because it is preferred, or this one's disk has fallen behind, or its node
-//! is about to stop.
+//! is about to stop. Only in the first case does it heed [`probation`](super::probation).
 
 use std::collections::BTreeMap;
 
@@ -39,6 +39,9 @@ pub(super) struct Steering {
 impl Replica {
     pub(super) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
+        if let Some(leader) = self.leader() {
+            self.probation.note_leader(leader, cx.wanted(self.shard), cx.ticks);
+        }
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
             self.raft.raft.abort_leader_transfer();
@@ -89,8 +92,11 @@ impl Replica {
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
         let preferred = cx.wanted(self.shard).iter().take_while(|&&it| is_urgent || it != cx.me);
         let voters = &self.state.members.voters;
-        let mut able =
-            preferred.filter(|&&node| voters.contains(&node) && self.streak(node) >= needed);
+        let may_stay = !is_urgent && cx.wanted(self.shard).contains(&cx.me);
+        let is_barred = |node| may_stay && self.probation.bars(node, cx.ticks);
+        let mut able = preferred.filter(|&&node| {
+            voters.contains(&node) && self.streak(node) >= needed && !is_barred(node)
+        });
         able.next().copied().filter(|_| is_slow || !self.raft.raft.has_pending_conf())
     }
 

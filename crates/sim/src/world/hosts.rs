@@ -163,6 +163,12 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
     }
 
+    /// Has a node hand over all that it leads, as before a planned stop.
+    pub fn step_down(&mut self, id: NodeId) {
+        let request = Request::Inquire(RequestId(0), Inquiry::StepDown);
+        self.tell_node(id, Input::Request(CONSOLE, request));
+    }
+
     /// Tells a node that long work is coming, as a huge frame would.
     pub fn strain(&mut self, id: NodeId) {
         self.tell_node(id, Input::Strain);

@@ -9,4 +9,5 @@ mod ruined;
 mod sample;
 mod sluggish;
 mod stage;
+mod stalls;
 mod tasks;
