@@ -54,7 +54,7 @@ pub(super) enum Arrival {
     OwnerResponse(ConnectionId, Response),
     Disconnected(ConnectionId),
     Peer(NodeId, Route, Stream),
-    Envelopes(NodeId, Vec<Envelope>),
+    Envelopes(NodeId, Route, Vec<Envelope>),
     /// A peer's frame is slow to arrive, but is arriving.
     Trickle(NodeId, Route),
     PeerLost(NodeId),
@@ -182,14 +182,18 @@ impl Driver {
             Arrival::OwnerResponse(connection, response) => self.respond(connection, &response),
             Arrival::Disconnected(connection) => self.disconnect(connection),
             Arrival::Peer(peer, route, stream) => self.peers.adopt(peer, route, stream),
-            Arrival::Envelopes(peer, envelopes) => {
-                self.peers.heard(peer);
+            Arrival::Envelopes(peer, route, envelopes) => {
+                self.peers.heard(peer, route);
+                if !envelopes.iter().all(Envelope::is_receipt) {
+                    self.acknowledge(peer, route);
+                }
                 envelopes
                     .into_iter()
                     .for_each(|envelope| self.node.handle_envelope(peer, envelope));
             }
             Arrival::Trickle(peer, route) => {
-                self.peers.heard(peer);
+                self.peers.heard(peer, route);
+                self.acknowledge(peer, route);
                 self.node.handle_trickle(peer, route);
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
@@ -197,10 +201,18 @@ impl Driver {
         }
     }
 
+    /// Gives a receipt for what has come in bulk, which may itself answer a live message.
+    fn acknowledge(&mut self, peer: NodeId, route: Route) {
+        if route == Route::Bulk {
+            self.peers.heard(peer, Route::Live);
+            self.node.send_receipt(peer);
+        }
+    }
+
     fn handle_tick(&mut self) {
         assert!(!self.lanes.is_broken(), "a disk thread has died");
         self.node.handle_tick();
-        self.peers.handle_tick();
+        self.peers.handle_tick(self.node.patience_ticks());
     }
 
     fn welcome(&mut self, Stream { input, output }: Stream, from: String, pass: Option<Pass>) {

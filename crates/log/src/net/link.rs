@@ -97,8 +97,19 @@ impl Stream {
         hello: &Hello,
         credentials: &Credentials,
     ) -> Result<(Self, Greeting), ConnectError> {
+        Self::dial_with(address, hello, credentials, || {}).await
+    }
+
+    /// The same, calling `on_reach` as soon as the node's machine has answered.
+    pub async fn dial_with(
+        address: &str,
+        hello: &Hello,
+        credentials: &Credentials,
+        on_reach: impl FnOnce(),
+    ) -> Result<(Self, Greeting), ConnectError> {
         let dial = async {
             let socket = TcpStream::connect(address).await?;
+            on_reach();
             tune(&socket)?;
             let mut stream = match credentials.secure(socket) {
                 Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),

@@ -3,8 +3,13 @@
 //!
 //! Whoever has something to say first dials, and both then use that connection. TCP's
 //! acknowledgements ride on Raft's, where two one-way connections would send them separately.
+//!
+//! A connection on which we write and hear nothing is given up, since TCP would take a quarter of an
+//! hour. Raft answers what comes over the live one. The bulk one has receipts instead.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -25,16 +30,40 @@ const CROSSING_TICKS: u64 = 30;
 /// A peer that we write to but do not hear from is dialled afresh after this many ticks. A
 /// connection that has been through a partition can take TCP far longer to get going again.
 const DEAF_TICKS: u64 = 150;
+/// The same for the bulk connection alone, where starting again can cost a long message.
+const BULK_DEAF_TICKS: u64 = 500;
+/// A new connection that has reached the peer's machine has this long to get going. Between starved
+/// nodes a greeting is slow, and starting again would never end.
+const FRESH_TICKS: u64 = 500;
 
 pub(super) struct Peers {
     identity: Identity,
     credentials: Credentials,
     arrivals: mpsc::Sender<Arrival>,
-    /// Each link, with the tick at which we dialled it if it was we who did.
-    links: BTreeMap<(NodeId, Route), (Link, Option<u64>)>,
-    /// When we first wrote to each peer that has been silent since.
-    unanswered: BTreeMap<NodeId, u64>,
+    lines: BTreeMap<(NodeId, Route), Line>,
+    /// When we first wrote on each route that has been silent since.
+    unanswered: BTreeMap<(NodeId, Route), u64>,
     ticks: u64,
+}
+
+/// A connection, and how it came about.
+struct Line {
+    link: Link,
+    opened_tick: u64,
+    is_dialled: bool,
+    has_reached: Arc<AtomicBool>,
+}
+
+impl Line {
+    fn is_fresh(&self, tick: u64) -> bool {
+        self.has_reached.load(Relaxed) && tick < self.opened_tick + FRESH_TICKS
+    }
+
+    /// Whether a peer that dials now may not have known of it.
+    fn may_cross(&self, tick: u64) -> bool {
+        let is_recent = tick < self.opened_tick + CROSSING_TICKS || self.is_fresh(tick);
+        self.is_dialled && !self.link.is_closed() && is_recent
+    }
 }
 
 impl Peers {
@@ -47,59 +76,71 @@ impl Peers {
             identity,
             credentials,
             arrivals,
-            links: BTreeMap::new(),
+            lines: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             ticks: 0,
         }
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
-        if self.links.get(&(to, route)).is_none_or(|(link, _)| link.is_closed()) {
+        if self.lines.get(&(to, route)).is_none_or(|line| line.link.is_closed()) {
             let Some(address) = topology.nodes.get(&to).cloned() else { return };
-            self.links.insert((to, route), (self.dial(to, route, address), Some(self.ticks)));
+            self.lines.insert((to, route), self.dial(to, route, address));
         }
-        let (link, _) = self.links.get_mut(&(to, route)).expect("just dialled");
+        let Line { link, .. } = self.lines.get_mut(&(to, route)).expect("just dialled");
         if link.backlog_bytes() < MAX_BACKLOG_BYTES {
             link.push(envelope);
         }
-        self.unanswered.entry(to).or_insert(self.ticks);
+        if !envelope.is_receipt() {
+            self.unanswered.entry((to, route)).or_insert(self.ticks);
+        }
     }
 
     /// Takes a connection that a peer has dialled. A peer dials only when it has none, so ours is
     /// dead, unless the two crossed. Then the lower node's is kept.
     pub fn adopt(&mut self, peer: NodeId, route: Route, stream: Stream) {
-        let has_crossed = self.links.get(&(peer, route)).is_some_and(|(link, dialled)| {
-            !link.is_closed() && dialled.is_some_and(|tick| self.ticks < tick + CROSSING_TICKS)
-        });
+        let has_crossed = self.lines.get(&(peer, route)).is_some_and(|it| it.may_cross(self.ticks));
         if !(has_crossed && self.identity.node < peer) {
             let arrivals = self.arrivals.clone();
             let link = Link::spawn(|backlog| converse(peer, route, stream, backlog, arrivals));
-            self.links.insert((peer, route), (link, None));
+            let (opened_tick, has_reached) = (self.ticks, Arc::new(AtomicBool::new(true)));
+            self.lines
+                .insert((peer, route), Line { link, opened_tick, is_dialled: false, has_reached });
         }
     }
 
     pub fn flush(&mut self) {
-        self.links.values_mut().for_each(|(link, _)| link.flush());
+        self.lines.values_mut().for_each(|line| line.link.flush());
     }
 
-    pub fn heard(&mut self, peer: NodeId) {
-        self.unanswered.remove(&peer);
+    pub fn heard(&mut self, peer: NodeId, route: Route) {
+        self.unanswered.remove(&(peer, route));
     }
 
-    pub fn handle_tick(&mut self) {
+    /// A peer takes a closed connection for a death, so none is given up while a replica would still
+    /// wait for it: `patience_ticks` is the longest that one would.
+    pub fn handle_tick(&mut self, patience_ticks: u64) {
         self.ticks += 1;
-        let is_deaf = |_: &NodeId, since: &mut u64| self.ticks >= *since + DEAF_TICKS;
-        for (deaf, _) in self.unanswered.extract_if(.., is_deaf) {
-            self.links.retain(|&(peer, _), _| peer != deaf);
+        let is_deaf = |&(peer, route): &(NodeId, Route), since: &mut u64| {
+            let least = if route == Route::Live { DEAF_TICKS } else { BULK_DEAF_TICKS };
+            self.ticks >= *since + least.max(patience_ticks)
+                && !self.lines.get(&(peer, route)).is_some_and(|line| line.is_fresh(self.ticks))
+        };
+        for ((deaf, route), _) in Vec::from_iter(self.unanswered.extract_if(.., is_deaf)) {
+            self.lines.remove(&(deaf, route));
+            self.lines.remove(&(deaf, Route::Bulk));
         }
     }
 
-    fn dial(&self, peer: NodeId, route: Route, address: String) -> Link {
+    fn dial(&self, peer: NodeId, route: Route, address: String) -> Line {
         let (Identity { cluster, node }, arrivals) = (self.identity.clone(), self.arrivals.clone());
         let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)), login: None };
         let credentials = self.credentials.clone();
-        Link::spawn(|backlog| async move {
-            match Stream::dial(&address, &hello, &credentials).await {
+        let has_reached = Arc::new(AtomicBool::new(false));
+        let reach = Arc::clone(&has_reached);
+        let on_reach = move || reach.store(true, Relaxed);
+        let link = Link::spawn(|backlog| async move {
+            match Stream::dial_with(&address, &hello, &credentials, on_reach).await {
                 Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
                 Err(
                     error @ (ConnectError::Refused(..)
@@ -116,7 +157,8 @@ impl Peers {
                     tokio::time::sleep(REDIAL_TIME).await;
                 }
             }
-        })
+        });
+        Line { link, opened_tick: self.ticks, is_dialled: true, has_reached }
     }
 }
 
@@ -138,7 +180,9 @@ async fn converse(
     let listen = async {
         loop {
             match input.frame(max_bytes, None).await {
-                Ok(envelopes) => drop(arrivals.send(Arrival::Envelopes(peer, envelopes)).await),
+                Ok(envelopes) => {
+                    drop(arrivals.send(Arrival::Envelopes(peer, route, envelopes)).await)
+                }
                 Err(error) => return error,
             }
         }

@@ -25,6 +25,14 @@ pub(super) enum Contents {
     Letter(ShardId, Letter),
     /// For a peer whose topology differs. An older one makes the peer send its own.
     Topology(Topology),
+    /// Says only that the bulk connection carries what is written to it.
+    Receipt,
+}
+
+impl Envelope {
+    pub(crate) fn is_receipt(&self) -> bool {
+        matches!(self.contents, Contents::Receipt)
+    }
 }
 
 /// Which of the two connections to a peer a message takes.
@@ -57,12 +65,17 @@ impl Node {
 
         match envelope.contents {
             Contents::Topology(topology) => self.set_topology(topology),
+            Contents::Receipt => {}
             Contents::Letter(shard, letter) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);
                 }
             }
         }
+    }
+
+    pub(crate) fn send_receipt(&mut self, peer: NodeId) {
+        self.context.send_contents(peer, Route::Bulk, Contents::Receipt);
     }
 
     /// Notes that a long message from a peer is slowly arriving, with its others stuck behind it.

@@ -271,6 +271,11 @@ impl Node {
         self.replicas.iter().filter_map(|(&shard, replica)| Some((shard, replica.leading_term()?)))
     }
 
+    /// The longest silence of a peer that one of its replicas might sit out.
+    pub(crate) fn patience_ticks(&self) -> u64 {
+        self.replicas.values().map(Replica::patience_ticks).max().unwrap_or(0)
+    }
+
     /// The node's state.
     pub fn status(&self) -> NodeStatus {
         let (cx, usage) = (&self.context, self.context.store.usage());

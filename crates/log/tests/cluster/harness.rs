@@ -1,6 +1,6 @@
 //! Nodes in this process, on real sockets and real files.
 
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use tagline_log::store::{Identity, StoreConfig};
@@ -14,6 +14,8 @@ pub struct Cluster {
     pub topology: Topology,
     pub client: Client,
     nodes: Vec<(TempDir, Option<Server>)>,
+    /// Where the nodes listen, behind any front.
+    addresses: [SocketAddr; 3],
 }
 
 impl Cluster {
@@ -25,13 +27,13 @@ impl Cluster {
     pub async fn behind(front: impl Fn(String) -> String) -> Self {
         let ids = [1, 2, 3].map(NodeId);
         let listeners = ids.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
         let placed = |shard: ShardId| {
             let mut replicas = ids.to_vec();
             replicas.rotate_left(usize::from(shard.0) - 1);
             (shard, Placement::new(replicas))
         };
-        let nodes = ids.into_iter().zip(addresses.map(front)).collect();
+        let nodes = ids.into_iter().zip(addresses.map(|it| front(it.to_string()))).collect();
         let topology = Topology { version: 1, nodes, shards: SHARDS.map(placed).into() };
         let start = |(id, listener)| {
             let dir = TempDir::new().unwrap();
@@ -40,7 +42,7 @@ impl Cluster {
         };
         let nodes = ids.into_iter().zip(listeners).map(start).collect();
         let client = Client::connect(&topology.nodes[&ids[0]]).await.unwrap();
-        Self { client: client.with_patience(Duration::from_secs(120)), topology, nodes }
+        Self { client: client.with_patience(Duration::from_secs(120)), topology, nodes, addresses }
     }
 
     pub fn stop(&mut self, node: NodeId) {
@@ -55,8 +57,8 @@ impl Cluster {
     pub async fn restart(&mut self, node: NodeId) {
         self.stop(node);
         // An outgoing connection may have borrowed the port for a moment.
-        let listener =
-            eventually(async || TcpListener::bind(&self.topology.nodes[&node]).ok()).await;
+        let address = self.addresses[node.0 as usize - 1];
+        let listener = eventually(async || TcpListener::bind(address).ok()).await;
         let (dir, server) = &mut self.nodes[node.0 as usize - 1];
         *server = Some(Server::start(config(dir, node, listener, &self.topology)).unwrap());
     }

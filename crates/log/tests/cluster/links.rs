@@ -28,9 +28,8 @@ where
     let front = listener.local_addr().unwrap().to_string();
     let listener = TcpListener::from_std(listener).unwrap();
     tokio::spawn(async move {
-        while let Ok((near, _)) = listener.accept().await
-            && let Ok(far) = TcpStream::connect(&address).await
-        {
+        while let Ok((near, _)) = listener.accept().await {
+            let Ok(far) = TcpStream::connect(&address).await else { continue };
             [&near, &far].into_iter().for_each(|socket| socket.set_nodelay(true).unwrap());
             let (near, far) = (near.into_split(), far.into_split());
             let (there, back) = (pass(near.0, far.1), pass(far.0, near.1));
@@ -52,20 +51,27 @@ fn throttled(address: String) -> String {
     })
 }
 
-/// Silences one connection for good, without closing it: the next to carry [`Trap::BAIT`] once it
+/// Silences one connection for good, without closing it: the next to carry its bait once it
 /// is set. A router that loses one flow does that.
-#[derive(Clone, Default)]
-struct Trap(Arc<AtomicBool>);
+#[derive(Clone)]
+struct Trap {
+    bait: Vec<u8>,
+    is_set: Arc<AtomicBool>,
+}
 
 impl Trap {
     const BAIT: &[u8] = b"the bait";
 
+    fn new(bait: impl Into<Vec<u8>>) -> Self {
+        Self { bait: bait.into(), is_set: Arc::default() }
+    }
+
     fn set(&self) {
-        self.0.store(true, SeqCst);
+        self.is_set.store(true, SeqCst);
     }
 
     fn has_sprung(&self) -> bool {
-        !self.0.load(SeqCst)
+        !self.is_set.load(SeqCst)
     }
 
     fn before(&self, address: String) -> String {
@@ -76,8 +82,8 @@ impl Trap {
     async fn pass(self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
         let mut chunk = [0; CHUNK_BYTES];
         while let Ok(len @ 1..) = from.read(&mut chunk).await {
-            let is_bait = chunk[..len].windows(Self::BAIT.len()).any(|it| it == Self::BAIT);
-            if is_bait && self.0.swap(false, SeqCst) {
+            let is_bait = chunk[..len].windows(self.bait.len()).any(|it| it == self.bait);
+            if is_bait && self.is_set.swap(false, SeqCst) {
                 return std::future::pending().await;
             } else if to.write_all(&chunk[..len]).await.is_err() {
                 return;
@@ -121,7 +127,7 @@ async fn a_replay_is_not_in_front_of_the_answers_of_the_node_that_serves_it() {
 
 #[tokio::test]
 async fn a_replay_whose_own_connection_falls_silent_goes_on_over_another() {
-    let trap = Trap::default();
+    let trap = Trap::new(Trap::BAIT);
     let cluster = Cluster::behind(|address| trap.before(address)).await;
     let record = Record::new().with(TAG, Trap::BAIT.repeat(2));
     save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
@@ -133,6 +139,36 @@ async fn a_replay_whose_own_connection_falls_silent_goes_on_over_another() {
     let spec = ReadSpec { source: Source::Follower, ..ReadSpec::new([TAG]) };
     assert_eq!(read(&mut cluster.client.reader(spec), 1).await[0].data, Trap::BAIT.repeat(2));
     assert!(trap.has_sprung());
+}
+
+#[tokio::test]
+async fn a_replica_catches_up_although_the_connection_that_brings_its_snapshot_falls_silent() {
+    // A snapshot names the shard's writers.
+    const WRITER: u64 = 0x1234_5678_9abc_def0;
+    let trap = Trap::new(postcard::to_stdvec(&WriterId(WRITER)).unwrap());
+    let mut cluster = Cluster::behind(|address| trap.before(address)).await;
+    let is_whole = |role| matches!(role, Role::Follower | Role::Leader);
+    for &node in cluster.topology.nodes.keys() {
+        cluster.await_role(node, is_whole).await;
+    }
+    cluster.wipe(NodeId(3));
+    save(&cluster.writer(WRITER, SHARDS[0]).await, Record::new().with(TAG, "first")).await.unwrap();
+    save_all(&cluster.writer(1, SHARDS[0]).await, TAG, 0..3000).await;
+    trap.set();
+    cluster.restart(NodeId(3)).await;
+    cluster.await_role(NodeId(3), is_whole).await;
+    assert!(trap.has_sprung());
+}
+
+#[tokio::test]
+async fn nodes_that_dial_each_other_at_once_get_through_although_a_greeting_takes_two_seconds() {
+    let tardy = async |mut from: OwnedReadHalf, mut to: OwnedWriteHalf| {
+        drop(from.peek(&mut [0]).await);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(tokio::io::copy(&mut from, &mut to).await);
+    };
+    let cluster = Cluster::behind(|address| proxy(address, tardy)).await;
+    cluster.await_role(NodeId(1), |role| matches!(role, Role::Follower | Role::Leader)).await;
 }
 
 #[tokio::test]
