@@ -11,6 +11,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
+- [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [limits.md](limits.md): what had no limit, or no way out
 

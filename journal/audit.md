@@ -484,6 +484,7 @@ Those look like starvation, and we found nothing that feeds on itself.
 
 They do add to it. A lead returns to the preferred replica once that has kept up for 1.5 s, however often it has just lost it, so one stall can cost two changes.
 This is read from logs. We have no record of who had the processors, so it is not proof. On `3840820` the same seed healed after every fault.
+It was later [reproduced and fixed](flapping.md). The main cause was another: `status` gave up on slow nodes.
 
 ### Seed 16756
 

@@ -52,4 +52,4 @@ steady traffic could hide a live connection that had stuck.
 
 The reverse was missed: pings went only over the live connection. A replay whose own connection fell silent waited until TCP gave up. A test with a proxy
 that silences that one connection was still stuck after 120 s. Now that connection is pinged after a silent second, and after 4.5 s its replays go to
-another replica. The live one is left alone. The second connection between two nodes, which carries snapshots, still has no such watch.
+another replica. The live one is left alone. The second connection between two nodes, which carries snapshots, got [its own watch](flapping.md#a-silent-snapshot-connection) later.
