@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import socket
 import struct
+import time
 from pathlib import Path
 
 from .cluster import Hang, free_ports
@@ -38,8 +39,12 @@ class Network:
         if not callers:
             raise Hang("the proxies knew no caller, so nothing was cut")
 
+    def forget_idle(self, pids, seconds):
+        """Silences for good, without closing them, the connections of these processes that have been idle so long. Returns how many."""
+        return self._tell(pids, seconds)
+
     def _tell(self, *order):
-        """Returns the processes that were recognised under the last order."""
+        """A cut's answer is the processes that were recognised under the last."""
         self.pipe.send(order)
         return self.pipe.recv()
 
@@ -47,18 +52,28 @@ class Network:
 class _Proxies:
     def __init__(self, pipe):
         self.pipe, self.links, self.pids, self.reset = pipe, set(), {}, False
-        self.callers, self.healed = {}, asyncio.Event()
+        self.callers, self.healed, self.never = {}, asyncio.Event(), asyncio.Event()
+        self.last_used, self.forgotten = {}, set()  # of connections, by their ports
 
     async def serve(self, port, first_port, nodes):
         for n in range(nodes):
             await asyncio.start_server(lambda *ends, n=n: self._connect(*ends, f"node-{n + 1}", first_port + n), "127.0.0.1", port + n)
         self.pipe.send(None)
         while True:
-            self.links, self.pids, self.reset = await asyncio.to_thread(self.pipe.recv)
+            if len(order := await asyncio.to_thread(self.pipe.recv)) == 2:
+                self.pipe.send(self._forget_idle(*order))
+                continue
+            self.links, self.pids, self.reset = order
             known, self.callers = set(self.callers.values()) - {None}, {}
             self.healed.set()
             self.healed = asyncio.Event()
             self.pipe.send(known)
+
+    def _forget_idle(self, pids, seconds):
+        self.pids, self.callers = pids, {}
+        idle = {ports for ports, when in self.last_used.items() if when < time.monotonic() - seconds and self._caller(ports)}
+        self.forgotten |= idle
+        return len(idle)
 
     def _caller(self, ports):
         if ports not in self.callers:
@@ -70,13 +85,17 @@ class _Proxies:
         ports = to_caller.get_extra_info("peername")[1], to_caller.get_extra_info("sockname")[1]
         with contextlib.suppress(OSError), contextlib.closing(to_caller):
             from_node, to_node = await asyncio.open_connection("127.0.0.1", port)
-            await asyncio.gather(self._copy(from_caller, to_node, lambda: (self._caller(ports), node)),
-                                 self._copy(from_node, to_caller, lambda: (node, self._caller(ports))))
+            await asyncio.gather(self._copy(from_caller, to_node, ports, lambda: (self._caller(ports), node)),
+                                 self._copy(from_node, to_caller, ports, lambda: (node, self._caller(ports))))
+        self.last_used.pop(ports, None)
 
-    async def _copy(self, source, sink, link):
+    async def _copy(self, source, sink, ports, link):
         with contextlib.suppress(OSError), contextlib.closing(sink):
             while True:
                 data = await source.read(1 << 18)
+                if ports in self.forgotten:
+                    await self.never.wait()
+                self.last_used[ports] = time.monotonic()
                 if self.links and link() in self.links:
                     await self.healed.wait()
                     if self.reset:

@@ -58,13 +58,20 @@ it had found. All runs were on one machine that was very busy with other work, s
 | P1 and P3 for a job of one's own; each key goes from old code to new once | `test_jobs.py`: scans behind both kinds of shuffle, timers, hopping windows, sessions and a join. |
 | A partition's bounds never go back; only a trim puts an offset out of range; an empty fetch is true | `bounds.py` asks every node by hand, beside the ballast and in `test_bounds.py`. |
 | `acks=1` waits for a majority; a record that all disks lost is not skipped; a cutoff shares its charge's commit; a stable group is not rebalanced; a moved task does not restart; placement by rack | `test_small_print.py`. |
+| A confirmed change is not undone by a change to something else | `test_edits.py`: ten operators at once, under load, while controllers die and disks are wiped. |
+| A silent connection for snapshots is given up | `test_silence.py`: idle connections fall silent for good, and a node is wiped, under load. |
+| `stream write` keeps to `max.message.bytes`; an append that is cut short fails; who may vouch; `certs` keeps its key | `test_tools.py`. |
+| Health and readiness; the alert for a shard with no leader; HTTP needs a password; `job show` names a quiet partition; a stopped job's state can be read | The same. |
+| `status` takes under 2 s, and outwaits a slow majority; benchmarks ignore `TAGLINE_CLUSTER` | `test_promptness.py`, on an idle machine. |
 | All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
 
-**Not checked here:** every figure for speed, size or recovery time; bounded memory and disk, apart from the above; the lapse of a group's offsets;
+**Not checked here:** every other figure for speed, size or recovery time; bounded memory and disk, apart from the above; the lapse of a group's offsets;
 malformed frames; clients other than librdkafka and kafka-python; folders of another format; the limits before a login, and rights other than those above;
-deployment, metrics and the console; `table_join`, and a job that panics; the raw log's frontiers and causality;
+deployment, the console, other metrics, a worker's health, and logs as JSON; `table_join`, `Queues`, `Rehearsal`, and a late event's own session;
+a job that panics, or writes over 4 MiB; an upgrade that changes the types or names of state, or fails on a task, and a rollback that races one;
+that `job state` refuses a position which is gone; how long a replica that keeps stalling waits for its lead; the raw log's frontiers and causality;
 the 4 GiB limit on a partition's state; a high watermark beside data; fetch sessions; the limits on producers, groups and connections;
-forged messages between peers; who may vouch for a node; the order of producers that are not idempotent; how *soon*
+forged messages between peers; the order of producers that are not idempotent; how *soon*
 a client recovers, since one that a later fault frees is not noticed.
 
 ## The first round
@@ -601,3 +608,39 @@ No fault was planted for `test_small_print.py`, so it has not been seen to fail.
 | --- | --- |
 | Two loops of the simulator's `moves.rs` share a body (`5712ff0`); comments were wrapped (`cf47b1d`) | Yes: the same commands in the same order, and only comments. |
 | Four tests in `store/damage.rs`, and one in `moves.rs` (`57af54a` to `55add6a`) | Yes: they only add. |
+
+## The sixth round, checked and repeated
+
+By a ninth auditor, who had written neither the product nor the checker.
+
+### Tests that were changed since `7cb60b8`
+
+Every change to the checker, the tests, the simulator, the testbed and CI was read. **No limit, timing, workload or seed was loosened.**
+
+| change | is the new one as strict? |
+| --- | --- |
+| The check that failed run 611 (`7b14a22`) | **Yes, with `bounds.py`, but not alone.** An error about the present read is judged as before. A late one is judged 0.3 s or more after it arose, so a trim in that time excuses it. That cannot be narrowed, since librdkafka does not say when it met the error. The old check flagged such errors whether they were true or false. `bounds.py` asks the same nodes by hand, and asks again at once. It uses version 4 of Fetch, and librdkafka a later one. |
+| Answers with no offset are counted (`7b14a22`); a cut must know a caller (`35e09f8`) | Stricter. |
+| `NoRoom` says which limit was reached (`662a035`) | Stricter: each test names one of seven. |
+| Edits carry only what they change (`662a035`) | Yes. The burst in `size.rs` still logs the whole stream each time. The job's input in `retention.rs` now has the default limit on size as well, which it never nears. |
+| Benchmarks are given `--cluster` (`5ca0358`) | Yes: the same loads and faults reach the same clusters. |
+| The proxy of `links.rs` outlives its node; a trap takes its bait; a restart binds the node's own address (`99261d5`) | Yes. No older test behind a proxy stops a node. |
+| Two loops of `moves.rs` share a body (`5712ff0`) | Yes. |
+| `status_does_not_call_every_node_down_when_all_are_only_slow` | New, but weak: it tries until one attempt passes. `test_promptness.py` allows no second try. |
+
+We ran the planted faults again, once with each checker.
+
+| planted | the old checker | the new one |
+| --- | --- | --- |
+| One read of history in 20 is "out of range" | no verdict: we stopped it to free the machine | 33 times `trimming` |
+| One first offset in 20 is too low by one | once `fresh offsets` | 54 times `fresh offsets`, 5 times `trimming` |
+| One answer in 200 has no offset | **missed** | caught |
+
+### New promises
+
+The list at the top gained five rows, from the changes to the documents and from writing-a-job.md and monitoring.md. They have twelve tests.
+Ten are about what has changed since `7cb60b8`. Nine of those fail on that build and pass on the new one. The tenth is the 2 s of `status`, which held then too:
+it now takes 0.4 s with one node of three frozen, and 1.7 s with two. The other two have not been seen to fail for a fault of the product.
+
+Two of the tests failed at first. One took a gauge's `0.0` for something other than `0`. The other believed monitoring.md, that all but the health endpoints need a password.
+The console's own files need none, by design, and hold nothing of the cluster. The document now says so, and the test asks for the console's data.
