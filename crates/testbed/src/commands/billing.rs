@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use humantime::parse_duration;
 
-use super::setup::{Setup, follow, fresh_seed, watch};
+use super::setup::{Setup, follow, fresh_seed, settle_disk, watch};
 use crate::cluster::Process;
 use crate::kafka::Directory;
 use crate::load::{Load, Mess};
@@ -77,6 +77,9 @@ pub struct BenchBilling {
 impl BenchBilling {
     /// Runs the benchmark and prints its report.
     pub fn run(self, tagline: &Path) -> Result<bool> {
+        if self.cluster.is_none() {
+            settle_disk(Duration::from_secs(self.seconds))?;
+        }
         let ((cli, _own), login) = if self.secure {
             let (cli, own, login) = self.setup.secured(tagline)?;
             ((cli, Some(own)), Some(login))

@@ -8,7 +8,7 @@ use humantime::parse_duration;
 use serde_json::json;
 use tagline_log::Order;
 
-use super::setup::cores;
+use super::setup::{cores, settle_disk};
 use crate::cluster::{Layout, LocalCluster, Process, Role};
 use crate::raw::{Outcome, Target, Traffic};
 use crate::trial::thousands;
@@ -183,6 +183,9 @@ impl BenchLog {
 impl BenchMarkers {
     /// Runs the benchmark. True if every slice was read once, intact and in order.
     pub fn run(self, tagline: &Path) -> Result<bool> {
+        if self.common.cluster.is_none() {
+            settle_disk(Duration::from_secs(self.seconds))?;
+        }
         let (target, cluster) = self.common.target(tagline)?;
         let status = cluster.as_ref().map(|cluster| cluster.cli().status()).transpose()?;
         let nodes: Vec<_> =

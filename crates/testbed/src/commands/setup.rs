@@ -1,5 +1,6 @@
 //! What the commands have in common: the cluster and job they start, and their progress bar.
 
+use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
@@ -112,6 +113,17 @@ impl Setup {
         line.extend(self.params.iter().map(|param| format!(" --param {param}")));
         cli.run(&line.split(' ').collect::<Vec<_>>()).map(drop)
     }
+}
+
+/// Writes out what others have left unwritten on the disk that a new cluster will use. The kernel
+/// would do it in the middle of a long run, and every sync would wait behind the last build.
+pub(super) fn settle_disk(run: Duration) -> Result<()> {
+    /// By default the kernel writes out what has waited this long.
+    const LONG_RUN: Duration = Duration::from_secs(30);
+    if run >= LONG_RUN {
+        rustix::fs::syncfs(File::open(std::env::temp_dir())?)?;
+    }
+    Ok(())
 }
 
 /// Has the trial measure the cluster's processes, which must be on this machine.
