@@ -644,3 +644,29 @@ it now takes 0.4 s with one node of three frozen, and 1.7 s with two. The other 
 
 Two of the tests failed at first. One took a gauge's `0.0` for something other than `0`. The other believed monitoring.md, that all but the health endpoints need a password.
 The console's own files need none, by design, and hold nothing of the cluster. The document now says so, and the test asks for the console's data.
+
+### The whole audit, after the round's last fix
+
+On the release build of `b0c68a8`. Since the check above, only the benchmarks had changed, and no test. Each run was made once.
+`audit/all` had the machine to itself, as far as we saw, and took 6 minutes 47 seconds. **81 of 81 were right.** There is no new finding, and none is open.
+
+| runs | result |
+| --- | --- |
+| The 65 with a seed, 503 and 611 among them | Right. 6,131,189 records were acknowledged. 1,612 were stored again after their producer's own timeout, which is finding 2. All 30 forgeries were caught, in both 501 and 508. |
+| The 16 files of tests | Right. |
+
+### On separate machines
+
+The same checker and the same build, on two clusters of three machines with two cores, each with its own client machine. Both runs had `--changes all` and `--beside all`.
+This time the auditor arranged the faults too.
+
+| seed | faults | acknowledged | verdict |
+| --- | --- | --- | --- |
+| 222738, 240 s, with lulls | Each machine cut off from its peers; one in one direction; one from everyone. Two paused in turn. 5% loss with a slow disk. Power lost on one, then on all three, then on one that came back with an empty disk. | 725,398 | Every promise was kept. |
+| 318461, 200 s, in real time | One clock an hour ahead for 45 s, another two hours behind for 45 s, and power lost on the third. | 602,127 | Every promise was kept. |
+
+Then all six lost power. Read again, both histories had the same verdict. No record was stored twice, and no process panicked.
+
+**One producer of five waited 61 s** on some partitions after all three machines had lost power, though they were back in 7 s. No other's record waited 20 s.
+A power cut closes no connection, and that producer had librdkafka's default timeout of 60 s. That fits, and is why [kafka.md](../docs/kafka.md) advises a shorter one.
+But we kept no trace of the client, so it is not proven. The checker allows 120 s.
