@@ -648,7 +648,7 @@ The console's own files need none, by design, and hold nothing of the cluster. T
 ### The whole audit, after the round's last fix
 
 On the release build of `b0c68a8`. Since the check above, only the benchmarks had changed, and no test. Each run was made once.
-`audit/all` had the machine to itself, as far as we saw, and took 6 minutes 47 seconds. **81 of 81 were right.** There is no new finding, and none is open.
+`audit/all` began on an idle machine, but for one light script, and took 6 minutes 47 seconds. **81 of 81 were right.** There is no new finding, and none is open.
 
 | runs | result |
 | --- | --- |
