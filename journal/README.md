@@ -44,6 +44,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 **Speed**
 
 - [bottlenecks.md](bottlenecks.md): following the bottleneck on one machine
+- [slow-seconds.md](slow-seconds.md): a long run's worst second was the disk, and not expiry
 - [marking-on-output.md](marking-on-output.md): committing at once, against a timer
 - [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle

@@ -124,6 +124,8 @@ such gain for small writes here. A stream that fills a segment a second now does
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
   (seed 4846). Labels have their own checksum. In seed 23806 the second flip hit the label itself, so one wrong bit there is now mended, if the page's checksum agrees.
 
+With those fixes, seeds 20,000 to 380,000 of the test that flips bits all pass.
+
 The model test caught each of five planted bugs within 300 seeds: no sync of a new name, checksums not keyed by file, a loss not
 reported, a gap forgotten before its repair was durable, and no sync at opening.
 
