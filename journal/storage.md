@@ -123,6 +123,7 @@ such gain for small writes here. A stream that fills a segment a second now does
   resumed above it. Removing a shard now withdraws its reports.
 - **That one checksum a page is enough.** One flip in the last batch and one in the page that vouched for it lost both without a word
   (seed 4846). Labels have their own checksum. In seed 23806 the second flip hit the label itself, so one wrong bit there is now mended, if the page's checksum agrees.
+  That is narrow: it does nothing for a lost sector. A second label at the page's other end would, but changes every page's layout, and was not built.
 
 With those fixes, seeds 20,000 to 380,000 of the test that flips bits all pass.
 

@@ -63,6 +63,12 @@ fn no_flipped_bit_in_the_page_that_vouches_for_a_damaged_write_hides_the_loss() 
     }
 }
 
+/// Damages `text`, and says how far the next opening reports the log to have reached.
+fn loss_from_damage_to(disk: &MemoryDisk, text: &str) -> Option<LogEnd> {
+    damage(disk, text);
+    Rig::on(disk).recovered.shards[&SHARD].lost_through
+}
+
 #[test]
 fn damage_to_what_an_opening_recovered_is_a_loss_even_if_the_disk_was_full() {
     let disk = MemoryDisk::new(0);
@@ -72,9 +78,7 @@ fn damage_to_what_an_opening_recovered_is_a_loss_even_if_the_disk_was_full() {
     rig.drain();
     disk.set_capacity(disk.used_bytes());
     assert_eq!(Rig::on(&disk).recovered.shards[&SHARD].entries.len(), 1);
-    damage(&disk, "last");
-    let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
-    assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }));
+    assert_eq!(loss_from_damage_to(&disk, "last"), Some(LogEnd { term: 1, index: 1 }));
 }
 
 /// Found by seed 8872 of the model.
@@ -95,9 +99,7 @@ fn a_removed_shard_that_damage_brought_back_reports_what_it_loses_next() {
 
     damage(&disk, "beside the removal");
     assert_eq!(Rig::on(&disk).recovered.shards[&SHARD].entries.len(), 1);
-    damage(&disk, "brought back");
-    let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
-    assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }));
+    assert_eq!(loss_from_damage_to(&disk, "brought back"), Some(LogEnd { term: 1, index: 1 }));
 }
 
 /// Found by seed 1999 of the model.
@@ -114,8 +116,7 @@ fn a_disk_with_no_byte_free_opens_and_vouches_for_its_last_write_whatever_the_ma
         rig.drain();
         disk.set_capacity(disk.used_bytes());
         drop(Rig::on(&disk));
-        damage(&disk, "last");
-        let lost_through = Rig::on(&disk).recovered.shards[&SHARD].lost_through;
+        let lost_through = loss_from_damage_to(&disk, "last");
         assert_eq!(lost_through, Some(LogEnd { term: 1, index: 1 }), "{topology_bytes}");
     }
 }
