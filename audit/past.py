@@ -21,7 +21,7 @@ def _some_command(chance, shards):
     pick, now = chance.choice, int(time.time() * 1000)
     job, stream, shard = pick(["billing", "billing", "billing", "rival"]), pick(INPUTS + OUTPUTS), chance.randint(1, shards)
     event = {"bid_id": "0.", "click_id": "0.", "impression_id": f"{chance.randrange(9)}.", "advertiser": "a", "price": 1, "cpc": 1, "budget": 3, "ts": now}
-    shape = pick([[], [], ["--partitions", pick([1, 2, 5])], ["--tasks", pick([1, 3, 8])], ["--standbys", 1]])
+    shape = pick([[], [], ["--partitions", pick([1, 2, 5])], ["--tasks", pick([1, 3, 8])], ["--standbys", 1]]) + pick([[], ["--reprocess"], ["--reprocess"]])
     return pick([
         *[["job", "start", "billing", "--name", job, "--wait", "3s", *shape]] * 4,
         ["job", "stop", job],

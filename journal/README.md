@@ -24,6 +24,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [job-versions.md](job-versions.md): whether new code may inherit old state
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
+- [running-input-again.md](running-input-again.md): a removed job's outputs are not written again unasked
 - [asking-about-the-past.md](asking-about-the-past.md): state as of a position, and the marker behind an output
 
 **The Kafka door**

@@ -95,6 +95,7 @@ impl Rehearsal {
             plan: definition.plan(spec, &catalog)?,
             input_retention: None,
             keeps_standbys: false,
+            reprocess: false,
         };
         let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
         let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };

@@ -23,11 +23,14 @@ pub struct Stream {
     pub max_batch_bytes: Option<u32>,
     /// The job whose output it is. Clients may read such a stream, but not write it.
     pub owner: Option<JobId>,
+    /// The name of the removed job whose results it may hold. A new job would write them again.
+    pub former_owner: Option<String>,
 }
 
 impl Stream {
     pub(crate) fn new(name: &str, space: u32, homes: Vec<ShardId>, retention: Retention) -> Self {
-        Self { name: name.into(), space, homes, retention, max_batch_bytes: None, owner: None }
+        let (max_batch_bytes, owner, former_owner) = (None, None, None);
+        Self { name: name.into(), space, homes, retention, max_batch_bytes, owner, former_owner }
     }
 
     /// The same stream with these limits, and its others as they are.

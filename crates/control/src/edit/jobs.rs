@@ -1,6 +1,6 @@
 //! The rules for starting, resuming, upgrading and removing jobs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_log::{ShardId, Tag};
@@ -21,16 +21,15 @@ impl Catalog {
         plan: &Plan,
         input_retention: Option<Duration>,
         keeps_standbys: bool,
+        reprocess: bool,
     ) -> Result<Vec<Change>, Rejection> {
         self.check_plan(plan)?;
         let earlier = self.job(&plan.name);
         if let Some(job) = earlier {
-            self.check_resumable(job, plan).map_err(|reason| {
-                let name = &plan.name;
-                Rejection::InvalidPlan(format!(
-                    "{reason}; `tagline job remove {name}` discards its state, to start afresh"
-                ))
-            })?;
+            check_resumable(job, plan).map_err(Rejection::InvalidPlan)?;
+        } else if !reprocess {
+            let outputs = plan.streams.iter().filter(|used| used.access == Access::Write);
+            self.check_no_old_results(outputs.map(|used| used.name.as_str()))?;
         }
         let id = earlier.map_or(self.next_job(), |job| job.id);
         let mut next_space = self.next_space();
@@ -81,10 +80,29 @@ impl Catalog {
         Ok(job)
     }
 
-    pub(super) fn remove_job(&self, id: JobId) -> Vec<Change> {
-        let outputs = self.streams.values().filter(|stream| stream.owner == Some(id));
-        let freed = outputs.map(|stream| Stream { owner: None, ..Stream::clone(stream) }.into());
-        freed.chain([Change::JobGone(id)]).collect()
+    pub(super) fn remove_job(&self, job: &Job) -> Vec<Change> {
+        let outputs = self.streams.values().filter(|stream| stream.owner == Some(job.id));
+        let freed = outputs.map(|stream| {
+            let former_owner = Some(job.plan.name.clone());
+            Stream { owner: None, former_owner, ..Stream::clone(stream) }.into()
+        });
+        freed.chain([Change::JobGone(job.id)]).collect()
+    }
+
+    /// Refuses these outputs to a new job if a removed job has written any of them.
+    ///
+    /// What the new job reads makes no difference. Its inputs may be new streams that another job
+    /// has filled from old ones.
+    pub fn check_no_old_results<'a>(
+        &self,
+        outputs: impl Iterator<Item = &'a str>,
+    ) -> Result<(), Rejection> {
+        let written: BTreeMap<_, _> = outputs
+            .filter_map(|name| Some((name, self.stream(name)?.former_owner.as_ref()?)))
+            .collect();
+        let Some(&job) = written.values().next() else { return Ok(()) };
+        let streams = written.into_keys().map(String::from).collect();
+        Err(Rejection::WouldReprocess { job: job.clone(), streams })
     }
 
     pub(super) fn known_job(&self, name: &str) -> Result<Job, Rejection> {
@@ -124,24 +142,6 @@ impl Catalog {
         Err(Rejection::InvalidPlan(reason))
     }
 
-    /// A job's state and cursors only make sense under the plan and streams that produced them.
-    fn check_resumable(&self, job: &Job, plan: &Plan) -> Result<(), String> {
-        if job.plan.release != plan.release {
-            let Release { code, params, .. } = &job.plan.release;
-            let params: Vec<_> = params.iter().map(|(name, it)| format!("{name}={it}")).collect();
-            let params = if params.is_empty() { "no parameters".into() } else { params.join(" ") };
-            return Err(format!("it exists as {code} with {params}, which `upgrade` changes"));
-        }
-        if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
-            return Err(format!("it exists in another shape, of {} tasks", job.plan.tasks.len()));
-        }
-        let mut uses = plan.streams.iter().zip(&job.stream_spaces);
-        match uses.find(|&(_, &space)| self.stream_in(space).is_none()) {
-            Some((used, _)) => Err(format!("its stream {} was deleted", used.name)),
-            None => Ok(()),
-        }
-    }
-
     /// The stream as it will be once job `id` uses it. A new one gets `space`.
     fn fit_stream(&self, id: JobId, used: &StreamUse, space: u32) -> Result<Stream, Rejection> {
         let (name, homes) = (used.name.clone(), used.homes.clone());
@@ -160,8 +160,31 @@ impl Catalog {
         } else if let (Some(_), Some(rival)) = (owner, rival) {
             format!("stream {name} is written by job {}", rival.plan.name)
         } else {
-            return Ok(Stream { owner: stream.owner.or(owner), ..Stream::clone(stream) });
+            let former_owner = stream.former_owner.clone().filter(|_| owner.is_none());
+            let owner = stream.owner.or(owner);
+            return Ok(Stream { owner, former_owner, ..Stream::clone(stream) });
         };
         Err(Rejection::InvalidPlan(reason))
     }
+}
+
+/// A job's state and cursors only make sense under the plan that produced them.
+fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
+    if job.plan.release != plan.release {
+        let Release { code, params, .. } = &job.plan.release;
+        let params: Vec<_> = params.iter().map(|(name, it)| format!("{name}={it}")).collect();
+        let params = if params.is_empty() { "no parameters".into() } else { params.join(" ") };
+        return Err(format!(
+            "it exists as {code} with {params}; resume it as it is, or change it with \
+             `tagline job upgrade {}`, which keeps its state",
+            plan.name
+        ));
+    }
+    if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
+        return Err(format!(
+            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it",
+            job.plan.tasks.len()
+        ));
+    }
+    Ok(())
 }

@@ -35,7 +35,7 @@ pub enum Edit {
         /// Those of its limits that are not to be the usual ones.
         limits: Vec<Limit>,
     },
-    /// Deletes the stream of this name. Its records are trimmed away soon after.
+    /// Deletes the stream of this name, unless a job uses it. Its records are trimmed soon after.
     DeleteStream(String),
     /// Adds partitions to a stream.
     GrowStream {
@@ -56,6 +56,8 @@ pub enum Edit {
         input_retention: Option<Duration>,
         /// Whether a job that exists keeps its number of standbys, whatever the plan says.
         keeps_standbys: bool,
+        /// Whether a new job may write to outputs that hold the results of a removed one.
+        reprocess: bool,
     },
     /// Stops the job of this name, keeping its state.
     StopJob(String),
@@ -126,8 +128,11 @@ pub enum Rejection {
     /// No stream has that name.
     #[error("there is no stream named {0}")]
     UnknownStream(String),
-    /// A running job reads or writes the stream.
-    #[error("stream {stream} is in use by job {job}; stop the job first")]
+    /// A job, running or stopped, reads or writes the stream.
+    #[error(
+        "stream {stream} is in use by job {job}, which could not resume if it were deleted or had \
+         more partitions; to free its space, shorten its retention with `tagline stream alter`"
+    )]
     StreamInUse {
         /// The stream.
         stream: String,
@@ -170,6 +175,21 @@ pub enum Rejection {
     /// The user who asked lacks the right.
     #[error("this user has no right to that; `tagline user list` shows the rights")]
     Forbidden,
+    /// A new job would write to outputs that a removed job has written.
+    #[error(
+        "the job cannot start: the results of the removed job {job} are in {}, and a new job reads \
+         its inputs from their oldest records, so it would write them a second time. To compute \
+         them afresh, save what you need of those streams, make sure that their consumers will not \
+         act on the results twice, and delete the streams. To add to them, duplicates and all, \
+         pass --reprocess",
+        streams.join(", ")
+    )]
+    WouldReprocess {
+        /// The removed job.
+        job: String,
+        /// The outputs.
+        streams: Vec<String>,
+    },
 }
 
 impl Catalog {
@@ -179,15 +199,15 @@ impl Catalog {
             Edit::CreateStream { name, partitions, limits } => {
                 self.create_stream(name, *partitions, limits)?
             }
-            Edit::DeleteStream(name) => Change::StreamGone(self.idle_stream(name)?.name),
+            Edit::DeleteStream(name) => Change::StreamGone(self.unused_stream(name)?.name),
             Edit::GrowStream { name, partitions } => self.grow_stream(name, *partitions)?,
             Edit::LimitStream(name, limits) => self.known_stream(name)?.limited(limits).into(),
             Edit::NameTags(names) => return self.name_tags(names),
-            Edit::StartJob { plan, input_retention, keeps_standbys } => {
-                return self.start_job(plan, *input_retention, *keeps_standbys);
+            Edit::StartJob { plan, input_retention, keeps_standbys, reprocess } => {
+                return self.start_job(plan, *input_retention, *keeps_standbys, *reprocess);
             }
             Edit::StopJob(name) => Job { running: false, ..self.known_job(name)? }.into(),
-            Edit::RemoveJob(name) => return Ok(self.remove_job(self.known_job(name)?.id)),
+            Edit::RemoveJob(name) => return Ok(self.remove_job(&self.known_job(name)?)),
             Edit::Configure(changes) => {
                 let settings = self.settings.clone().with(changes);
                 check_partitions(settings.default_partitions)?;

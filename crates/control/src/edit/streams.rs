@@ -32,19 +32,12 @@ impl Catalog {
     }
 
     pub(super) fn grow_stream(&self, name: &str, partitions: u32) -> Result<Change, Rejection> {
-        let mut stream = self.idle_stream(name)?;
+        let mut stream = self.unused_stream(name)?;
         check_partitions(partitions)?;
         if partitions <= stream.partitions() {
             return Err(Rejection::InvalidPartitions(format!(
                 "stream {name} has {} partitions, and they can only be added to",
                 stream.partitions()
-            )));
-        }
-        if let Some((job, _)) = self.users(&stream).next() {
-            let job = &job.plan.name;
-            return Err(Rejection::InvalidPartitions(format!(
-                "job {job} could not resume if stream {name} had more partitions; \
-                 `tagline job remove {job}` discards its state"
             )));
         }
         stream.homes.extend(&self.spread(partitions)[stream.homes.len()..]);
@@ -70,9 +63,10 @@ impl Catalog {
         Ok(Stream::clone(stream))
     }
 
-    pub(super) fn idle_stream(&self, name: &str) -> Result<Stream, Rejection> {
+    /// A stopped job counts as a user too, since its cursors and state refer to the stream.
+    pub(super) fn unused_stream(&self, name: &str) -> Result<Stream, Rejection> {
         let stream = self.known_stream(name)?;
-        if let Some((job, _)) = self.users(&stream).find(|(job, _)| job.running) {
+        if let Some((job, _)) = self.users(&stream).next() {
             return Err(Rejection::StreamInUse { stream: name.into(), job: job.plan.name.clone() });
         }
         Ok(stream)

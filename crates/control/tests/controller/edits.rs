@@ -62,19 +62,43 @@ fn a_running_jobs_streams_can_be_neither_deleted_nor_grown_nor_written_by_anothe
 }
 
 #[test]
-fn a_stopped_job_resumes_only_in_its_old_shape_on_its_old_streams() {
+fn a_stopped_job_resumes_only_in_its_old_shape() {
     let mut world = World::with_job(1, 2, 0);
     let first = world.catalog.job("count").unwrap().clone();
     world.edit(Edit::StopJob("count".into())).unwrap();
     assert!(world.start(plan(3, 0)).is_err());
     world.start(plan(2, 1)).unwrap();
     assert_eq!(world.catalog.jobs[&first.id].spaces(), first.spaces());
+}
 
+#[test]
+fn a_stopped_jobs_streams_can_be_neither_deleted_nor_grown_so_it_can_always_resume() {
+    let mut world = World::with_job(1, 2, 0);
     world.edit(Edit::StopJob("count".into())).unwrap();
-    let grown = world.edit(Edit::GrowStream { name: "in".into(), partitions: 9 });
-    assert!(grown.unwrap_err().to_string().contains("job count could not resume"));
-    world.edit(Edit::DeleteStream("in".into())).unwrap();
-    assert!(world.start(plan(2, 0)).unwrap_err().to_string().contains("in was deleted"));
+    let grow = Edit::GrowStream { name: "in".into(), partitions: 9 };
+    for edit in [grow, Edit::DeleteStream("in".into()), Edit::DeleteStream("out".into())] {
+        assert!(matches!(world.edit(edit), Err(Rejection::StreamInUse { .. })));
+    }
+    world.start(plan(2, 0)).unwrap();
+}
+
+#[test]
+fn a_removed_jobs_outputs_are_written_again_only_on_request_whatever_the_name_or_the_inputs() {
+    let mut world = World::with_job(1, 2, 0);
+    let refusal = Rejection::WouldReprocess { job: "count".into(), streams: vec!["out".into()] };
+    for _ in 0..2 {
+        world.edit(Edit::RemoveJob("count".into())).unwrap();
+        assert_eq!(world.start(plan(2, 0)), Err(refusal.clone()));
+        world.edit(Edit::DeleteStream("in".into())).unwrap();
+        assert_eq!(world.start(Plan { name: "other".into(), ..plan(2, 0) }), Err(refusal.clone()));
+
+        let (input_retention, keeps_standbys) = (None, false);
+        let start =
+            Edit::StartJob { plan: plan(2, 0), input_retention, keeps_standbys, reprocess: true };
+        world.edit(start).unwrap();
+        world.edit(Edit::StopJob("count".into())).unwrap();
+        world.start(plan(2, 0)).unwrap();
+    }
 }
 
 #[test]
@@ -99,6 +123,7 @@ fn a_removed_job_gives_up_its_spaces_and_its_outputs() {
     let is_listed = |space| dead.ranges().iter().any(|range| range.contains(&space));
     assert!((0..200).all(|space| is_listed(space) == world.catalog.is_dead_space(space)));
     assert_eq!(world.catalog.stream("out").unwrap().owner, None);
+    world.edit(Edit::DeleteStream("out".into())).unwrap();
     world.start(plan(3, 0)).unwrap();
     assert!(world.catalog.is_removed(job.id));
     assert!(world.catalog.job("count").unwrap().first_space >= job.spaces().end);

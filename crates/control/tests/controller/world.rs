@@ -140,7 +140,12 @@ impl World {
     }
 
     pub fn start(&mut self, plan: Plan) -> Result<u64, Rejection> {
-        self.edit(Edit::StartJob { plan, input_retention: None, keeps_standbys: false })
+        self.edit(Edit::StartJob {
+            plan,
+            input_retention: None,
+            keeps_standbys: false,
+            reprocess: false,
+        })
     }
 
     pub fn edit(&mut self, edit: Edit) -> Result<u64, Rejection> {

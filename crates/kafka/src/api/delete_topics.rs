@@ -1,4 +1,4 @@
-//! DeleteTopics. One that a running job uses is refused.
+//! DeleteTopics. One that a job uses, running or stopped, is refused.
 
 use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{DeleteTopicsRequest, DeleteTopicsResponse};

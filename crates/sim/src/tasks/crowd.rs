@@ -144,9 +144,15 @@ impl Cluster {
     fn start_job(&mut self) -> Result<(), Breach> {
         let Self { world, deployment, agents, workers, .. } = self;
         let (now, plan) = (world.now(), deployment.job.plan.clone());
-        world
-            .client(agents[&NodeId(1)])
-            .edit(now, &Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
+        world.client(agents[&NodeId(1)]).edit(
+            now,
+            &Edit::StartJob {
+                plan,
+                input_retention: None,
+                keeps_standbys: false,
+                reprocess: false,
+            },
+        );
         expect(world, "every task to run", |world| {
             let running = reports(world, workers).filter(|it| it.1.phase == Phase::Running);
             running.count() == deployment.job.plan.tasks.len()

@@ -67,8 +67,12 @@ impl Deployment {
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
         let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
         let plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
-        let changes =
-            catalog.judge(&Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
+        let changes = catalog.judge(&Edit::StartJob {
+            plan,
+            input_retention: None,
+            keeps_standbys: false,
+            reprocess: false,
+        });
         changes.expect("the job is new").iter().for_each(|change| catalog.apply(change));
         let job = catalog.jobs.values().next().expect("it was just started").clone();
         let producer = world.launch(|it, seed| Producer::new(it, seed, tags(&job, job::PAYMENTS)));

@@ -37,6 +37,10 @@ pub struct StartArgs {
     /// How long to keep input that the job has read, such as 10s [default: 7 days, up to 1 GiB]
     #[arg(long, value_name = "TIME")]
     input_retention: Option<humantime::Duration>,
+    /// Let a new job write to the outputs of a removed one. It reads all input that is still kept,
+    /// so it writes those results a second time
+    #[arg(long)]
+    reprocess: bool,
     /// How long to wait for its tasks to run
     #[arg(long, value_name = "TIME", default_value = "2m")]
     wait: humantime::Duration,
@@ -86,8 +90,17 @@ impl StartArgs {
         definitions: &[Definition],
         catalog: Catalog,
     ) -> anyhow::Result<Plan> {
-        let Self { kind, partitions, tasks, standbys, params, input_retention, wait, .. } =
-            self.clone();
+        let Self {
+            kind,
+            partitions,
+            tasks,
+            standbys,
+            params,
+            input_retention,
+            reprocess,
+            wait,
+            ..
+        } = self.clone();
         let newest = Definition::find(definitions, &kind, None).with_context(|| {
             let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
             let kinds = Vec::from_iter(kinds).join(", ");
@@ -99,12 +112,19 @@ impl StartArgs {
         let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
         let params = earlier.release.params.into_iter().chain(params).collect();
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
+        if !reprocess {
+            // The controller checks this too, but only after the outputs have been grown or moved.
+            let graph = definition.build(&spec.params).context("the job cannot start")?;
+            catalog.check_no_old_results(graph.outputs.iter().map(|it| it.stream.as_str()))?;
+        }
         let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
         let input_retention = input_retention.map(Duration::from);
-        admin.edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys }).await?;
+        admin
+            .edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys, reprocess })
+            .await?;
         Ok(plan)
     }
 }

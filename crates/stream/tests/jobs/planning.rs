@@ -55,7 +55,12 @@ fn the_numbers_are_exact_and_every_output_partition_is_at_home_with_a_task_that_
             }
             edit(
                 &mut catalog,
-                Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+                Edit::StartJob {
+                    plan: plan.clone(),
+                    input_retention: None,
+                    keeps_standbys: false,
+                    reprocess: false,
+                },
             );
             assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
         }
@@ -71,7 +76,12 @@ fn a_lone_task_is_at_home_with_the_outputs_of_every_stage() {
         assert!(plan.streams.iter().flat_map(|it| &it.homes).all(|&home| home == task.home));
         edit(
             &mut catalog,
-            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+            Edit::StartJob {
+                plan: plan.clone(),
+                input_retention: None,
+                keeps_standbys: false,
+                reprocess: false,
+            },
         );
         assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan), "it resumes as it was");
     }
@@ -119,7 +129,12 @@ fn a_job_starts_and_resumes_whatever_streams_clients_have_made_and_no_partition_
             }
             edit(
                 &mut catalog,
-                Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+                Edit::StartJob {
+                    plan: plan.clone(),
+                    input_retention: None,
+                    keeps_standbys: false,
+                    reprocess: false,
+                },
             );
             assert_eq!(JOIN.plan(&JobSpec::default(), &catalog), Ok(plan), "it resumes as it was");
         }
@@ -169,7 +184,12 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
         let plan = JOIN.plan(&spec(Some(partitions), Some(tasks)), &catalog).unwrap();
         edit(
             &mut catalog,
-            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+            Edit::StartJob {
+                plan: plan.clone(),
+                input_retention: None,
+                keeps_standbys: false,
+                reprocess: false,
+            },
         );
         (0..2).for_each(|_| edit(&mut catalog, Edit::AddShard(vec![NodeId(1)])));
         catalog.rebalancing().into_iter().for_each(|it| relocate(&mut catalog, it.0, it.2));
@@ -186,7 +206,12 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
         let plan = JOIN.plan(&spec(None, Some(tasks)), &catalog).unwrap();
         edit(
             &mut catalog,
-            Edit::StartJob { plan: plan.clone(), input_retention: None, keeps_standbys: false },
+            Edit::StartJob {
+                plan: plan.clone(),
+                input_retention: None,
+                keeps_standbys: false,
+                reprocess: true,
+            },
         );
         assert_eq!(JOIN.plan(&spec(None, None), &catalog), Ok(plan));
         let job = catalog.job("join").unwrap();
@@ -200,7 +225,10 @@ fn after_a_rebalance_a_job_resumes_as_it_was_and_a_new_one_starts_where_its_outp
 fn an_output_partition_takes_along_every_task_that_writes_it_and_no_other() {
     let mut catalog = cluster(2, &[]);
     let plan = JOIN.plan(&spec(Some(2), Some(8)), &catalog).unwrap();
-    edit(&mut catalog, Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
+    edit(
+        &mut catalog,
+        Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false },
+    );
     relocate(&mut catalog, Movable::Partition { stream: "far".into(), partition: 0 }, ShardId(2));
 
     let job = catalog.job("join").unwrap();
@@ -216,8 +244,12 @@ fn a_plan_that_a_move_has_overtaken_is_refused() {
     let homes = &catalog.stream("near").unwrap().homes;
     let spare = (1..=3).map(ShardId).find(|it| !homes.contains(it)).unwrap();
     relocate(&mut catalog, Movable::Partition { stream: "near".into(), partition: 0 }, spare);
-    let verdict =
-        catalog.judge(&Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
+    let verdict = catalog.judge(&Edit::StartJob {
+        plan,
+        input_retention: None,
+        keeps_standbys: false,
+        reprocess: false,
+    });
     assert!(verdict.unwrap_err().to_string().contains("has just been moved"));
 }
 
@@ -225,7 +257,10 @@ fn a_plan_that_a_move_has_overtaken_is_refused() {
 fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_release() {
     let mut catalog = cluster(1, &[]);
     let plan = JOIN.plan(&spec(None, Some(1)), &catalog).unwrap();
-    edit(&mut catalog, Edit::StartJob { plan, input_retention: None, keeps_standbys: false });
+    edit(
+        &mut catalog,
+        Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false },
+    );
     let job = catalog.jobs.values().next().unwrap();
     let tasks = job.tasks().map(|(task, _)| (task, Duty::Run { claim: 1 })).collect();
 

@@ -34,7 +34,8 @@ pub enum Action {
     State(StateArgs),
     /// Stop a job. It keeps its state and its unread input, and `job start` resumes it
     Stop { name: String },
-    /// Stop a job and discard its state. Its streams stay
+    /// Stop a job and discard its state for good. Its streams stay, but no job can go on from where
+    /// it stopped
     Remove { name: String },
 }
 

@@ -29,7 +29,7 @@ async fn a_paused_workers_tasks_are_taken_over_and_it_gets_a_share_again_when_it
 }
 
 #[test]
-fn a_stopped_job_resumes_as_it_was_and_must_be_removed_to_change() {
+fn a_stopped_job_resumes_as_it_was_and_a_removed_one_does_not_run_again_unasked() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
     let refusal = |line| run(line).unwrap_err().to_string();
@@ -39,13 +39,23 @@ fn a_stopped_job_resumes_as_it_was_and_must_be_removed_to_change() {
 
     run("job stop billing").unwrap();
     assert!(run("job list").unwrap().contains("stopped"));
-    assert!(refusal("job start billing --param lateness=2s").contains("job remove billing"));
+    assert!(refusal("job start billing --param lateness=2s").contains("job upgrade billing"));
+    assert!(refusal("stream delete rejects").contains("could not resume"));
     run("job start billing").unwrap();
     assert!(run("job show billing").unwrap().contains("lateness=1s"));
 
     run("job remove billing").unwrap();
     assert!(refusal("job show billing").contains("no job named billing"));
-    run("job start billing --param lateness=2s").unwrap();
+    for start in ["job start billing", "job start billing --name other --partitions 64"] {
+        assert!(refusal(start).contains("are in charges, cutoffs, rejects, spend, unbilled"));
+    }
+    run("job start billing --param lateness=2s --reprocess").unwrap();
+
+    run("job remove billing").unwrap();
+    for output in ["charges", "cutoffs", "rejects", "spend", "unbilled"] {
+        run(&format!("stream delete {output}")).unwrap();
+    }
+    run("job start billing").unwrap();
 }
 
 #[test]

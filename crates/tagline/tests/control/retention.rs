@@ -78,6 +78,7 @@ async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
         plan: plan(1),
         input_retention: Some(Duration::from_millis(1)),
         keeps_standbys: false,
+        reprocess: false,
     };
     let catalog = admin.catalog_with(admin.edit(start).await.unwrap()).await.unwrap();
     let job = catalog.job("count").unwrap();

@@ -56,7 +56,12 @@ async fn tasks_leave_a_dead_worker_outlive_the_controller_and_spread_to_a_new_wo
     let admin = connect(&cluster).await;
     let workers = ["a", "b", "c"].map(|name| worker(&cluster, name));
     admin
-        .edit(Edit::StartJob { plan: plan(6), input_retention: None, keeps_standbys: false })
+        .edit(Edit::StartJob {
+            plan: plan(6),
+            input_retention: None,
+            keeps_standbys: false,
+            reprocess: false,
+        })
         .await
         .unwrap();
     status_when(&admin, "all three have tasks", |it| loads(it) == [2, 2, 2]).await;
@@ -79,7 +84,12 @@ async fn workers_and_their_tasks_are_still_seen_with_the_control_shard_down() {
     let admin = connect(&cluster).await;
     let _worker = worker(&cluster, "a");
     admin
-        .edit(Edit::StartJob { plan: plan(2), input_retention: None, keeps_standbys: false })
+        .edit(Edit::StartJob {
+            plan: plan(2),
+            input_retention: None,
+            keeps_standbys: false,
+            reprocess: false,
+        })
         .await
         .unwrap();
     status_when(&admin, "the tasks run", |it| loads(it) == [2]).await;
@@ -105,6 +115,7 @@ async fn a_worker_is_still_heard_when_all_of_its_many_tasks_fail_at_length() {
             plan: plan(TASKS as u32),
             input_retention: None,
             keeps_standbys: false,
+            reprocess: false,
         })
         .await
         .unwrap();
