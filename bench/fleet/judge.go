@@ -1,0 +1,181 @@
+// The judge checks every output row against docs/billing.md, whose rule numbers the comments use. This file has the
+// clicks' outcomes and the ledger. It keeps one byte for each click, and nothing for a bid or an impression.
+
+package main
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+const problemsShown = 10
+
+// A judge does no I/O and reads no clock. Its times count from the start of the load.
+type judge struct {
+	sync.Mutex
+	options *options
+	recipe  *recipe
+
+	outcomes []outcome
+	answered int64
+	// Clicks with an impression that have no outcome yet. The others must wait for a watermark.
+	matchedPending int64
+	accounts       [advertisers]account
+	windows        []window
+	// Whether heartbeats have begun to run ahead of the clock.
+	ending    bool
+	lastHeard time.Duration
+
+	chargeWaits []histogram // By the second in which the click was due.
+	cutoffWaits histogram
+	wrong       int64
+	problems    []string
+}
+
+type account struct {
+	seq, total int64
+	armed      *budget
+}
+
+func newJudge(o *options, r *recipe) *judge {
+	j := &judge{options: o, recipe: r, outcomes: make([]outcome, r.count[clicks]), windows: expectWindows(r),
+		chargeWaits: make([]histogram, o.seconds), problems: []string{}}
+	for n := range r.count[clicks] {
+		if _, expected := r.click(n); expected != noImpression {
+			j.matchedPending++
+		}
+	}
+	return j
+}
+
+func (j *judge) fault(format string, values ...any) {
+	if j.wrong++; j.wrong <= problemsShown {
+		j.problems = append(j.problems, fmt.Sprintf(format, values...))
+	}
+}
+
+// read judges one row that a consumer has just got.
+func (j *judge) read(topic string, key, value []byte, now time.Duration) {
+	j.lastHeard = now
+	r, problem := parseRow(value), ""
+	switch {
+	case topic == "rejects":
+		problem = "no input was bad"
+	case topic == "unbilled":
+		problem = j.readUnbilled(key, &r, now)
+	case r.advertiser < 0 || len(key) == 0 || key[0] != 'a' || decimal(key[1:]) != int64(r.advertiser):
+		problem = "the advertiser is unknown, or is not the key"
+	case topic == "charges":
+		problem = j.readCharge(&r, now)
+	case topic == "cutoffs":
+		problem = j.readCutoff(&r, now)
+	case topic == "spend":
+		problem = j.readSpend(&r, now)
+	}
+	if problem != "" {
+		j.fault("%s: %s: %s", topic, problem, value)
+	}
+}
+
+// answer records a click's outcome (rule 2). Whether it is the right one may depend on rows to come, so finish checks that.
+func (j *judge) answer(r *row, got outcome) (n int64, impression uint64, problem string) {
+	id, parsed := parseID(r.clickID)
+	n, known := j.recipe.number(clicks, id)
+	if !parsed || !known {
+		return 0, 0, "no such click was sent"
+	}
+	if j.outcomes[n] != unanswered {
+		return 0, 0, "the click has an outcome already"
+	}
+	j.outcomes[n] = got
+	j.answered++
+	impression, expected := j.recipe.click(n)
+	if expected != noImpression {
+		j.matchedPending--
+	}
+	if named, parsed := parseID(r.impressionID); !parsed || named != impression || r.ts != j.recipe.ts(clicks, n) {
+		return 0, 0, "the impression or the ts is not the click's"
+	}
+	return n, impression, ""
+}
+
+func (j *judge) readCharge(r *row, now time.Duration) string {
+	// Rule 3. The account follows the row, so that one gap is one fault.
+	a := &j.accounts[r.advertiser]
+	follows := r.seq == a.seq+1 && r.total == a.total+r.amount
+	a.seq, a.total = r.seq, r.total
+
+	n, impression, problem := j.answer(r, charged)
+	if problem != "" {
+		return problem
+	}
+	due := j.recipe.due(clicks, n)
+	j.chargeWaits[due/time.Second].add(now - due)
+	advertiser, cpc := j.recipe.terms(impression)
+	j.windowOf(r.ts).expectCharge(advertiser, cpc)
+	j.noteCharge(a, due)
+	switch {
+	case advertiser != r.advertiser || cpc != r.amount:
+		return "the advertiser or the amount is not the impression's"
+	case !follows:
+		return "seq or total does not follow from the charge before"
+	}
+	return ""
+}
+
+func (j *judge) readUnbilled(key []byte, r *row, now time.Duration) string {
+	got := noImpression
+	if string(r.reason) == "duplicate" {
+		got = duplicate
+	} else if string(r.reason) != "no_impression" {
+		return "the reason is unknown"
+	}
+	_, _, problem := j.answer(r, got)
+	switch {
+	case problem != "":
+		return problem
+	case string(key) != string(r.impressionID):
+		return "the impression is not the key"
+	// A second is allowed for clocks that differ between machines.
+	case got == noImpression && !j.ending && now+time.Second < j.sinceStart(r.ts)+j.options.lateness:
+		return "the watermark cannot have passed the click yet"
+	}
+	return ""
+}
+
+func (j *judge) sinceStart(ts int64) time.Duration {
+	return time.Duration(ts-j.recipe.startMs) * time.Millisecond
+}
+
+// complete reports whether every answer that is owed has come.
+func (j *judge) complete() bool {
+	return j.answered == j.recipe.count[clicks] && j.cutoffsOwed() == 0 && j.sumsAmiss() == 0
+}
+
+// finish makes the checks that need all rows, and counts the clicks that lateness cost their charge (rule 6).
+// That is wrong unless some impression really took longer than the lateness.
+func (j *judge) finish(slowestImpression time.Duration) (late int64) {
+	for index, got := range j.outcomes {
+		n := int64(index)
+		_, expected := j.recipe.click(n)
+		if expected == duplicate && j.outcomes[n-j.recipe.duplicateLag] == noImpression {
+			expected = charged
+		}
+		switch {
+		case got == expected:
+		case got == noImpression && slowestImpression > j.options.lateness:
+			late++
+		default:
+			names := [...]string{"unanswered", "charged", "duplicate", "no_impression"}
+			j.fault("click %016x is %s, and should be %s", j.recipe.id(clicks, n), names[got], names[expected])
+		}
+	}
+	if owed := j.cutoffsOwed(); owed > 0 {
+		j.fault("%d budgets were reached with no cutoff, or have a cutoff with no charge", owed)
+	}
+	if amiss := j.sumsAmiss(); amiss > 0 {
+		j.fault("for %d pairs of advertiser and window, the spend rows do not add up to what was sent", amiss)
+	}
+	return late
+}

@@ -1,0 +1,125 @@
+// Fleet sends the billing job its standard load as a fleet of servers would, through a real Kafka client, and checks
+// every answer. It needs a job that has had no other input. See README.md.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+// Exit codes. Bad options give 2.
+const (
+	exitWrong   = 1
+	exitNotHeld = 3
+)
+
+type options struct {
+	brokers                                 string
+	rate, producers                         int64
+	seconds, warmup                         int
+	linger, clickLinger, lateness           time.Duration
+	separateClicks, separateBids, keyedBids bool
+	seed                                    uint64
+	startMs                                 int64
+	// This machine runs the producers whose number leaves the remainder `share` when divided by `shares`.
+	share, shares      int64
+	spellFrom, spellTo int
+	timeline           bool
+}
+
+func (o *options) ownProducers() int64 { return (o.producers - o.share + o.shares - 1) / o.shares }
+
+func parseOptions() *options {
+	o := &options{shares: 1}
+	flag.StringVar(&o.brokers, "brokers", "127.0.0.1:9092", "host:port, or several with commas between")
+	flag.Int64Var(&o.rate, "rate", 2_000_000, "events a second, in all")
+	flag.Int64Var(&o.producers, "producers", 6, "producers, each of which writes to every partition")
+	flag.IntVar(&o.seconds, "seconds", 150, "length of the load, with its warm-up")
+	flag.IntVar(&o.warmup, "warmup", 10, "seconds at the start that are checked but not timed")
+	flag.DurationVar(&o.linger, "linger", 5*time.Millisecond, "the producers' linger")
+	flag.BoolVar(&o.separateClicks, "separate-clicks", false, "send clicks from as many producers again, of their own")
+	flag.DurationVar(&o.clickLinger, "click-linger", -1, "the linger of those; implies --separate-clicks (default: --linger)")
+	flag.BoolVar(&o.separateBids, "separate-bids", false, "send bids from as many producers again, of their own")
+	flag.BoolVar(&o.keyedBids, "keyed-bids", false, "key bids by their id, which spreads them into smaller batches")
+	flag.DurationVar(&o.lateness, "lateness", 5*time.Second, "the job's parameter of that name")
+	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
+	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
+	flag.BoolVar(&o.timeline, "timeline", false, "also print each second's figures")
+	flag.Func("share", "`I/N`: be machine I of N, from 0, all with the same options and --start; machine 0 judges", func(text string) error {
+		_, err := fmt.Sscanf(text, "%d/%d", &o.share, &o.shares)
+		return err
+	})
+	flag.Func("spell", "`FROM-TO`: also report on these seconds alone, and on when bids had caught up after them", func(text string) error {
+		_, err := fmt.Sscanf(text, "%d-%d", &o.spellFrom, &o.spellTo)
+		return err
+	})
+	flag.Parse()
+
+	require := func(met bool, need string) {
+		if !met {
+			log.Print(need)
+			os.Exit(2)
+		}
+	}
+	require(flag.NArg() == 0, "only options are taken; see --help")
+	require(o.rate >= 1000, "--rate must be 1000 or more")
+	require(0 <= o.warmup && o.warmup < o.seconds, "--warmup must be less than --seconds")
+	require(0 <= o.share && o.share < o.shares && o.shares <= o.producers, "--share I/N needs I < N <= --producers")
+	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
+	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
+	if o.clickLinger >= 0 {
+		o.separateClicks = true
+	} else {
+		o.clickLinger = o.linger
+	}
+	if o.startMs == 0 {
+		o.startMs = time.Now().Add(3 * time.Second).UnixMilli()
+	}
+	return o
+}
+
+func main() {
+	log.SetFlags(0)
+	log.SetPrefix("fleet: ")
+	o := parseOptions()
+	// The live heap is small, so the collector would run many times a second. This memory is never touched.
+	ballast := make([]byte, 512<<20)
+	debug.SetGCPercent(200)
+
+	t := &trial{options: o, recipe: newRecipe(o)}
+	t.fleet = newFranzFleet(o, t.recipe)
+	if o.share == 0 {
+		t.judge = newJudge(o, t.recipe)
+	}
+	if t.now() > 0 {
+		log.Printf("ready %v after the start, so the load begins with a backlog; give a later --start", t.now())
+	}
+	right, held := true, false
+	if t.judge != nil {
+		r := t.report(t.run())
+		right, held = r.Right, r.Held
+		printJSON(r)
+	} else {
+		r := t.reportSending(t.send())
+		held = r.Held
+		printJSON(r)
+	}
+	runtime.KeepAlive(ballast)
+	if !right {
+		os.Exit(exitWrong)
+	} else if !held {
+		os.Exit(exitNotHeld)
+	}
+}
+
+func printJSON(figures any) {
+	if err := json.NewEncoder(os.Stdout).Encode(figures); err != nil {
+		log.Fatal(err)
+	}
+}

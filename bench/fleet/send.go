@@ -1,0 +1,187 @@
+// The fleet: franz-go producers that send the recipe's events when they are due, whatever has been answered.
+
+package main
+
+import (
+	"context"
+	"log"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const (
+	// A sending goroutine wakes this often and sends all that is due. The wait counts toward latency.
+	tick = 500 * time.Microsecond
+	// Producers of one kind share at most this many sending goroutines.
+	mostSenders = 16
+	// Producers of one kind buffer this many records between them, and then block.
+	bufferedRecords = 2_000_000
+)
+
+// A fleet sends events, and says how far it has come.
+type fleet interface {
+	// run returns when every event has been acknowledged. An event that is refused ends the program.
+	run()
+	progress() progress
+}
+
+type progress struct {
+	acked     [streamCount]int64
+	wireBytes int64
+	// The longest that an impression took from being due to being acknowledged.
+	slowestImpression time.Duration
+}
+
+func connect(o *options, more ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(append(more, kgo.SeedBrokers(strings.Split(o.brokers, ",")...),
+		kgo.ProducerBatchCompression(kgo.Lz4Compression()))...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	return client
+}
+
+// A role is a kind of producer: which streams it sends, and with what linger.
+type role struct {
+	streams []stream
+	linger  time.Duration
+}
+
+func roles(o *options) []role {
+	all := []role{{[]stream{impressions}, o.linger}}
+	if o.separateBids {
+		all = append(all, role{[]stream{bids}, o.linger})
+	} else {
+		all[0].streams = append(all[0].streams, bids)
+	}
+	if o.separateClicks {
+		all = append(all, role{[]stream{clicks}, o.clickLinger})
+	} else {
+		all[0].streams = append(all[0].streams, clicks)
+	}
+	return all
+}
+
+// A producer is one client. Of each of its streams, producer p of N sends events p, p+N, p+2N and so on.
+type producer struct {
+	client  *kgo.Client
+	streams []stream
+	next    [streamCount]int64
+	onAck   [streamCount]func(*kgo.Record, error)
+
+	acked             [streamCount]atomic.Int64
+	wireBytes         atomic.Int64
+	slowestImpression atomic.Int64
+}
+
+var spareRecords = sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, 0, 112)} }}
+
+func newProducer(o *options, kind role, index int64) *producer {
+	p := &producer{streams: kind.streams}
+	p.client = connect(o, kgo.ProducerLinger(kind.linger), kgo.WithHooks(p),
+		kgo.MaxBufferedRecords(int(max(10_000, bufferedRecords/o.producers))))
+	for _, s := range kind.streams {
+		p.next[s] = index
+		// The client makes these calls one at a time.
+		p.onAck[s] = func(record *kgo.Record, err error) {
+			if err != nil {
+				log.Fatalf("a record for %s was refused: %v", topics[s], err)
+			}
+			if s == impressions {
+				if wait := int64(time.Since(record.Timestamp)); wait > p.slowestImpression.Load() {
+					p.slowestImpression.Store(wait)
+				}
+			}
+			p.acked[s].Add(1)
+			spareRecords.Put(record)
+		}
+	}
+	return p
+}
+
+// OnBrokerWrite counts the bytes of produce requests, with their headers and retries.
+func (p *producer) OnBrokerWrite(_ kgo.BrokerMetadata, key int16, written int, _, _ time.Duration, _ error) {
+	if key == kmsg.Produce.Int16() {
+		p.wireBytes.Add(int64(written))
+	}
+}
+
+type franzFleet struct {
+	options *options
+	recipe  *recipe
+	// The producers of each sending goroutine. They have one role, so that blocked bids never hold up separate clicks.
+	groups [][]*producer
+}
+
+func newFranzFleet(o *options, r *recipe) *franzFleet {
+	f := &franzFleet{options: o, recipe: r}
+	for _, kind := range roles(o) {
+		groups := make([][]*producer, min(mostSenders, o.ownProducers()))
+		for nth := range o.ownProducers() {
+			group := &groups[nth%int64(len(groups))]
+			*group = append(*group, newProducer(o, kind, o.share+nth*o.shares))
+		}
+		f.groups = append(f.groups, groups...)
+	}
+	return f
+}
+
+func (f *franzFleet) run() {
+	var senders sync.WaitGroup
+	for _, group := range f.groups {
+		senders.Go(func() { f.send(group) })
+	}
+	senders.Wait()
+}
+
+func (f *franzFleet) send(group []*producer) {
+	end := time.Duration(f.options.seconds) * time.Second
+	time.Sleep(time.Until(f.recipe.start))
+	// A sender that is behind catches up in short steps, so that its streams and producers stay level with each other.
+	for sent := time.Duration(0); sent < end; {
+		time.Sleep(time.Until(f.recipe.start.Add(sent + tick)))
+		sent = min(time.Since(f.recipe.start), sent+4*tick, end)
+		for _, p := range group {
+			f.sendDue(p, sent)
+		}
+	}
+	for _, p := range group {
+		if err := p.client.Flush(context.Background()); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func (f *franzFleet) sendDue(p *producer, elapsed time.Duration) {
+	for _, s := range p.streams {
+		n, end := p.next[s], f.recipe.dueBefore(s, elapsed)
+		for ; n < end; n += f.options.producers {
+			record, ts := spareRecords.Get().(*kgo.Record), f.recipe.ts(s, n)
+			key, value := f.recipe.appendEvent(record.Value[:0], s, n, ts)
+			if s == bids && !f.options.keyedBids {
+				key = nil
+			}
+			*record = kgo.Record{Topic: topics[s], Key: key, Value: value, Timestamp: time.UnixMilli(ts)}
+			p.client.Produce(context.Background(), record, p.onAck[s])
+		}
+		p.next[s] = n
+	}
+}
+
+func (f *franzFleet) progress() (sum progress) {
+	for _, group := range f.groups {
+		for _, p := range group {
+			for s := range streamCount {
+				sum.acked[s] += p.acked[s].Load()
+			}
+			sum.wireBytes += p.wireBytes.Load()
+			sum.slowestImpression = max(sum.slowestImpression, time.Duration(p.slowestImpression.Load()))
+		}
+	}
+	return sum
+}
