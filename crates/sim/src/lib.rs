@@ -34,7 +34,7 @@ pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHis
 pub use operator::Operator;
 pub use porter::Porter;
 pub use sabotage::Bug;
-pub use tasks::{Crowd, Deployment, Needs, Setup, Starved, WorkerId, WorkerProcess};
+pub use tasks::{Backup, Crowd, Deployment, Needs, Setup, Starved, WorkerId, WorkerProcess};
 pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Subject, Trial};
 pub use user::{Outline, User};

@@ -18,12 +18,21 @@ pub(super) struct Router {
     is_cover_stale: bool,
     outbox: VecDeque<Transmit>,
     last_id: u64,
+    pub connections_lost: u64,
 }
 
 impl Router {
     pub fn new(topology: Topology) -> Self {
         let (leaders, links, outbox) = Default::default();
-        Self { topology, leaders, links, is_cover_stale: false, outbox, last_id: 0 }
+        Self {
+            topology,
+            leaders,
+            links,
+            is_cover_stale: false,
+            outbox,
+            last_id: 0,
+            connections_lost: 0,
+        }
     }
 
     pub fn topology(&self) -> &Topology {
@@ -142,7 +151,9 @@ impl Router {
     /// Notes a broken connection. What was queued for it must not reach the next one.
     pub fn lost(&mut self, node: NodeId) {
         self.outbox.retain(|transmit| !matches!(transmit, Transmit::Send(to, _) if *to == node));
-        self.links.entry(node).or_default().lost();
+        let link = self.links.entry(node).or_default();
+        self.connections_lost += u64::from(!link.is_suspect);
+        link.lost();
     }
 
     /// Pings quiet nodes, and returns those that have been silent for too long.

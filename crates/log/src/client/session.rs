@@ -92,6 +92,14 @@ impl Session {
         self.router.leader(shard)
     }
 
+    /// How many connections have broken. Failing again to reach a node does not count.
+    ///
+    /// Nodes restart when they are restored from a backup. So while this stays the same, those that
+    /// the session has heard from still have all that they told it.
+    pub fn connections_lost(&self) -> u64 {
+        self.router.connections_lost
+    }
+
     /// Orders all later appends after a position that was learned outside this session.
     pub fn observe(&mut self, position: Position) {
         self.seen = self.seen.max(position.stamp);

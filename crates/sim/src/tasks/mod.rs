@@ -4,6 +4,7 @@
 //! moves tasks at any moment, and tells the workers late or never.
 
 mod agent;
+mod backup;
 mod check;
 mod consumer;
 mod crowd;
@@ -16,10 +17,13 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tagline_control::{Catalog, Duties, Duty, Edit, Job, Phase, Settings, TaskId, TaskReport};
+use tagline_control::{
+    Catalog, Duties, Duty, Edit, Job, Phase, Plan, Settings, TaskId, TaskReport,
+};
 use tagline_log::{Source, Tag};
 use tagline_stream::JobSpec;
 
+pub use backup::Backup;
 use consumer::Consumer;
 pub use crowd::{Crowd, Needs, Starved};
 use producer::Producer;
@@ -59,6 +63,18 @@ pub struct Deployment {
 impl Deployment {
     /// Plans the job. It has no workers yet.
     pub fn new(world: &mut World, setup: Setup) -> Self {
+        Self::planned(world, setup, |_| {})
+    }
+
+    /// The same, but each partition of the input is on the shard of the next partition's task.
+    pub fn with_remote_input(world: &mut World, setup: Setup) -> Self {
+        Self::planned(world, setup, |plan| {
+            let inputs = plan.streams.iter_mut().filter(|stream| stream.name == job::PAYMENTS);
+            inputs.for_each(|stream| stream.homes.rotate_left(1));
+        })
+    }
+
+    fn planned(world: &mut World, setup: Setup, adjust: fn(&mut Plan)) -> Self {
         let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
@@ -66,7 +82,8 @@ impl Deployment {
         ];
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
         let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
-        let plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
+        let mut plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
+        adjust(&mut plan);
         let changes = catalog.judge(&Edit::StartJob {
             plan,
             input_retention: None,
@@ -91,6 +108,11 @@ impl Deployment {
         world.client(worker).name = worker.number();
         self.duties.insert(worker, BTreeMap::new());
         worker
+    }
+
+    /// Lets a worker's tasks fail, which otherwise ends the run.
+    pub fn allow_failures(&self, world: &mut World, worker: WorkerId) {
+        world.client(worker).may_fail = true;
     }
 
     /// Kills a worker. Its tasks wait until they are given to another.

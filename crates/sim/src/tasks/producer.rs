@@ -57,6 +57,12 @@ impl Producer {
         sent.push(Payment { partition, number, account, amount, time, recalls });
     }
 
+    /// Forgets all but the first payments of a partition, as its shard has.
+    pub fn rewind(&mut self, partition: usize, kept: usize) {
+        self.sent[partition].truncate(kept);
+        self.partitions[partition].saved = kept;
+    }
+
     pub fn close(&mut self) {
         self.is_closed = true;
     }

@@ -18,6 +18,8 @@ pub struct WorkerProcess {
     /// Without one, its duties are put in `news` by hand.
     attendant: Option<Attendant>,
     pub(super) name: usize,
+    /// Whether its tasks may fail. If not, a failure ends the run.
+    pub(super) may_fail: bool,
     /// Duties that it has been sent and has not acted on.
     pub(super) news: Option<Duties>,
     pub(super) reports: BTreeMap<TaskId, TaskReport>,
@@ -26,7 +28,15 @@ pub struct WorkerProcess {
 impl WorkerProcess {
     pub(super) fn new(topology: Topology, seed: u64) -> Self {
         let (session, worker) = (Session::new(topology, seed), Worker::new(&[TALLY]));
-        Self { session, worker, attendant: None, name: 0, news: None, reports: BTreeMap::new() }
+        Self {
+            session,
+            worker,
+            attendant: None,
+            name: 0,
+            may_fail: false,
+            news: None,
+            reports: BTreeMap::new(),
+        }
     }
 
     /// Starts a worker that gets its duties from the controller.
@@ -62,7 +72,7 @@ impl Program for WorkerProcess {
         }
         let is_busy = self.worker.work(now, &mut self.session);
         while let Some((task, report)) = self.worker.poll_report() {
-            if let Some(error) = &report.error {
+            if let (Some(error), false) = (&report.error, self.may_fail) {
                 panic!("{task:?} failed, though its job cannot: {error}");
             }
             self.attendant.iter_mut().for_each(|it| it.report(task, report.clone()));

@@ -4,6 +4,7 @@ mod crowd;
 mod holes;
 mod moves;
 mod planted;
+mod restores;
 mod returning;
 mod ruined;
 mod sample;

@@ -111,12 +111,16 @@ impl Inputs {
         cursor
     }
 
-    /// The first offset of a partition that has not been processed on any of its homes, and the
-    /// last of them on which it was read, if it has been.
-    pub fn furthest(&self, partition: Tag) -> Option<(u64, ShardId)> {
-        let mut furthest = None;
-        self.reached.for_each(|(tag, shard), reached| {
-            furthest = furthest.max((tag == partition).then_some((reached.offset, shard)));
+    /// How far a partition has been processed on any of its homes, and the last of them on which
+    /// it was read, if it has been.
+    pub fn furthest(&self, partition: Tag) -> Option<(Reached, ShardId)> {
+        let mut furthest: Option<(Reached, ShardId)> = None;
+        self.reached.for_each(|(tag, shard), &reached| {
+            let is_further =
+                |(other, home): (Reached, _)| (other.offset, home) < (reached.offset, shard);
+            if tag == partition && furthest.is_none_or(is_further) {
+                furthest = Some((reached, shard));
+            }
         });
         furthest
     }

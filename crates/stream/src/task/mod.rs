@@ -6,6 +6,7 @@
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
 mod commit;
+mod divergence;
 mod inputs;
 mod marker;
 mod meter;
@@ -24,6 +25,7 @@ use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
 use commit::Cadence;
+pub(crate) use divergence::Overlap;
 use inputs::{Input, Inputs};
 use marker::Markers;
 pub(crate) use marker::Part;
@@ -41,6 +43,9 @@ use crate::state::{Changelog, Shown, Viewer};
 use crate::time::Clock;
 use crate::{Definition, PlanError, Time};
 
+const AFTER_A_BAD_RESTORE: &str = "restore every node from backups of one moment, or remove the \
+                                   job and start it afresh (see \"Backups\" in docs/operations.md)";
+
 /// Why a task cannot go on. Nothing of the step that met it is committed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -50,8 +55,17 @@ pub(crate) enum Fault {
     Plan(#[from] PlanError),
     #[error("this program's build of the job does not fit its state: {0}")]
     Reshaped(String),
-    #[error("slices of tag {0} that the task needs are no longer in the log")]
+    #[error(
+        "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
+         from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
+    )]
     Lost(Tag),
+    #[error(
+        "{name} is not the input that this task read: shard {shard} has lost records that the task \
+         has processed, as when it is restored from an older backup than the task's own shard. To \
+         go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
+    )]
+    Diverged { name: String, shard: ShardId },
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),
     #[error(transparent)]

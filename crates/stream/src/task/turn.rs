@@ -80,12 +80,16 @@ impl Task {
     fn consume(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
         let (feed, input) = self.inputs.roles[&tag];
-        let reached = self.inputs.reached.get(&(tag, shard)).map(|it| it.offset);
-        // A stream may have been trimmed before the job started. Nothing else may have a gap.
-        let start = reached.unwrap_or_else(|| match input {
-            Input::Source { .. } => self.inputs.furthest(tag).map_or(mark.offset, |it| it.0),
-            _ => 0,
-        });
+        let is_source = matches!(input, Input::Source { .. });
+        let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
+        let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
+        let start = match reached {
+            Some(reached) if reached.fits(&mark) => reached.offset,
+            Some(_) => return Err(self.diverged(tag, shard)),
+            // A stream may have been trimmed before the job started. Nothing else may have a gap.
+            None if is_source => mark.offset,
+            None => 0,
+        };
         if start >= mark.end_offset() {
             return Ok((0, true));
         } else if start < mark.offset {

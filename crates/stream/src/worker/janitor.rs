@@ -7,10 +7,12 @@
 //! sweep, chores would outnumber events in a large cluster, so they take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tagline_control::TaskId;
 use tagline_log::{
     Answer, CallId, Command, Failure, HolderId, Operation, Query, Session, ShardId, Stamp, Tag,
+    TagInfo,
 };
 
 use crate::task::Pins;
@@ -26,7 +28,7 @@ struct Chores {
     is_pressing: bool,
     holds: BTreeMap<(HolderId, Tag), Stamp>,
     trims: BTreeMap<Tag, Stamp>,
-    measures: BTreeSet<(TaskId, Tag)>,
+    measures: BTreeMap<(TaskId, Tag), Seen>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,15 @@ pub(super) struct End {
     pub task: TaskId,
     pub input: (Tag, ShardId),
     pub offset: u64,
+    /// Set if it ends before a slice that the task had read when it asked, to when that was.
+    pub lacks_slice_seen_at: Option<Duration>,
+}
+
+/// The stamp of the last slice of a tag that a task had read at some time. Zero if there was none.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub stamp: Stamp,
+    pub at: Duration,
 }
 
 impl Janitor {
@@ -61,9 +72,15 @@ impl Janitor {
         }
     }
 
-    pub fn measure(&mut self, task: TaskId, (tag, shard): (Tag, ShardId), is_behind: bool) {
+    pub fn measure(
+        &mut self,
+        task: TaskId,
+        (tag, shard): (Tag, ShardId),
+        seen: Seen,
+        is_behind: bool,
+    ) {
         let chores = self.chores(tag, shard);
-        chores.measures.insert((task, tag));
+        chores.measures.insert((task, tag), seen);
         chores.is_pressing |= is_behind;
     }
 
@@ -100,10 +117,15 @@ impl Janitor {
         let Some(round) = self.rounds.remove(&call) else { return Vec::new() };
         match result {
             Ok(Answer::Tags(infos)) => {
-                let end = |((task, tag), info): (_, &tagline_log::TagInfo)| End {
-                    task,
-                    input: (tag, round.shard),
-                    offset: info.end_offset(),
+                let end = |(((task, tag), seen), info): ((_, Seen), &TagInfo)| {
+                    // A deleted tag has no last slice, only a trim point.
+                    let last = info.last.unwrap_or_default().stamp.max(info.trimmed);
+                    End {
+                        task,
+                        input: (tag, round.shard),
+                        offset: info.end_offset(),
+                        lacks_slice_seen_at: (last < seen.stamp).then_some(seen.at),
+                    }
                 };
                 return round.chores.measures.into_iter().zip(infos).map(end).collect();
             }
@@ -122,7 +144,7 @@ impl Janitor {
         } else if !trims.is_empty() {
             Command::Trim(std::mem::take(trims).into_iter().collect()).into()
         } else if !measures.is_empty() {
-            Query::Describe(measures.iter().map(|&(_, tag)| tag).collect()).into()
+            Query::Describe(measures.keys().map(|&(_, tag)| tag).collect()).into()
         } else {
             return;
         };

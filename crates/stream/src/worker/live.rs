@@ -7,7 +7,7 @@ use tagline_log::{AppendError, Order, ReadError, ReadKey, ReadSpec, Record, Star
 
 use super::link::Link;
 use crate::flow::Feed;
-use crate::task::{Fault, Task};
+use crate::task::{Fault, Overlap, Task};
 
 /// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
 const WINDOW_BYTES: usize = 512 << 10;
@@ -17,6 +17,7 @@ struct Reading {
     read: ReadKey,
     /// Whether it started at the task's cursor, and not at the oldest slices retained.
     is_resumed: bool,
+    overlap: Overlap,
 }
 
 pub(super) struct Live {
@@ -69,7 +70,11 @@ impl Live {
                 continue;
             }
             match link.session.take(reading.read) {
-                Ok(batch) => batch.into_iter().for_each(|it| task.offer(reading.feed, it.slices)),
+                Ok(None) => {}
+                Ok(Some(batch)) => {
+                    reading.overlap.confirm(&batch.slices, task)?;
+                    task.offer(reading.feed, batch.slices);
+                }
                 // One cursor covers many tags, and some may have been trimmed before the job
                 // started. The task skips what it has had, and notices a real gap by its offsets.
                 Err(ReadError::Trimmed(_)) if reading.is_resumed => {
@@ -92,5 +97,6 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
     let spec = ReadSpec { from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
-    Reading { feed, read: link.read(spec), is_resumed }
+    let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
+    Reading { feed, read: link.read(spec), is_resumed, overlap }
 }

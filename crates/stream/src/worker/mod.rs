@@ -124,8 +124,13 @@ impl Worker {
         } else if let Event::Answered { call, result } = event {
             let ends = self.janitor.handle_answer(*call, result, session);
             for ends in ends.chunk_by(|a, b| a.task == b.task) {
-                self.runners.get_mut(&ends[0].task).into_iter().for_each(|it| it.measure_lag(ends));
-                self.review(ends[0].task);
+                let task = ends[0].task;
+                let Some(runner) = self.runners.get_mut(&task) else { continue };
+                let link = &mut Link { session, owners: &mut self.owners, task };
+                if runner.handle_ends(now, link, ends) {
+                    self.wake(task);
+                }
+                self.review(task);
             }
         }
     }
@@ -210,7 +215,10 @@ impl Worker {
         self.next_sweep = now + SWEEP_PERIOD;
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
-            runner.sweep(now, task, &mut self.janitor);
+            let link = &mut Link { session, owners: &mut self.owners, task };
+            if runner.sweep(now, link, &mut self.janitor) {
+                self.wake(task);
+            }
             self.review(task);
         }
         self.janitor.start(session);

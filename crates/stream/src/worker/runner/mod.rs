@@ -9,6 +9,8 @@
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
 //! so nothing that an earlier instance does can be missed or come later.
 
+mod sweep;
+
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,27 +19,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tagline_batch::Unpacker;
-use tagline_control::{Duty, Job, Phase, TaskId, TaskReport};
+use tagline_control::{Duty, Job, Phase, TaskReport};
 use tagline_log::{
     Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, TagInfo,
     WriterKey, WriterSpec,
 };
 
-use super::janitor::{End, Janitor};
 use super::link::Link;
 use super::live::Live;
 use super::replay::Replay;
+use crate::Definition;
 use crate::plan::Wiring;
 use crate::task::{Fault, Origin, Task};
-use crate::{Definition, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// A replaced task is usually told so by the controller. In case a stray fence of its own did it,
 /// it tries again after this long, which the log refuses if there is a later claim.
 const REPLACED_PAUSE: Duration = Duration::from_secs(2);
-/// A task that runs this long has got over its last failure.
-const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 
 /// What a job's tasks are made from, or why they cannot be.
 pub(super) type Recipe = Result<(Definition, Rc<Wiring>), String>;
@@ -57,6 +56,9 @@ enum State {
     /// With the last marker before the fence.
     Restoring(Replay, Option<Position>),
     Running(Live, Duration),
+    /// Its input is not the one that it read. Only another restore can mend that, so it tries again
+    /// only once a connection has broken, and not before this time.
+    Stopped(Duration),
 }
 
 /// Where the changelog ended when a standby began, which it must reach to count as caught up.
@@ -77,6 +79,12 @@ pub(super) struct Runner {
     suspect: Option<Origin>,
     /// Slices that it needed were gone. Only the second time is that a failure.
     has_met_gap: bool,
+    /// When the task was last made afresh.
+    started_at: Duration,
+    /// [`Session::connections_lost`](tagline_log::Session::connections_lost) at that time.
+    connections_lost_at_start: u64,
+    /// The same at the last sweep.
+    connections_lost_at_sweep: u64,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -96,6 +104,9 @@ impl Runner {
             backoff: FIRST_BACKOFF,
             suspect: None,
             has_met_gap: false,
+            started_at: Duration::ZERO,
+            connections_lost_at_start: 0,
+            connections_lost_at_sweep: 0,
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -164,7 +175,7 @@ impl Runner {
             | State::Fencing(mut replay)
             | State::Restoring(mut replay, _) => replay.close(link),
             State::Running(live, _) => live.close(link),
-            State::Waiting(_) => {}
+            State::Waiting(_) | State::Stopped(_) => {}
         }
     }
 
@@ -229,11 +240,13 @@ impl Runner {
                 self.discard(link);
                 (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
             }
+            Ok(Err(fault @ Fault::Diverged { .. })) => self.handle_divergence(now, link, &fault),
             Ok(Err(fault)) => self.fail(now, link, fault.to_string()),
             Err(panic) => self.fail(now, link, format!("panicked: {}", message(&*panic))),
         }
         match &self.state {
             State::Waiting(until) => Some(*until),
+            State::Stopped(_) => None,
             State::Following(replay, _) | State::Fencing(replay) | State::Restoring(replay, _) => {
                 replay.has_backlog().then_some(now)
             }
@@ -245,7 +258,7 @@ impl Runner {
         match &self.state {
             State::Following(..) | State::Fencing(_) => true,
             State::Restoring(replay, _) => !replay.is_over(),
-            State::Waiting(_) | State::Running(..) => false,
+            State::Waiting(_) | State::Running(..) | State::Stopped(_) => false,
         }
     }
 
@@ -290,7 +303,7 @@ impl Runner {
             State::Running(live, _) => {
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
             }
-            State::Waiting(_) => unreachable!("it has no task then"),
+            State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }
         Ok(())
     }
@@ -305,7 +318,9 @@ impl Runner {
         };
         self.stop(link);
         let (tag, mut replay) = (task.changelog(), Replay::new(task.changelog()));
-        self.task = Some(task);
+        (self.task, self.started_at) = (Some(task), now);
+        self.connections_lost_at_start = link.session.connections_lost();
+        self.ends.clear();
         // One that keeps failing shows as failed, and not as restoring again and again.
         if self.report.error.is_none() {
             self.report.phase = Phase::Restoring;
@@ -340,33 +355,6 @@ impl Runner {
         self.state = State::Waiting(now + self.backoff);
         self.backoff = MAX_BACKOFF.min(self.backoff * 2);
         (self.report.phase, self.report.error) = (Phase::Failed, Some(error));
-    }
-
-    /// Gives the janitor this task's chores. One that has done nothing has none.
-    pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
-        let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
-        if now >= *since + RECOVERED_AFTER {
-            (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
-        }
-        task.count(now, &mut self.report);
-        let pins = task.sweep();
-        if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
-            let is_behind = self.report.lag > 0 && task.has_backlog();
-            task.record_offsets().for_each(|(input, _)| janitor.measure(id, input, is_behind));
-            let watermark = task.watermark();
-            self.report.watermark_ms =
-                watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
-            self.report.held_by = watermark.and_then(|it| it.1);
-        }
-        pins.into_iter().for_each(|pins| janitor.pin(pins));
-    }
-
-    /// Takes word of where some of the task's inputs end.
-    pub fn measure_lag(&mut self, ends: &[End]) {
-        let (State::Running(..), Some(task)) = (&self.state, &self.task) else { return };
-        self.ends.extend(ends.iter().map(|end| (end.input, end.offset)));
-        let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
-        self.report.lag = task.record_offsets().filter_map(behind).sum();
     }
 }
 

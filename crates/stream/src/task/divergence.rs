@@ -1,0 +1,97 @@
+//! Noticing that the log no longer has what a task has read.
+//!
+//! A shard that is restored from a backup forgets its last records, and then gives their offsets to
+//! new ones. A task that went by offsets alone would skip those, or take what a sender produces a
+//! second time for new events. So a cursor names the last slice that was consumed by its stamp as
+//! well, which a new record never shares, and the log must agree with it in three places:
+//!
+//! - A read resumes just before that slice, so each shard must deliver it first ([`Overlap`]).
+//! - Every slice must lie on the same side of the cursor by stamp as by offset ([`Reached::fits`]).
+//! - An input that delivers nothing must not end before that slice ([`Task::last_read`]).
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use tagline_log::{Mark, ShardId, Slice, Stamp, Tag};
+
+use super::inputs::Reached;
+use super::{Fault, Task};
+use crate::flow::Feed;
+
+impl Reached {
+    /// Whether a slice can be of the history that this cursor was in. A gap is a separate fault.
+    #[inline]
+    pub fn fits(&self, slice: &Mark) -> bool {
+        match slice.stamp.cmp(&self.stamp) {
+            Ordering::Less => slice.end_offset() <= self.offset,
+            Ordering::Equal => (slice.offset..=slice.end_offset()).contains(&self.offset),
+            Ordering::Greater => slice.offset >= self.offset,
+        }
+    }
+}
+
+/// For each shard, the record that a resumed read must start with, until it has.
+///
+/// A shard that has this record has everything before it too. The task's hold keeps it from being
+/// trimmed.
+#[derive(Default)]
+pub(crate) struct Overlap(BTreeMap<ShardId, (Stamp, Tag)>);
+
+impl Overlap {
+    /// Checks the read's next slices.
+    pub fn confirm(&mut self, slices: &[Slice], task: &Task) -> Result<(), Fault> {
+        for slice in slices {
+            if self.0.is_empty() {
+                break;
+            } else if let Some((stamp, tag)) = self.0.remove(&slice.shard)
+                && stamp != slice.mark.stamp
+            {
+                return Err(task.diverged(tag, slice.shard));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Task {
+    /// What a read of this feed must start with, if it starts at the feed's cursor.
+    pub fn overlap(&self, feed: Feed) -> Overlap {
+        let mut records = BTreeMap::new();
+        self.inputs.reached.for_each(|(tag, shard), reached| {
+            if self.inputs.roles[&tag].0 == feed {
+                let last = records.entry(shard).or_insert((reached.stamp, tag));
+                *last = (reached.stamp, tag).max(*last);
+            }
+        });
+        Overlap(records)
+    }
+
+    /// The stamp of the last slice that it has read of each input, on each shard.
+    pub fn last_read(&self) -> BTreeMap<(Tag, ShardId), Stamp> {
+        let mut stamps = BTreeMap::new();
+        self.inputs.reached.for_each(|input, reached| stamps.extend([(input, reached.stamp)]));
+        stamps
+    }
+
+    /// The fault of finding that `shard` lacks what the task has had of an input or its changelog.
+    pub fn diverged(&self, tag: Tag, shard: ShardId) -> Fault {
+        let is_changelog = tag == self.changelog();
+        let name = if is_changelog { "its changelog".into() } else { self.name_of(tag) };
+        Fault::Diverged { name, shard }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_fits_only_if_its_stamp_and_its_offsets_are_on_the_same_side_of_the_cursor() {
+        let cursor = Reached { offset: 20, stamp: Stamp(5), watermark: None, is_apart: false };
+        let fits = |stamp, offset| {
+            cursor.fits(&Mark { stamp: Stamp(stamp), offset, count: 10, ..Mark::default() })
+        };
+        assert!(fits(4, 0) && fits(5, 10) && fits(5, 15) && fits(6, 20));
+        assert!(!fits(4, 15) && !fits(5, 0) && !fits(6, 0) && !fits(6, 15));
+    }
+}

@@ -1,0 +1,80 @@
+//! What a runner does once a second: chores for the janitor, and comparing the task with the log.
+
+use std::time::Duration;
+
+use tagline_control::Phase;
+
+use super::{FIRST_BACKOFF, Runner, State};
+use crate::Time;
+use crate::task::Fault;
+use crate::worker::janitor::{End, Janitor, Seen};
+use crate::worker::link::Link;
+
+/// A task that runs this long has got over its last failure.
+const RECOVERED_AFTER: Duration = Duration::from_secs(10);
+
+impl Runner {
+    /// Gives the janitor this task's chores, and says whether the task needs a turn. One that has
+    /// done nothing has none, unless a connection has broken: the log may have been restored.
+    pub fn sweep(&mut self, now: Duration, link: &mut Link<'_>, janitor: &mut Janitor) -> bool {
+        let lost = link.session.connections_lost();
+        if let State::Stopped(until) = self.state
+            && lost != self.connections_lost_at_start
+        {
+            self.state = State::Waiting(until);
+            return true;
+        }
+        let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else {
+            return false;
+        };
+        let has_reconnected = std::mem::replace(&mut self.connections_lost_at_sweep, lost) != lost;
+        if now >= *since + RECOVERED_AFTER {
+            (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
+        }
+        task.count(now, &mut self.report);
+        let pins = task.sweep();
+        if pins.is_some() || self.report.lag > 0 || task.has_backlog() || has_reconnected {
+            let is_behind = self.report.lag > 0 && task.has_backlog();
+            let last_read = task.last_read();
+            for (input, _) in task.record_offsets() {
+                let stamp = last_read.get(&input).copied().unwrap_or_default();
+                janitor.measure(link.task, input, Seen { stamp, at: now }, is_behind);
+            }
+            let watermark = task.watermark();
+            self.report.watermark_ms =
+                watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
+            self.report.held_by = watermark.and_then(|it| it.1);
+        }
+        pins.into_iter().for_each(|pins| janitor.pin(pins));
+        false
+    }
+
+    /// Takes word of where some of the task's tags end, and says whether the task needs a turn.
+    pub fn handle_ends(&mut self, now: Duration, link: &mut Link<'_>, ends: &[End]) -> bool {
+        let (State::Running(..), Some(task)) = (&self.state, &self.task) else { return false };
+        let is_short = |end: &&End| end.lacks_slice_seen_at > Some(self.started_at);
+        if let Some(&End { input: (tag, shard), .. }) = ends.iter().find(is_short) {
+            self.handle_divergence(now, link, &task.diverged(tag, shard));
+            return true;
+        }
+        self.ends.extend(ends.iter().map(|end| (end.input, end.offset)));
+        let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
+        self.report.lag = task.record_offsets().filter_map(behind).sum();
+        false
+    }
+
+    /// The log lacks something that the task has had. If the log may have been restored since the
+    /// task was read from it, perhaps only the copy in memory is ahead, and it is read again.
+    /// Otherwise the log disagrees with itself, and the task stops.
+    pub(super) fn handle_divergence(&mut self, now: Duration, link: &mut Link<'_>, fault: &Fault) {
+        if link.session.connections_lost() == self.connections_lost_at_start {
+            let until = now + self.backoff;
+            self.fail(now, link, fault.to_string());
+            self.state = State::Stopped(until);
+        } else {
+            tracing::warn!(task = ?link.task, "the log has been rolled back; restoring state again");
+            self.stop(link);
+            (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
+        }
+    }
+}
