@@ -38,6 +38,10 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     page.counter("replica_bytes", "Bytes in those slices", each(|it| it.counters.bytes));
     page.counter("replica_fences", "Writer instances started", each(|it| it.counters.fences));
     page.counter("replica_repeats", "Retries not stored again", each(|it| it.counters.repeats));
+    let table = level(|it| it.producer_table_percent.into());
+    page.gauge("replica_producer_table_percent", "At 100, new producers are refused", table);
+    let refused = each(|it| it.counters.producers_refused);
+    page.counter("replica_producers_refused", "Batches refused by a full table", refused);
     let zombies = each(|it| it.counters.zombies_refused);
     page.counter("replica_zombies_refused", "Appends of replaced instances", zombies);
 }

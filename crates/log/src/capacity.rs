@@ -32,4 +32,10 @@ pub enum Capacity {
     /// The writers, tags and holds that one move carries.
     #[error("the move would carry too many writers, tags and holds; move less at once")]
     Move,
+    /// Producers that number their items, and may still retry.
+    #[error(
+        "the shard remembers too many idempotent producers, and takes no new ones until some have \
+         been silent for 15 minutes; keep producers for longer, or add shards and rebalance"
+    )]
+    Producers,
 }

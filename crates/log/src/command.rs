@@ -158,7 +158,8 @@ pub struct Item<B = Bytes> {
 /// An item's place in its source's own numbering of one tag.
 ///
 /// A source numbers items from 0 in each epoch, wrapping to 0 after `i32::MAX`. A repeat of one
-/// of its last five slices is answered with the first one's offset and is not stored again.
+/// of its last five slices is not stored again. It is answered with the first one's offset or, if
+/// very many other sources have written since, with [`Refusal::AlreadyStored`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serial {
     /// Who sent it.
@@ -323,6 +324,9 @@ pub enum Refusal {
     /// A step of this [`Move`] has been refused before.
     #[error("the move was given up")]
     GivenUp,
+    /// The item is a retry, and was stored the first time. The shard no longer knows where.
+    #[error("it was stored before")]
+    AlreadyStored,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

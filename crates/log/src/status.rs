@@ -43,6 +43,8 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// How many damaged ranges it has yet to fetch from peers.
     pub damaged: usize,
+    /// How full the shard's table of idempotent producers is. At 100, new ones are refused.
+    pub producer_table_percent: u8,
     /// What the shard has done in its whole life.
     pub counters: Counters,
 }
@@ -78,4 +80,6 @@ pub struct Counters {
     pub zombies_refused: u64,
     /// Retries that were answered without being stored again.
     pub repeats: u64,
+    /// Items refused because the table of idempotent producers was full.
+    pub producers_refused: u64,
 }

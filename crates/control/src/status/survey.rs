@@ -245,6 +245,16 @@ impl Survey {
                 id => format!("shard {id} has no leader, and takes no appends"),
             });
         }
+        for &ShardStatus { id, .. } in shards {
+            let fullness = self.replicas(id).map(|(_, replica)| replica.producer_table_percent);
+            warnings.extend(fullness.max().filter(|&percent| percent >= 80).map(|percent| {
+                format!(
+                    "shard {id}'s table of idempotent producers is {percent}% full. At 100%, new \
+                     ones wait until others have been silent for 15 minutes: keep producers for \
+                     longer, or add shards and rebalance"
+                )
+            }));
+        }
         for (_, what) in self.catalog.moves() {
             let (from, to, tasks) = (what.from, what.to, what.writers.len());
             let partitions = what.tags.len() - tasks;

@@ -16,7 +16,7 @@ use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use rustc_hash::FxHashSet;
 use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_control::Right;
-use tagline_log::{Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
+use tagline_log::{Capacity, Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
 use tokio::sync::oneshot;
 
 use super::setbacks::Setbacks;
@@ -231,7 +231,9 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::NotLeader(_) | Refusal::ForeignTag(_) | Refusal::Moved(_)) => {
             NotLeaderOrFollower
         }
-        Failure::Refused(Refusal::Busy) => NotEnoughReplicas,
+        Failure::Refused(Refusal::Busy | Refusal::NoRoom(Capacity::Producers)) => NotEnoughReplicas,
+        // Clients take this for success.
+        Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
         Failure::Refused(Refusal::Retired(_)) => UnknownTopicOrPartition,
         Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,

@@ -186,6 +186,7 @@ impl Pipeline {
             | Refusal::Invalid(_)
             | Refusal::Unmovable
             | Refusal::GivenUp
+            | Refusal::AlreadyStored
             | Refusal::Forbidden => true,
         }
     }

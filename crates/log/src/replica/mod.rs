@@ -194,6 +194,7 @@ impl Replica {
             applied: self.applied.index,
             waiting_for: self.standing.waiting_for(members, cx.placement(self.shard)),
             damaged: self.copier.damaged(),
+            producer_table_percent: self.state.producer_table_percent(),
             counters: self.state.counters,
         }
     }

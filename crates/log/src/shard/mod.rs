@@ -5,7 +5,7 @@
 
 mod members;
 mod moves;
-mod serials;
+mod producers;
 mod tags;
 mod writers;
 
@@ -17,15 +17,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
-use serials::{Serials, Verdict};
+use producers::{Producers, Verdict};
 pub(crate) use tags::Tags;
 use writers::Writers;
 
 use crate::record::PackedRun;
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
-    Answer, Append, Command, Counters, Item, Mark, Moved, NodeId, Position, Published, Refusal,
-    ShardId, Spaces, Stamp, Tag,
+    Answer, Append, Capacity, Command, Counters, Item, Mark, Moved, NodeId, Position, Published,
+    Refusal, ShardId, Spaces, Stamp, Tag,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -74,7 +74,7 @@ pub(crate) struct ShardState {
     pub members: Members,
     pub tags: Tags,
     writers: Writers,
-    serials: Serials,
+    producers: Producers,
     given_up: GivenUp,
     pub counters: Counters,
 }
@@ -90,7 +90,7 @@ impl ShardState {
             members: Members::new(founders),
             tags: Tags::default(),
             writers: Writers::default(),
-            serials: Serials::default(),
+            producers: Producers::default(),
             given_up: GivenUp::default(),
             counters: Counters::default(),
         }
@@ -102,6 +102,11 @@ impl ShardState {
             && self.last_stamp.max(self.ceiling) <= LAST_STAMP.plus(MAX_COUNT)
             && self.members.is_sound()
             && self.tags.is_sound(self.last_stamp)
+            && self.producers.is_sound()
+    }
+
+    pub fn producer_table_percent(&self) -> u8 {
+        self.producers.percent_full()
     }
 
     /// Before the first entry of each term: keeps the promises of earlier leaders.
@@ -118,6 +123,9 @@ impl ShardState {
         self.last_stamp = self.last_stamp.max(proposal.floor.min(LAST_STAMP));
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
         self.logged_ms = self.logged_ms.max(proposal.time_ms);
+        if self.producers.sweep(self.logged_ms) && self.producer_table_percent() == 100 {
+            tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
+        }
         proposal.commands.into_iter().map(|command| self.execute(command, effects)).collect()
     }
 
@@ -219,33 +227,46 @@ impl ShardState {
     ) -> Vec<Result<Published, Refusal>> {
         let stamp = self.next_stamp();
         self.counters.records += 1;
-        let publish = |Item { tag, count, time_ms, serial, is_repeat, data }| {
-            if Tag::is_shared(tag) {
-                return Err(Refusal::ForeignTag(tag));
+        let mut producers = std::mem::take(&mut self.producers);
+        let publish = |item: Item<&'a [u8]>| match item.serial {
+            _ if item.tag.is_shared() => Err(Refusal::ForeignTag(item.tag)),
+            None => self.publish_item(&item, Ok(Verdict::New), stamp, effects),
+            Some(serial) => {
+                producers.limit_windows(self.tags.retired());
+                producers.judge((item.tag, serial, item.count), self.logged_ms, |verdict| {
+                    self.publish_item(&item, verdict, stamp, effects)
+                })
             }
-            // A repeat is not refused, even if the tag has moved since.
-            let verdict = serial.map(|it| self.serials.check(tag, it, count)).transpose();
-            if let Ok(Some(Verdict::Repeat(first))) = verdict {
-                self.counters.repeats += 1;
-                return Ok(first);
-            }
-            self.tags.check_write(tag, self.shard)?;
-            if is_repeat {
-                return Err(Refusal::Forbidden);
-            }
-            verdict?;
-            if self.tags.last_stamp(tag) == stamp {
-                return Err(Refusal::OutOfOrder);
-            }
-            let (now_ms, retired) = (self.logged_ms, self.tags.retired());
-            serial.map_or(Ok(()), |it| self.serials.make_room(tag, it, now_ms, retired))?;
-            let mark = self.store(tag, count, time_ms, data, effects);
-            if let Some(serial) = serial {
-                self.serials.record(tag, serial, &mark);
-            }
-            Ok(Published { offset: mark.offset, logged_ms: mark.logged_ms })
         };
-        items.into_iter().map(publish).collect()
+        let fates = items.into_iter().map(publish).collect();
+        self.producers = producers;
+        fates
+    }
+
+    #[inline]
+    fn publish_item<'a>(
+        &mut self,
+        &Item { tag, count, time_ms, is_repeat, data, .. }: &Item<&'a [u8]>,
+        verdict: Result<Verdict, Refusal>,
+        stamp: Stamp,
+        effects: &mut Effects<'a>,
+    ) -> Result<Published, Refusal> {
+        // A repeat is not refused, even if the tag has moved since.
+        if let Ok(Verdict::Repeat(first)) = verdict {
+            self.counters.repeats += 1;
+            return first.ok_or(Refusal::AlreadyStored);
+        }
+        self.tags.check_write(tag, self.shard)?;
+        if is_repeat {
+            return Err(Refusal::Forbidden);
+        } else if let Err(refusal) = verdict {
+            self.counters.producers_refused += u64::from(matches!(refusal, Refusal::NoRoom(_)));
+            return Err(refusal);
+        } else if self.tags.last_stamp(tag) == stamp {
+            return Err(Refusal::OutOfOrder);
+        }
+        let mark = self.store(tag, count, time_ms, data, effects);
+        Ok(Published { offset: mark.offset, logged_ms: mark.logged_ms })
     }
 
     /// Adds a slice to the record that has the last stamp.

@@ -15,7 +15,7 @@ use std::hash::Hash;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::serials::MovedSerials;
+use super::producers::MovedProducers;
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
@@ -38,14 +38,14 @@ pub struct Handover {
     pub(crate) logged_ms: u64,
     writers: Vec<(WriterId, Writer)>,
     tags: Vec<(Tag, MovedTag)>,
-    serials: MovedSerials,
+    producers: MovedProducers,
 }
 
 impl Handover {
-    /// How many writers, tags, holds and sources it carries.
+    /// How many writers, tags, holds and producers' windows it carries.
     pub(crate) fn len(&self) -> usize {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
-        self.writers.len() + tags + self.serials.len()
+        self.writers.len() + tags + self.producers.len()
     }
 
     /// Whether a shard could have made it.
@@ -231,7 +231,7 @@ impl ShardState {
         let (Move { to, writers, mut tags, .. }, from) = (what, self.shard);
         tags.sort_unstable();
         tags.dedup();
-        let serials = self.serials.pack(&tags, self.logged_ms)?;
+        let producers = self.producers.pack(&tags)?;
 
         let stamp = self.next_stamp();
         for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
@@ -244,13 +244,13 @@ impl ShardState {
             stamp,
             logged_ms: self.logged_ms,
             writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
-            serials,
+            producers,
             tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
         })
     }
 
     pub(super) fn adopt(&mut self, handover: Handover) {
-        let Handover { from, stamp, logged_ms, mut writers, mut tags, serials } = handover;
+        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers } = handover;
         writers.retain(|&(writer, _)| self.writers.stays.arrive(writer, from));
         tags.retain(|&(tag, _)| self.tags.stays.arrive(tag, from));
         if writers.is_empty() && tags.is_empty() {
@@ -259,7 +259,8 @@ impl ShardState {
         self.last_stamp = self.last_stamp.max(stamp);
         self.logged_ms = self.logged_ms.max(logged_ms);
         self.barrier = self.next_stamp();
-        self.serials.unpack(serials, |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok());
+        let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
+        self.producers.unpack(producers, has_arrived, self.logged_ms, self.tags.retired());
         writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
         tags.into_iter().for_each(|(tag, moved)| self.tags.unpack(tag, moved, self.barrier));
     }

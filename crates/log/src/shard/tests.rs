@@ -253,50 +253,6 @@ fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
     assert!(shard.run(admit()).is_ok());
 }
 
-#[test]
-fn a_crowd_of_new_sources_waits_rather_than_push_out_one_that_may_still_retry() {
-    let (mut shard, full) = (Shard::new(), serials::MAX_SOURCES as u64);
-    let of = |source, first| Serial { source, epoch: 0, first };
-    (0..full).for_each(|source| assert_eq!(shard.publish_as(of(source, 0), 1), Ok(source)));
-    shard.propose(Proposal { time_ms: serials::IDLE_MS / 2, ..empty() });
-    assert_eq!(shard.publish_as(of(full, 0), 1), Err(Refusal::Busy));
-    assert_eq!(shard.publish_as(of(0, 0), 1), Ok(0), "the idlest is still known");
-    assert_eq!(shard.publish_as(of(1, 1), 1), Ok(full), "those that are known go on");
-
-    shard.propose(Proposal { time_ms: serials::IDLE_MS, ..empty() });
-    assert_eq!(shard.publish_as(of(full, 0), 1), Ok(full + 1));
-    assert_eq!(shard.publish_as(of(1, 1), 1), Ok(full));
-}
-
-#[test]
-fn a_move_waits_rather_than_leave_behind_a_source_that_may_still_retry() {
-    let (mut shard, most) = (Shard::new(), serials::MAX_MOVED_SOURCES as u64);
-    let first_of = |source| Serial { source, epoch: 0, first: 0 };
-    shard.publish_as(first_of(0), 1).unwrap();
-    shard.propose(Proposal { time_ms: serials::IDLE_MS / 2, ..empty() });
-    (1..=most).for_each(|source| assert_eq!(shard.publish_as(first_of(source), 1), Ok(source)));
-    let what =
-        Move { number: 1, from: HERE, to: ShardId(9), writers: Vec::new(), tags: vec![LOCAL] };
-    assert_eq!(shard.run(Command::Seal(what.clone())), Err(Refusal::Busy));
-    assert_eq!(shard.publish_as(first_of(0), 1), Ok(0), "nothing was sealed");
-
-    shard.propose(Proposal { time_ms: serials::IDLE_MS, ..empty() });
-    let Ok(Answer::Sealed(handover)) = shard.run(Command::Seal(what)) else { panic!() };
-    assert_eq!(handover.len() as u64, 1 + most);
-}
-
-#[test]
-fn the_sources_of_a_retired_tag_make_room_at_once() {
-    let (mut shard, full) = (Shard::new(), serials::MAX_SOURCES as u64);
-    let first_of = |source| Serial { source, epoch: 0, first: 0 };
-    (0..full).for_each(|source| assert_eq!(shard.publish_as(first_of(source), 1), Ok(source)));
-    shard.run(retire(100..101)).unwrap();
-    let (tag, serial) = (Tag::local(HERE, 101, 0), Some(first_of(full)));
-    let item = Item { tag, count: 1, time_ms: 0, serial, is_repeat: false, data: &b"x"[..] };
-    let answer = shard.run(Command::Publish(vec![item]));
-    assert!(matches!(answer, Ok(Answer::Published(fates)) if fates[0].is_ok()));
-}
-
 /// A move of one tag to this shard.
 fn arrival(number: u64, tag: Tag) -> Command<&'static [u8]> {
     let (from, writers) = (tag.anchor(), Vec::new());

@@ -139,3 +139,21 @@ fn a_typo_creates_a_topic_only_if_the_cluster_is_set_to() {
     cluster.cli().run(&["settings", "--auto-create"]).unwrap();
     persist(ask);
 }
+
+#[test]
+fn thousands_of_short_lived_producers_are_served_and_the_retry_of_the_first_is_not_stored() {
+    let cluster = Cluster::start(&["--partitions", "64"]);
+    let mut wire = cluster.leader();
+    let write = |wire: &mut Wire, producer| {
+        let request = produce((0..64).map(|partition| (partition, batch(&["a"], Some(producer)))));
+        offsets(wire.call(&request).unwrap())
+    };
+    let producers = Vec::from_iter((0..4000).map(|_| persist(|| wire.new_producer())));
+    for (offset, &producer) in producers.iter().enumerate() {
+        let all_stored = |fates: Vec<_>| fates.into_iter().collect::<Outcome<Vec<i64>>>();
+        let stored = persist(|| all_stored(write(&mut wire, producer)));
+        assert_eq!(stored, [offset as i64; 64]);
+    }
+    assert_eq!(write(&mut wire, producers[0]), [Err(DuplicateSequenceNumber); 64]);
+    assert_eq!(cluster.read_all().len(), producers.len());
+}

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tagline_batch::BatchBuilder;
 use tagline_control::Stream;
 use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
-use tagline_log::{Answer, Client, Command, Item, Serial, Tag};
+use tagline_log::{Answer, Client, Command, Item, Refusal, Serial, Tag};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 /// How much is gathered before it is sent, unless the input pauses first.
@@ -130,7 +130,8 @@ impl Producer {
         let stopped = "the records from here on may not have been written";
         for answer in try_join_all(calls).await.context(stopped)? {
             let Answer::Published(fates) = answer else { bail!(stopped) };
-            fates.into_iter().try_for_each(|fate| fate.map(drop)).context(stopped)?;
+            let mut fates = fates.into_iter().filter(|fate| *fate != Err(Refusal::AlreadyStored));
+            fates.try_for_each(|fate| fate.map(drop)).context(stopped)?;
         }
         Ok(())
     }

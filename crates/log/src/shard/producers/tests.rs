@@ -1,0 +1,172 @@
+//! The producer table under crowds, as a shard's commands show it.
+
+use std::ops::Range;
+
+use super::*;
+use crate::shard::{Effects, Proposal, ShardState};
+use crate::{Answer, Command, Item, Move, NodeId, ShardId, Stamp};
+
+const HERE: ShardId = ShardId(1);
+const THERE: ShardId = ShardId(2);
+const FULL: Refusal = Refusal::NoRoom(Capacity::Producers);
+
+type Fate = Result<u64, Refusal>;
+
+struct Shard {
+    state: ShardState,
+    now_ms: u64,
+}
+
+fn tag(partition: u32) -> Tag {
+    Tag::local(HERE, 100, partition)
+}
+
+impl Shard {
+    fn new(id: ShardId) -> Self {
+        Self { state: ShardState::new(id, &[NodeId(1)]), now_ms: 0 }
+    }
+
+    fn run(&mut self, command: Command<&[u8]>) -> Result<Answer, Refusal> {
+        let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, vec![command]);
+        let proposal = Proposal { floor, ceiling, time_ms: self.now_ms, commands };
+        self.state.apply(proposal, &mut Effects::default()).remove(0)
+    }
+
+    /// Sends the producer's batch with this number, of two records, to each partition.
+    fn send_all(&mut self, source: u64, batch: u32, partitions: Range<u32>) -> Vec<Fate> {
+        let (serial, data) = (Some(Serial { source, epoch: 0, first: 2 * batch }), &b"x"[..]);
+        let item = |tag| Item { tag, count: 2, time_ms: 0, serial, is_repeat: false, data };
+        match self.run(Command::Publish(partitions.map(tag).map(item).collect())) {
+            Ok(Answer::Published(fates)) => {
+                fates.into_iter().map(|fate| fate.map(|at| at.offset)).collect()
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn send(&mut self, source: u64, batch: u32) -> Fate {
+        self.send_all(source, batch, 0..1)[0]
+    }
+
+    /// Each of these producers writes one batch to each partition, and must be served.
+    fn serve(&mut self, sources: Range<u64>, partitions: u32) {
+        for source in sources {
+            assert!(self.send_all(source, 0, 0..partitions).iter().all(Result::is_ok), "{source}");
+        }
+    }
+
+    fn restart(&mut self) -> usize {
+        let checkpoint = postcard::to_stdvec(&self.state).unwrap();
+        self.state = postcard::from_bytes(&checkpoint).unwrap();
+        assert!(self.state.producers.is_sound());
+        checkpoint.len()
+    }
+}
+
+fn move_of(partitions: u32) -> Move {
+    let tags = (0..partitions).map(tag).collect();
+    Move { number: 1, from: HERE, to: THERE, writers: Vec::new(), tags }
+}
+
+#[test]
+fn a_fleet_that_is_redeployed_again_and_again_is_served_and_no_retry_is_stored_twice() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..20_000, 64);
+    assert!(shard.restart() < 14 << 20);
+    assert_eq!(shard.send(19_999, 0), Ok(2 * 19_999), "a recent producer gets its offset");
+    assert_eq!(shard.send(0, 0), Err(Refusal::AlreadyStored));
+    (0..20_000).for_each(|source| _ = shard.send_all(source, 0, 0..64));
+    let counters = shard.state.counters;
+    assert_eq!((counters.slices, counters.repeats), (1_280_000, 1_280_002));
+}
+
+#[test]
+fn a_summarised_producer_is_held_to_its_numbering_and_goes_on() {
+    let mut shard = Shard::new(HERE);
+    (0..7).for_each(|batch| assert_eq!(shard.send(0, batch), Ok(2 * u64::from(batch))));
+    shard.serve(1..4000, 64);
+    assert_eq!(shard.send(0, 8), Err(Refusal::OutOfOrder));
+    assert_eq!(shard.send(0, 1), Err(Refusal::OutOfOrder), "it is not one of the last five");
+    let seventh = shard.send(0, 7).unwrap();
+    assert_eq!(shard.send(0, 7), Ok(seventh));
+    (2..7).for_each(|batch| assert_eq!(shard.send(0, batch), Err(Refusal::AlreadyStored)));
+
+    shard.now_ms += 1;
+    shard.serve(4000..8000, 64);
+    (3..8).for_each(|batch| assert_eq!(shard.send(0, batch), Err(Refusal::AlreadyStored)));
+}
+
+#[test]
+fn a_batch_that_was_never_stored_is_not_called_stored() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(10..4000, 64);
+    shard.now_ms = IDLE_MS;
+    assert!(shard.send(0, 3).is_ok(), "it may have been forgotten, so it may start anywhere");
+    shard.serve(4000..8000, 64);
+    assert_eq!(shard.send(0, 3), Err(Refusal::AlreadyStored));
+    assert_eq!(shard.send(0, 2), Err(Refusal::OutOfOrder));
+}
+
+#[test]
+fn a_full_table_says_so_and_refuses_newcomers_rather_than_forget_one_that_may_still_retry() {
+    let (mut shard, full) = (Shard::new(HERE), MAX_PRODUCERS as u64);
+    shard.serve(0..full, 1);
+    shard.now_ms = IDLE_MS / 2;
+    assert_eq!(shard.send(full, 0), Err(FULL));
+    assert_eq!(shard.state.producer_table_percent(), 100);
+    assert_eq!(shard.state.counters.producers_refused, 1);
+    assert_eq!(shard.send(0, 0), Err(Refusal::AlreadyStored), "the idlest is still known");
+    assert_eq!(shard.send(1, 1), Ok(2 * full), "those that are known go on");
+
+    shard.now_ms = IDLE_MS;
+    assert_eq!(shard.send(full, 0), Ok(2 * full + 2));
+    assert_eq!(shard.send(1, 1), Ok(2 * full));
+    assert!(shard.state.producer_table_percent() <= 20);
+}
+
+#[test]
+fn the_table_is_full_at_its_limit_of_pairs_too_and_a_checkpoint_is_then_of_bounded_size() {
+    let (mut shard, full) = (Shard::new(HERE), MAX_PAIRS as u64 / 1000);
+    shard.serve(0..full, 1000);
+    assert_eq!([shard.send(full, 0), shard.send_all(0, 0, 1000..1001)[0]], [Err(FULL); 2]);
+    assert!(shard.restart() < 50 << 20);
+}
+
+#[test]
+fn a_move_takes_along_a_redeployed_fleet() {
+    let (mut old, mut new) = (Shard::new(HERE), Shard::new(THERE));
+    old.serve(0..10_000, 64);
+    new.run(Command::Expect(move_of(64))).unwrap();
+    let Ok(Answer::Sealed(handover)) = old.run(Command::Seal(move_of(64))) else { panic!() };
+    assert!(postcard::to_stdvec(&handover).unwrap().len() < crate::MAX_RECORD_BYTES);
+    new.run(Command::Adopt(handover)).unwrap();
+    new.restart();
+    (0..10_000).for_each(|source| _ = new.send_all(source, 0, 0..64));
+    assert_eq!((new.state.counters.slices, new.state.counters.repeats), (0, 640_000));
+    assert_eq!(new.send(0, 1), Ok(20_000));
+}
+
+#[test]
+fn a_move_that_is_too_large_waits_rather_than_leave_behind_a_producer_that_may_still_retry() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..14_000, 64);
+    assert_eq!(shard.run(Command::Seal(move_of(64))), Err(Refusal::Busy));
+    assert!(shard.send(0, 1).is_ok(), "nothing was sealed");
+    shard.now_ms = IDLE_MS;
+    assert!(shard.run(Command::Seal(move_of(64))).is_ok());
+}
+
+#[test]
+fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..2900, 64);
+    shard.run(Command::Retire(vec![100..101].into())).unwrap();
+    let (tag, data) = (Tag::local(HERE, 101, 0), &b"x"[..]);
+    for source in 2900..10_000 {
+        let serial = Some(Serial { source, epoch: 0, first: 0 });
+        let item = Item { tag, count: 1, time_ms: 0, serial, is_repeat: false, data };
+        shard.run(Command::Publish(vec![item])).unwrap();
+    }
+    assert!(shard.state.producers.pairs() < 2900 * 64);
+    assert_eq!(shard.state.producers.summarised_pairs, 0);
+}
