@@ -13,6 +13,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
+- [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out
 - [producer-table.md](producer-table.md): short-lived producers are summarised, not forgotten
 

@@ -33,6 +33,8 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     page.gauge("replica_term", "Rises with each election", level(|it| it.term));
     page.gauge("replica_applied_index", "The last Raft entry applied", level(|it| it.applied));
     page.gauge("replica_damaged_ranges", "Yet to be repaired", level(|it| it.damaged as u64));
+    let doubts_clocks = level(|it| it.clock_skew.is_some().into());
+    page.gauge("replica_clock_skewed", "1 while wrong clocks stop producers", doubts_clocks);
     page.counter("replica_records", "Records saved", each(|it| it.counters.records));
     page.counter("replica_slices", "Slices saved", each(|it| it.counters.slices));
     page.counter("replica_bytes", "Bytes in those slices", each(|it| it.counters.bytes));

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp, Tag, Violation,
+    Capacity, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp,
+    Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -86,6 +87,9 @@ pub enum Command<B = Bytes> {
     /// as [replaced](Refusal::Replaced). Space 0 cannot be named: it is for writers that last as
     /// long as the cluster. Gives [`Answer::Done`].
     RetireWriters(Spaces),
+    /// An operator's word that the nodes' clocks are right to show this
+    /// [time](ClockSkew::wall_ms). It has no effect once they show another. Gives [`Answer::Done`].
+    AcceptClocks(u64),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -183,6 +187,9 @@ pub enum Query {
     Last(Tag),
     /// Gives [`Answer::Time`].
     Time,
+    /// Gives [`Answer::Aged`] for this age in milliseconds. Age counts only the time for which the
+    /// shard had a leader, as measured by monotonic clocks.
+    OlderThan(u64),
 }
 
 /// Anything that a shard can be asked.
@@ -229,6 +236,8 @@ pub enum Answer {
     Time(u64),
     /// What the new home must adopt.
     Sealed(Box<Handover>),
+    /// Every record at or below this stamp has reached the age. A few above it may have too.
+    Aged(Stamp),
 }
 
 /// The start of a writer's instance.
@@ -327,6 +336,9 @@ pub enum Refusal {
     /// The item is a retry, and was stored the first time. The shard no longer knows where.
     #[error("it was stored before")]
     AlreadyStored,
+    /// The shard cannot tell at what time to log an [`Item`]. It may be sent again later.
+    #[error("{0}")]
+    ClockSkew(ClockSkew),
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

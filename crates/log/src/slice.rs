@@ -84,7 +84,8 @@ pub struct Mark {
     pub offset: u64,
     /// How many items the writer says that the slice holds. At least one.
     pub count: u32,
-    /// The log's wall clock at the append, in milliseconds since the Unix epoch.
+    /// The log's wall clock at the append, in milliseconds since the Unix epoch. It is no running
+    /// figure: an operator can [set it back](crate::Command::AcceptClocks).
     pub logged_ms: u64,
     /// The greatest time that a writer declared for this slice or an earlier one.
     pub peak_ms: u64,
@@ -106,8 +107,6 @@ pub enum Seek {
     Stamp(Stamp),
     /// It holds this offset or lies after it.
     Offset(u64),
-    /// It was logged at this time or later.
-    LoggedMs(u64),
     /// Its declared time is at least this.
     PeakMs(u64),
     /// At least this many bytes came before it.
@@ -120,7 +119,6 @@ impl Seek {
         match self {
             Self::Stamp(stamp) => mark.stamp >= stamp,
             Self::Offset(offset) => mark.end_offset() > offset,
-            Self::LoggedMs(time) => mark.logged_ms >= time,
             Self::PeakMs(time) => mark.peak_ms >= time,
             Self::BytesBefore(bytes) => mark.bytes_before >= bytes,
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId};
+use crate::{ClockSkew, NodeId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub struct ReplicaStatus {
     pub producer_table_percent: u8,
     /// What the shard has done in its whole life.
     pub counters: Counters,
+    /// Set while the shard refuses producers because it does not believe its nodes' clocks.
+    pub clock_skew: Option<ClockSkew>,
 }
 
 /// What a replica is doing.

@@ -70,7 +70,7 @@ impl<B: AsRef<[u8]>> Command<B> {
     pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
         let exists = |shard| require(shard <= ShardId::MAX, Violation::NoSuchShard(shard));
         let (tags, stamp) = match self {
-            Self::Fence { .. } | Self::Withdraw(_) => (0, Stamp::ZERO),
+            Self::Fence { .. } | Self::Withdraw(_) | Self::AcceptClocks(_) => (0, Stamp::ZERO),
             Self::Append(append) => {
                 require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
                 (0, append.after)

@@ -68,7 +68,8 @@ impl Screen {
                     || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
             }),
             Operation::Query(Query::Seek(tag, _) | Query::Last(tag)) => self.may_read(*tag),
-            Operation::Query(Query::List | Query::Time) => self.account.is_administrator(),
+            Operation::Query(Query::List | Query::Time | Query::OlderThan(_))
+            | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
             }

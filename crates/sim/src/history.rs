@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tagline_log::{
-    Answer, Batch, Command, Cursor, Failure, Fence, Operation, Position, Published, ReadError,
-    ReadSpec, Refusal, ShardId, Slice, Spaces, Stamp, Start, Tag, TagInfo, WriterSpec,
+    Answer, Batch, ClockSkew, Command, Cursor, Failure, Fence, Operation, Position, Published,
+    ReadError, ReadSpec, Refusal, ShardId, Slice, Spaces, Stamp, Start, Tag, TagInfo, WriterSpec,
 };
 
 /// One history, written by every [`User`](crate::User) of a world.
@@ -29,7 +29,9 @@ pub struct History {
     /// What the log held in the end, if it got far enough to say.
     pub(crate) audit: Option<Audit>,
     /// Set once half of some group's clocks have been far off, which the log cannot make up for.
-    pub(crate) clocks_were_wild: bool,
+    pub clocks_were_wild: bool,
+    /// The clocks that an operator has accepted, each with the shard that doubted them.
+    pub accepted_clocks: Vec<(ShardId, ClockSkew)>,
 }
 
 macro_rules! index {

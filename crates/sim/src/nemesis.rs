@@ -119,6 +119,10 @@ impl Nemesis {
     /// Ends the faults, and waits until the cluster has the shape that it should.
     pub fn calm_down(&mut self, world: &mut World) -> Result<(), Breach> {
         let (vouch_from, mut content_from) = (world.now() + VOUCH_AFTER, world.now());
+        // One bad clock must never need an operator.
+        if self.bad_clock.is_none() {
+            world.accept_clocks_from_now_on();
+        }
         expect(world, "the cluster to recover", |world| {
             self.relent(world);
             if world.now() >= vouch_from {

@@ -83,6 +83,7 @@ impl Trial {
             let story = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
             Err(Breach { promise: Promise::Invariants, story })
         });
+        history.borrow_mut().accepted_clocks = world.accepted_clocks();
         let history = history.borrow();
         tally(&mut world, &history);
         Outcome {

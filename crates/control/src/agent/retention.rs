@@ -7,10 +7,10 @@
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{join_all, try_join_all};
 use tagline_log::{
     Client, Command, Failure, HolderId, Mark, Seek, ShardId, Spaces, Stamp, Tag, TagInfo,
 };
@@ -56,7 +56,7 @@ pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, l
     }
 }
 
-/// Age is by the shard's clock. By this node's, one jump ahead would delete what should be kept.
+/// Age is by the shard's uptime. By a wall clock, one jump ahead would delete what should be kept.
 async fn trim_shard(
     client: &Client,
     catalog: &Catalog,
@@ -73,8 +73,12 @@ async fn trim_shard(
         client.call(shard, Command::RetireWriters(removed.clone())).await?;
         *removed_jobs = removed;
     }
-    let (now_ms, tags) = try_join(client.time_ms(shard), client.list(shard)).await?;
-    Round { client, catalog, shard, now_ms }.run(&tags, floors).await
+    let tags = client.list(shard).await?;
+    let limits = tags.iter().filter_map(|info| catalog.stream_in(info.tag.space())?.retention.ms);
+    let limits = BTreeSet::from_iter(limits);
+    let stamps = try_join_all(limits.iter().map(|&ms| client.older_than(shard, ms))).await?;
+    let expired = limits.into_iter().zip(stamps).collect();
+    Round { client, catalog, shard, expired }.run(&tags, floors).await
 }
 
 /// One look at one shard.
@@ -82,7 +86,8 @@ struct Round<'a> {
     client: &'a Client,
     catalog: &'a Catalog,
     shard: ShardId,
-    now_ms: u64,
+    /// For each limit on age, in milliseconds, the stamp through which records have reached it.
+    expired: BTreeMap<u64, Stamp>,
 }
 
 /// A partition that has slices.
@@ -97,16 +102,16 @@ struct Partition<'a> {
 }
 
 impl Partition<'_> {
-    /// Notes where it ends now, and gives the last end that was logged before `oldest_ms`.
-    fn last_end_before(&mut self, oldest_ms: u64) -> Option<Mark> {
+    /// Notes where it ends now, and gives the last end that is at or below `expired`.
+    fn last_expired_end(&mut self, expired: Stamp) -> Option<Mark> {
         let kept = Duration::from_millis(self.stream.retention.ms?);
         if kept <= REMEMBERED_ROUNDS * ROUND && self.ends.back() != Some(&self.last) {
             self.ends.push_back(self.last);
         }
-        let too_old = self.ends.partition_point(|end| end.logged_ms < oldest_ms);
+        let too_old = self.ends.partition_point(|end| end.stamp <= expired);
         let surplus = self.ends.len().saturating_sub(2 * REMEMBERED_ROUNDS as usize);
         self.ends.drain(..surplus.max(too_old.saturating_sub(1)));
-        self.ends.front().copied().filter(|end| end.logged_ms < oldest_ms)
+        self.ends.front().copied().filter(|end| end.stamp <= expired)
     }
 }
 
@@ -196,18 +201,17 @@ impl Round<'_> {
     /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
     /// Size alone never takes a partition's last slice.
     async fn raise_floor(&self, partition: &mut Partition<'_>, cap: u64) -> Result<Stamp, Failure> {
-        let oldest_ms =
-            partition.stream.retention.ms.map_or(0, |ms| self.now_ms.saturating_sub(ms));
-        let aged = partition.last_end_before(oldest_ms);
+        let expired = partition.stream.retention.ms.map_or(Stamp::ZERO, |ms| self.expired[&ms]);
+        let aged = partition.last_expired_end(expired);
         let Partition { info, last, floor, .. } = partition;
-        if last.logged_ms < oldest_ms {
+        if last.stamp <= expired {
             *floor = *last;
             return Ok(last.stamp);
         }
         let cap = if self.is_resident(info) { cap } else { u64::MAX };
         let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
         *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
-        let by_age = aged.is_none().then_some(Seek::LoggedMs(oldest_ms));
+        let by_age = aged.is_none().then_some(Seek::Stamp(expired.plus(1)));
         for limit in by_age.into_iter().chain([Seek::BytesBefore(surplus)]) {
             if !limit.is_met_by(floor)
                 && let Some(found) = self.client.seek(self.shard, info.tag, limit).await?

@@ -78,7 +78,7 @@ pub enum Limit {
 /// When a stream's old records may go: once any limit is passed, and no job still needs them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// Their age by the log's clock: Kafka's `retention.ms`.
+    /// Their age, not counting the time for which their shard was down: Kafka's `retention.ms`.
     pub ms: Option<u64>,
     /// The size of one partition: Kafka's `retention.bytes`.
     pub partition_bytes: Option<u64>,

@@ -5,7 +5,7 @@ mod survey;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tagline_log::{NodeId, ShardId};
+use tagline_log::{ClockSkew, NodeId, ShardId};
 
 use crate::{TaskReport, WorkerId};
 
@@ -90,6 +90,8 @@ pub struct ShardStatus {
     pub bytes: u64,
     /// The appends and fences that it refused because their sender had been replaced.
     pub fenced_appends: u64,
+    /// Set while it refuses producers because it does not believe its nodes' clocks.
+    pub clock_skew: Option<ClockSkew>,
 }
 
 /// One job.

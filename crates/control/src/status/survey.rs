@@ -191,6 +191,7 @@ impl Survey {
             records: highest(|it| it.counters.records).unwrap_or(0),
             bytes: highest(|it| it.counters.bytes).unwrap_or(0),
             fenced_appends: highest(|it| it.counters.zombies_refused).unwrap_or(0),
+            clock_skew: leader.and_then(|(_, replica)| replica.clock_skew),
         }
     }
 
@@ -254,6 +255,14 @@ impl Survey {
                      longer, or add shards and rebalance"
                 )
             }));
+        }
+        let mut skewed = shards.iter().filter_map(|shard| Some((shard.id, shard.clock_skew?)));
+        if let Some((id, skew)) = skewed.next() {
+            let others = skewed.count();
+            warnings.push(match others {
+                0 => format!("on shard {id}, {skew}"),
+                _ => format!("on shard {id} and {others} more, {skew}"),
+            });
         }
         for (_, what) in self.catalog.moves() {
             let (from, to, tasks) = (what.from, what.to, what.writers.len());

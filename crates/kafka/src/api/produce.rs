@@ -231,7 +231,9 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::NotLeader(_) | Refusal::ForeignTag(_) | Refusal::Moved(_)) => {
             NotLeaderOrFollower
         }
-        Failure::Refused(Refusal::Busy | Refusal::NoRoom(Capacity::Producers)) => NotEnoughReplicas,
+        Failure::Refused(
+            Refusal::Busy | Refusal::ClockSkew(_) | Refusal::NoRoom(Capacity::Producers),
+        ) => NotEnoughReplicas,
         // Clients take this for success.
         Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,

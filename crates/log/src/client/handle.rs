@@ -139,6 +139,14 @@ impl Client {
         }
     }
 
+    /// A stamp at and below which all records of `shard` are [this old](Query::OlderThan).
+    pub async fn older_than(&self, shard: ShardId, age_ms: u64) -> Result<Stamp, Failure> {
+        match self.call(shard, Query::OlderThan(age_ms)).await? {
+            Answer::Aged(stamp) => Ok(stamp),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
     /// The shards that may have slices of `tag`, its anchor first.
     pub async fn shards_of(&self, tag: Tag) -> Result<Vec<ShardId>, Failure> {
         let homes = self.trace(&[tag]).await?.into_iter().flatten();

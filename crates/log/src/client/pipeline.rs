@@ -187,6 +187,7 @@ impl Pipeline {
             | Refusal::Unmovable
             | Refusal::GivenUp
             | Refusal::AlreadyStored
+            | Refusal::ClockSkew(_)
             | Refusal::Forbidden => true,
         }
     }

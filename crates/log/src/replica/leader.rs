@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use raft::StateRole;
 
 use super::Replica;
+use super::clock_reader::ClockReader;
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::Proposal;
@@ -33,6 +34,7 @@ pub(super) struct Leadership {
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
     pub steering: Steering,
+    pub clock_reader: ClockReader,
 }
 
 struct InFlight {
@@ -56,6 +58,7 @@ impl Leadership {
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
             steering: Steering::default(),
+            clock_reader: ClockReader::default(),
         }
     }
 
@@ -71,7 +74,9 @@ impl Leadership {
     }
 
     fn has_work(&self) -> bool {
-        !self.queue.is_empty() || self.wanted_ceiling > self.proposed_ceiling
+        !self.queue.is_empty()
+            || self.wanted_ceiling > self.proposed_ceiling
+            || self.clock_reader.is_due
     }
 }
 
@@ -116,12 +121,12 @@ impl Replica {
             }
             leadership.queued_bytes -= bytes;
 
-            let time_ns = cx.trusted_time_ns(self.shard, self.state.logged_ms);
-            leadership.promised = leadership.promised.max(Stamp(time_ns));
+            let (clock, now) = leadership.clock_reader.take(self.shard, &self.state.clock, cx);
+            leadership.promised = leadership.promised.max(now);
             leadership.proposed_ceiling = leadership.wanted_ceiling;
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
-            let proposal = Proposal { floor, ceiling, time_ms: time_ns / 1_000_000, commands };
-            let mut data = Vec::with_capacity(bytes + 32);
+            let proposal = Proposal { floor, ceiling, clock, commands };
+            let mut data = Vec::with_capacity(bytes + 64);
             postcard::serialize_with_flavor(&proposal, Appender(&mut data))
                 .expect("a proposal can be serialized");
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
@@ -146,6 +151,7 @@ impl Replica {
         };
         let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, self.applied.index, "proposals commit in order");
+        leadership.clock_reader.handle_applied(self.shard, &self.state.clock);
         for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
             cx.answer(asker, outcome.map_err(Failure::from));
         }
@@ -171,7 +177,7 @@ impl Replica {
     /// Sees to it that the frontier reaches `stamp`, if this replica leads.
     pub(super) fn promise(&mut self, stamp: Stamp, cx: &Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        let now = Stamp(cx.trusted_time_ns(self.shard, self.state.logged_ms));
+        let now = leadership.clock_reader.stamp(self.shard, &self.state.clock, cx);
         leadership.promised = leadership.promised.max(stamp).max(now);
         if leadership.promised.plus(CEILING_MARGIN / 2) > leadership.wanted_ceiling {
             leadership.wanted_ceiling = leadership.promised.plus(CEILING_MARGIN);
@@ -230,6 +236,7 @@ fn weight(operation: &Operation, tuning: &Tuning) -> usize {
             Command::Adopt(handover) => 200 * handover.len(),
             Command::Retire(spaces) | Command::RetireWriters(spaces) => 10 * spaces.ranges().len(),
             Command::Fence { .. } | Command::Advance(_) | Command::Withdraw(_) => 0,
+            Command::AcceptClocks(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
         // Its answer can be megabytes, and a proposal's answers are all in memory at once.

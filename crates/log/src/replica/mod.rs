@@ -6,6 +6,7 @@
 //! wrong.
 
 mod audience;
+mod clock_reader;
 mod copier;
 mod election;
 mod feed;
@@ -132,6 +133,9 @@ impl Replica {
             self.tick_raft(cx);
             self.steer(cx);
         }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.clock_reader.handle_tick(self.shard, &self.state.clock, cx);
+        }
         self.copier.handle_tick();
         self.shrink_tail(cx);
         self.ask_for_trims(cx);
@@ -196,6 +200,7 @@ impl Replica {
             damaged: self.copier.damaged(),
             producer_table_percent: self.state.producer_table_percent(),
             counters: self.state.counters,
+            clock_skew: self.state.clock.skew(),
         }
     }
 

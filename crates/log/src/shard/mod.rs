@@ -3,6 +3,8 @@
 //! Stamps, offsets and verdicts are all decided here, at apply time, so every replica reaches the
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
+mod ages;
+mod clock;
 mod members;
 mod moves;
 mod producers;
@@ -14,6 +16,9 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
+use ages::Ages;
+pub use clock::ClockSkew;
+pub(crate) use clock::{Clock, ClockReading};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
@@ -35,7 +40,7 @@ pub(crate) struct Proposal<B> {
     pub floor: Stamp,
     /// The leader may promise frontiers up to here, because its successors will stamp above.
     pub ceiling: Stamp,
-    pub time_ms: u64,
+    pub clock: ClockReading,
     pub commands: Vec<Command<B>>,
 }
 
@@ -69,8 +74,8 @@ pub(crate) struct ShardState {
     pub ceiling: Stamp,
     /// See [`Delivery::barrier`](crate::protocol::Delivery::barrier).
     pub barrier: Stamp,
-    /// Never goes back, whatever the clocks do.
-    pub logged_ms: u64,
+    pub clock: Clock,
+    ages: Ages,
     pub members: Members,
     pub tags: Tags,
     writers: Writers,
@@ -86,7 +91,8 @@ impl ShardState {
             last_stamp: Stamp::ZERO,
             ceiling: Stamp::ZERO,
             barrier: Stamp::ZERO,
-            logged_ms: 0,
+            clock: Clock::default(),
+            ages: Ages::default(),
             members: Members::new(founders),
             tags: Tags::default(),
             writers: Writers::default(),
@@ -120,13 +126,26 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         effects: &mut Effects<'a>,
     ) -> Vec<Result<Answer, Refusal>> {
-        self.last_stamp = self.last_stamp.max(proposal.floor.min(LAST_STAMP));
+        self.clock.advance(proposal.clock);
+        // A shard without records has no time of its own to hold against the clocks.
+        if self.counters.records == 0 {
+            self.clock.follow();
+        }
+        let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
+        self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
-        self.logged_ms = self.logged_ms.max(proposal.time_ms);
-        if self.producers.sweep(self.logged_ms) && self.producer_table_percent() == 100 {
+        if self.producers.sweep(self.clock.uptime_ms()) && self.producer_table_percent() == 100 {
             tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
         }
-        proposal.commands.into_iter().map(|command| self.execute(command, effects)).collect()
+        let commands = proposal.commands.into_iter();
+        let outcomes = commands.map(|command| self.execute(command, effects)).collect();
+        self.ages.note(self.clock.uptime_ms(), self.last_stamp);
+        outcomes
+    }
+
+    /// See [`Query::OlderThan`](crate::Query::OlderThan).
+    pub fn older_than(&self, age_ms: u64) -> Stamp {
+        self.ages.older_than(age_ms, self.clock.uptime_ms())
     }
 
     fn execute<'a>(
@@ -182,6 +201,7 @@ impl ShardState {
                 self.tags.retire(&spaces, stamp)?;
                 effects.others.push(Effect::Retired(spaces));
             }
+            Command::AcceptClocks(wall_ms) => self.clock.accept(wall_ms),
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }
@@ -207,12 +227,12 @@ impl ShardState {
         }
 
         self.last_stamp = self.last_stamp.max(append.after);
-        let first = self.last_stamp.plus(1);
+        let (first, logged_ms) = (self.last_stamp.plus(1), self.clock.logged_ms());
         for record in PackedRun(append.run) {
             self.next_stamp();
             self.counters.records += 1;
             for slice in record {
-                self.store(slice.tag, slice.count, self.logged_ms, slice.data, effects);
+                self.store(slice.tag, slice.count, logged_ms, slice.data, effects);
             }
         }
         let last = Position { stamp: self.last_stamp, shard: self.shard };
@@ -233,7 +253,7 @@ impl ShardState {
             None => self.publish_item(&item, Ok(Verdict::New), stamp, effects),
             Some(serial) => {
                 producers.limit_windows(self.tags.retired());
-                producers.judge((item.tag, serial, item.count), self.logged_ms, |verdict| {
+                producers.judge((item.tag, serial, item.count), self.clock.uptime_ms(), |verdict| {
                     self.publish_item(&item, verdict, stamp, effects)
                 })
             }
@@ -259,6 +279,8 @@ impl ShardState {
         self.tags.check_write(tag, self.shard)?;
         if is_repeat {
             return Err(Refusal::Forbidden);
+        } else if let Some(skew) = self.clock.skew() {
+            return Err(Refusal::ClockSkew(skew));
         } else if let Err(refusal) = verdict {
             self.counters.producers_refused += u64::from(matches!(refusal, Refusal::NoRoom(_)));
             return Err(refusal);
@@ -279,7 +301,7 @@ impl ShardState {
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> Mark {
-        let (stamp, logged_ms) = (self.last_stamp, self.logged_ms);
+        let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
         let mark = Mark { stamp, count, logged_ms, peak_ms: declared_ms, ..Mark::default() };
         let mark = self.tags.extend(tag, mark, data.len());
         self.counters.slices += 1;

@@ -242,7 +242,7 @@ impl ShardState {
         Ok(Handover {
             from,
             stamp,
-            logged_ms: self.logged_ms,
+            logged_ms: self.clock.logged_ms(),
             writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
             producers,
             tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
@@ -257,10 +257,10 @@ impl ShardState {
             return;
         }
         self.last_stamp = self.last_stamp.max(stamp);
-        self.logged_ms = self.logged_ms.max(logged_ms);
+        self.clock.raise_to(logged_ms);
         self.barrier = self.next_stamp();
         let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
-        self.producers.unpack(producers, has_arrived, self.logged_ms, self.tags.retired());
+        self.producers.unpack(producers, has_arrived, self.clock.uptime_ms(), self.tags.retired());
         writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
         tags.into_iter().for_each(|(tag, moved)| self.tags.unpack(tag, moved, self.barrier));
     }

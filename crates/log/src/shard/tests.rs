@@ -76,7 +76,14 @@ impl Shard {
 }
 
 fn empty<'a>() -> Proposal<&'a [u8]> {
-    Proposal { floor: Stamp::ZERO, ceiling: Stamp::ZERO, time_ms: 0, commands: Vec::new() }
+    let clock = ClockReading::default();
+    Proposal { floor: Stamp::ZERO, ceiling: Stamp::ZERO, clock, commands: Vec::new() }
+}
+
+/// A proposal that is made `elapsed_ms` after the last, when the wall clocks show `wall_ms`.
+fn at<'a>(wall_ms: u64, elapsed_ms: u64) -> Proposal<&'a [u8]> {
+    let (wall_ns, elapsed_ns) = (wall_ms * 1_000_000, Some(elapsed_ms * 1_000_000));
+    Proposal { clock: ClockReading { wall_ns, elapsed_ns }, ..empty() }
 }
 
 #[test]
@@ -133,10 +140,11 @@ fn another_shards_local_tag_can_never_be_joined() {
 fn a_new_term_stamps_above_the_ceiling_and_logged_time_never_goes_back() {
     let mut shard = Shard::new();
     shard.fence(0, 1).unwrap();
-    shard.propose(Proposal { ceiling: Stamp(1000), time_ms: 50, ..empty() });
-    assert!(shard.append(1, 1, &[LOCAL]).unwrap() < Stamp(1000));
+    let ceiling = Stamp(1_000_000_000);
+    shard.propose(Proposal { ceiling, ..at(50, 50) });
+    assert!(shard.append(1, 1, &[LOCAL]).unwrap() < ceiling);
     shard.state.begin_term();
-    assert!(shard.append(1, 2, &[LOCAL]).unwrap() > Stamp(1000));
+    assert!(shard.append(1, 2, &[LOCAL]).unwrap() > ceiling);
     assert!(shard.stored.iter().all(|(_, mark)| mark.logged_ms == 50));
 }
 
@@ -251,6 +259,17 @@ fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
     assert_eq!(shard.run(hold(0, 0..1, 2)), Ok(Answer::Done));
     shard.run(Command::Release(vec![(HolderId(0), LOCAL)])).unwrap();
     assert!(shard.run(admit()).is_ok());
+}
+
+#[test]
+fn a_retry_is_still_recognised_while_the_clocks_are_in_doubt() {
+    let mut shard = Shard::new();
+    shard.publish(0, 0, 1).unwrap();
+    shard.propose(at(86_400_000, 1));
+    shard.state.clock.accept(86_400_000);
+    // From here on, the readings are a day behind.
+    assert!(matches!(shard.publish(0, 1, 1), Err(Refusal::ClockSkew(_))));
+    assert_eq!(shard.publish(0, 0, 1), Ok(0));
 }
 
 /// A move of one tag to this shard.

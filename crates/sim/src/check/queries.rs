@@ -7,6 +7,7 @@ use tagline_log::{Answer, Mark, Operation, Query, Seek, Stamp};
 use super::agreement::is_genuine;
 use super::evidence::Lane;
 use super::{Evidence, Verdict, require};
+use crate::ms;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.history.calls {
@@ -28,6 +29,13 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
                 question(tag).finds(Seek::Offset(0), None)?
             }
             (&Query::Seek(tag, seek), &Answer::Found(mark)) => question(tag).finds(seek, mark)?,
+            (&Query::OlderThan(age_ms), &Answer::Aged(stamp)) => {
+                let lanes = evidence.lanes.iter().filter(|(lane, _)| lane.1 == call.shard);
+                for (_, &id) in lanes.flat_map(|(_, slices)| slices.range(..=stamp)) {
+                    let age = at.saturating_sub(evidence.history[id].sent);
+                    require!(age >= ms(age_ms), "{id:?} was {age:?} old, and met {query:?}");
+                }
+            }
             _ => return Err(format!("{query:?} was answered with {answer:?}")),
         }
     }

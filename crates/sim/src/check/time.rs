@@ -1,5 +1,5 @@
-//! The time at which records are logged never goes back within a shard. While at most one clock is
-//! far off, it is also close to the truth.
+//! The time at which records are logged never goes back within a shard, except to a time that an
+//! operator has accepted. While at most one clock is far off, it is also close to the truth.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,7 +25,17 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     }
     for (earlier, later) in timeline.iter().zip(timeline.iter().skip(1)) {
         let is_same_shard = earlier.0.0 == later.0.0;
-        require!(!is_same_shard || earlier.1 <= later.1, "time goes from {earlier:?} to {later:?}");
+        let was_set_back = history.accepted_clocks.iter().any(|&(shard, skew)| {
+            let accepted_ms = skew.wall_ms - TOLERANCE.as_millis() as u64;
+            let doubted_ms = skew.logged_ms + TOLERANCE.as_millis() as u64;
+            shard == later.0.0
+                && [accepted_ms, *later.1, *earlier.1, doubted_ms].is_sorted()
+                && earlier.1 - later.1 > TOLERANCE.as_millis() as u64
+        });
+        require!(
+            !is_same_shard || earlier.1 <= later.1 || was_set_back,
+            "time goes from {earlier:?} to {later:?}"
+        );
     }
     Ok(())
 }

@@ -8,8 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::store::{Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
 use tagline_log::{
-    ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output, ReplicaStatus, ShardId,
-    StartError, Tuning,
+    ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
+    ReplicaStatus, Role, ShardId, StartError, Tuning,
 };
 
 use super::{EPOCH, Event, Party, Visit, World};
@@ -147,6 +147,16 @@ impl World {
         self.hosts.get_mut(&id).expect("the node exists").clock_error_ms = error_ms;
     }
 
+    /// Has an operator accept the clocks of any shard that doubts them, now or later.
+    pub fn accept_clocks_from_now_on(&mut self) {
+        self.accepted_clocks.get_or_insert_default();
+    }
+
+    /// What that operator has accepted so far.
+    pub fn accepted_clocks(&self) -> Vec<(ShardId, ClockSkew)> {
+        self.accepted_clocks.clone().unwrap_or_default()
+    }
+
     /// Gives a node the newest topology, if it is running.
     pub fn offer_topology(&mut self, id: NodeId) {
         let newest = self.topologies.last().expect("there is always the first");
@@ -217,6 +227,7 @@ impl World {
         }
         if is_tick {
             node.handle_tick();
+            self.accepted_clocks.iter_mut().for_each(|all| all.extend(accept_clocks(node)));
         }
         node.flush();
 
@@ -251,4 +262,15 @@ impl World {
     fn process(&mut self, id: NodeId) -> Option<&mut Process> {
         self.hosts.get_mut(&id)?.process.as_mut()
     }
+}
+
+/// Does what `tagline clock accept` does, for the shards that `node` leads.
+fn accept_clocks(node: &mut Node) -> Vec<(ShardId, ClockSkew)> {
+    let led = node.status().replicas.into_iter().filter(|replica| replica.role == Role::Leader);
+    let skews = Vec::from_iter(led.filter_map(|led| Some((led.shard, led.clock_skew?))));
+    for &(shard, skew) in &skews {
+        let call = Request::Call(RequestId(0), shard, Command::AcceptClocks(skew.wall_ms).into());
+        node.handle_request(CONSOLE, call).expect("the command is well formed");
+    }
+    skews
 }

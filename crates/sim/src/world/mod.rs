@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
+use tagline_log::{ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
 
 pub(crate) use census::Flows;
 pub use census::Usage;
@@ -76,6 +76,8 @@ pub struct World {
     shape: Shape,
     /// Whether nodes have limits so small that a light load meets them all, or the real ones.
     is_cramped: bool,
+    /// Set once an operator accepts all clocks that are doubted: those accepted so far.
+    accepted_clocks: Option<Vec<(ShardId, ClockSkew)>>,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
     last_serial: u64,
@@ -116,6 +118,7 @@ impl World {
             trace: Trace::new(),
             shape,
             is_cramped,
+            accepted_clocks: None,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_serial: 0,

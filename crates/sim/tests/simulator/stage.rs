@@ -156,6 +156,7 @@ impl Stage {
         self.heal();
         self.wait_for("the cluster to recover", |it| it.operator.is_content(it));
         let ending = audit(&mut self.world, &self.history);
+        self.history.borrow_mut().accepted_clocks = self.accepted_clocks();
         judge(&self.history.borrow()).into_iter().chain(ending.err()).collect()
     }
 }

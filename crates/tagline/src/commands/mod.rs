@@ -2,6 +2,7 @@
 
 mod arguments;
 mod certs;
+mod clock;
 mod drain;
 mod job;
 mod log;
@@ -45,6 +46,8 @@ pub enum Command {
     Wait(wait::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
+    /// Have the log take its nodes' time, after a jump of their clocks or a long outage
+    Clock(clock::Args),
     /// Make the certificates that secure a cluster, a folder for each host
     Certs(certs::Args),
     /// Manage the users of a secured cluster, and their rights
@@ -76,6 +79,7 @@ impl Command {
             Self::Remove(args) => remove::run(args).await,
             Self::Wait(args) => wait::run(args).await,
             Self::Settings(args) => settings::run(args).await,
+            Self::Clock(args) => clock::run(args).await,
             Self::Certs(args) => certs::run(&args),
             Self::User(args) => user::run(args).await,
             Self::Trial(trial) => trial::run(trial).await,

@@ -1,5 +1,6 @@
 //! The control plane and the command line, on real processes.
 
+mod clocks;
 mod inspection;
 mod job_commands;
 mod jobs;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::shard::{Effects, Proposal, ShardState};
+use crate::shard::{ClockReading, Effects, Proposal, ShardState};
 use crate::{Answer, Command, Item, Move, NodeId, ShardId, Stamp};
 
 const HERE: ShardId = ShardId(1);
@@ -15,6 +15,8 @@ type Fate = Result<u64, Refusal>;
 struct Shard {
     state: ShardState,
     now_ms: u64,
+    /// How far the wall clocks are ahead of `now_ms`.
+    clock_error_ms: u64,
 }
 
 fn tag(partition: u32) -> Tag {
@@ -23,12 +25,15 @@ fn tag(partition: u32) -> Tag {
 
 impl Shard {
     fn new(id: ShardId) -> Self {
-        Self { state: ShardState::new(id, &[NodeId(1)]), now_ms: 0 }
+        Self { state: ShardState::new(id, &[NodeId(1)]), now_ms: 0, clock_error_ms: 0 }
     }
 
     fn run(&mut self, command: Command<&[u8]>) -> Result<Answer, Refusal> {
         let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, vec![command]);
-        let proposal = Proposal { floor, ceiling, time_ms: self.now_ms, commands };
+        let wall_ns = (self.now_ms + self.clock_error_ms) * 1_000_000;
+        let elapsed_ns = Some((self.now_ms - self.state.clock.uptime_ms()) * 1_000_000);
+        let clock = ClockReading { wall_ns, elapsed_ns };
+        let proposal = Proposal { floor, ceiling, clock, commands };
         self.state.apply(proposal, &mut Effects::default()).remove(0)
     }
 
@@ -105,6 +110,14 @@ fn a_batch_that_was_never_stored_is_not_called_stored() {
     shard.serve(4000..8000, 64);
     assert_eq!(shard.send(0, 3), Err(Refusal::AlreadyStored));
     assert_eq!(shard.send(0, 2), Err(Refusal::OutOfOrder));
+}
+
+#[test]
+fn a_step_of_the_clocks_has_no_producer_forgotten() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..4000, 64);
+    (shard.now_ms, shard.clock_error_ms) = (SWEEP_PAUSE_MS, IDLE_MS);
+    assert_eq!(shard.send(0, 0), Err(Refusal::AlreadyStored));
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl Run {
         let seek = match self.random.random_range(0..5) {
             0 => Seek::Stamp(stamp),
             1 => Seek::Offset(mark.offset + 1),
-            2 => Seek::LoggedMs(mark.logged_ms),
+            2 => Seek::Stamp(mark.stamp),
             3 => Seek::PeakMs(mark.peak_ms),
             _ => Seek::BytesBefore(mark.bytes_before),
         };

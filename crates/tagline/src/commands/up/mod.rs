@@ -112,6 +112,10 @@ async fn start_and_tend(
         Ok(())
     })
     .await?;
+    // A folder that was last used days ago must not seem ready for producers.
+    if let Some(skew) = admin.status().await.shards.iter().find_map(|shard| shard.clock_skew) {
+        eprintln!("warning: {skew}");
+    }
     drop(admin);
     let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
     let scheme = if shape.is_secure { "https" } else { "http" };

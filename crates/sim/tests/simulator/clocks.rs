@@ -1,0 +1,143 @@
+//! All nodes' clocks are wrong at once. That must not age a record, or log one at a wrong time.
+
+use tagline_log::{Answer, ClockSkew, Query, Stamp};
+use tagline_sim::{Fate, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+const DAY_MS: i64 = 86_400_000;
+const FAR_OFF_MS: [i64; 4] = [8 * DAY_MS, 365 * DAY_MS, -8 * DAY_MS, -365 * DAY_MS];
+
+impl Stage {
+    fn set_clocks(&mut self, error_ms: i64) {
+        NODES[..3].iter().for_each(|&node| self.set_clock(node, error_ms));
+        self.run_for(ms(500));
+    }
+
+    fn reboot_all(&mut self, error_ms: i64) {
+        NODES[..3].iter().for_each(|&node| self.stop(node, Stop::PowerCut));
+        self.set_clocks(error_ms);
+        NODES[..3].iter().for_each(|&node| self.start(node).unwrap());
+        self.wait_for("the cluster to recover", |stage| stage.operator.is_content(stage));
+        self.run_for(ms(500));
+    }
+
+    /// The time at which a producer's record is logged, unless it is refused.
+    fn produce(&mut self) -> Option<i64> {
+        let producer = self.user();
+        let record = self.client(producer).publish(&[((ORDERS, 1, 20), None)])[0];
+        match self.outcome(record) {
+            Fate::Published(at) => Some(at.logged_ms as i64),
+            Fate::Refused => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn skew(&self) -> Option<ClockSkew> {
+        self.replica(self.leader(HOME).unwrap(), HOME).unwrap().clock_skew
+    }
+
+    fn older_than(&mut self, age_ms: u64) -> Stamp {
+        let user = self.user();
+        let call = self.client(user).call(HOME, Query::OlderThan(age_ms));
+        self.wait_for("the answer", |stage| stage.client(user).is_settled());
+        match &self.history.borrow()[call].answer {
+            Some((_, Ok(Answer::Aged(stamp)))) => *stamp,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_nothing_has_aged(&mut self) {
+        let lifetime_ms = self.now().as_millis() as u64;
+        assert_eq!(self.older_than(lifetime_ms), Stamp::ZERO);
+    }
+}
+
+#[test]
+fn producers_are_refused_while_all_clocks_are_far_off_and_no_longer() {
+    for go_wrong in [Stage::set_clocks, Stage::reboot_all] {
+        for error_ms in FAR_OFF_MS {
+            let mut stage = Stage::group(3);
+            let writer = stage.writer(HOME);
+            let first = stage.save(writer, ORDERS);
+            go_wrong(&mut stage, error_ms);
+            assert!(stage.skew().is_some(), "an idle shard notices too");
+            stage.run_for(ms(13_000));
+            assert_eq!(stage.produce(), None);
+            stage.save(writer, ORDERS);
+            stage.assert_nothing_has_aged();
+
+            stage.set_clocks(0);
+            assert_eq!(stage.skew(), None);
+            assert!(stage.produce().is_some());
+            let last = stage.save(writer, ORDERS);
+            assert!(last.stamp < first.stamp.plus(60_000_000_000), "stamps were dragged ahead");
+            // This checks that every record was logged at the true time.
+            stage.finish();
+        }
+    }
+}
+
+#[test]
+fn clocks_that_an_operator_accepts_set_the_logged_time_and_age_nothing() {
+    for go_wrong in [Stage::set_clocks, Stage::reboot_all] {
+        for error_ms in FAR_OFF_MS {
+            let mut stage = Stage::group(3);
+            let before_ms = stage.produce().unwrap();
+            go_wrong(&mut stage, error_ms);
+            assert_eq!(stage.produce(), None);
+            stage.accept_clocks_from_now_on();
+            stage.wait_for("the clocks to be accepted", |stage| stage.skew().is_none());
+            let after_ms = stage.produce().unwrap();
+            assert!((0..60_000).contains(&(after_ms - before_ms - error_ms)));
+            stage.assert_nothing_has_aged();
+            stage.history.borrow_mut().clocks_were_wild = true;
+            stage.finish();
+        }
+    }
+}
+
+#[test]
+fn a_short_outage_or_a_small_step_needs_no_operator_and_ages_nothing() {
+    let mut stage = Stage::group(3);
+    let before_ms = stage.produce().unwrap();
+    stage.reboot_all(DAY_MS / 2);
+    assert!(stage.produce().unwrap() > before_ms + DAY_MS / 2);
+    for step_ms in [20 * 60_000, 0] {
+        stage.set_clocks(DAY_MS / 2 + step_ms);
+        assert!(stage.produce().is_some());
+    }
+    stage.assert_nothing_has_aged();
+    stage.history.borrow_mut().clocks_were_wild = true;
+    stage.finish();
+}
+
+#[test]
+fn records_go_on_ageing_across_a_restart_and_whatever_the_clocks_show() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let old = stage.save(writer, ORDERS);
+    for error_ms in [0, -365 * DAY_MS] {
+        stage.reboot_all(error_ms);
+        for _ in 0..6 {
+            stage.run_for(ms(1000));
+            stage.assert_nothing_has_aged();
+        }
+    }
+    let young = stage.save(writer, ORDERS);
+    assert!((old.stamp..young.stamp).contains(&stage.older_than(10_000)));
+    stage.set_clocks(0);
+    stage.finish();
+}
+
+#[test]
+fn a_long_idle_time_is_not_taken_for_an_outage() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let old = stage.save(writer, ORDERS);
+    stage.run_for(ms(130_000));
+    stage.reboot_all(0);
+    assert!(stage.older_than(55_000) >= old.stamp);
+    stage.finish();
+}
