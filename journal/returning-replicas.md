@@ -59,7 +59,8 @@ all damaged, leaves the same note and keeps its files in use.
 Two things had to change with it. A replica whose loss is not made up for now polls again, or it would not notice that a damaged peer has
 healed or been vouched for. And only damaged *voters* count against it, or a damaged voter and a damaged learner would wait for each other.
 
-The folder no longer says which cluster it is of, so this happens only when `--create` or `--join` has told the node.
+The folder no longer says which cluster it is of, so this happens only when `--create` or `--join` has told the node
+whom to [ask](cluster-identity.md).
 
 The simulator now damages both manifests as one of its random faults. In 20,000 seeds of `log` from 100,000 (`63a65d6`), folders lost track 4,788 times and no
 promise was broken; nor in 2,000 of `job` and 500 of `growth`.

@@ -16,6 +16,7 @@ mod growth;
 pub mod protocol;
 mod report;
 mod restart;
+pub mod startup;
 pub mod status;
 
 pub use admin::{Admin, AdminError, NotRunning};

@@ -105,7 +105,8 @@ struct Node {
 impl Node {
     fn open(folder: &Path) -> Self {
         let disk = Arc::new(FileDisk::open(folder).expect("the folder can be used"));
-        let identity = Identity { cluster: "bench".into(), node: NodeId(1) };
+        let identity =
+            Identity { cluster: tagline_log::ClusterIdentity::new("bench", 1), node: NodeId(1) };
         let (store, _) = Store::open(disk, &identity, StoreConfig::default()).expect("it opens");
         let (finish, done) = mpsc::channel();
         let lane = |_| {

@@ -7,6 +7,7 @@
 mod appender;
 mod capacity;
 mod client;
+mod cluster;
 mod command;
 mod net;
 mod node;
@@ -28,6 +29,7 @@ use std::time::Duration;
 pub use appender::Appender;
 pub use capacity::Capacity;
 pub use client::*;
+pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
 pub use command::*;
 pub use net::*;
 pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};

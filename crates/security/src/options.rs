@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tagline_control::Admin;
-use tagline_log::{CERTIFICATE_FILE, Client, Contact, Credentials, Membership};
+use tagline_log::{CERTIFICATE_FILE, Client, ClusterId, Contact, Credentials, Membership};
 
 use crate::sasl::plain;
 
@@ -30,6 +30,10 @@ pub struct ClusterArg {
         help_heading = HEADING
     )]
     pub cluster: String,
+    /// Refuse any cluster but the one with this id, which `tagline status` shows
+    /// [default: the first that answers]
+    #[arg(long, global = true, env = "TAGLINE_CLUSTER_ID", value_name = "ID", help_heading = HEADING)]
+    cluster_id: Option<ClusterId>,
     /// For a secured cluster: a member's folder of certificates or, with --user, any that has
     /// ca.pem
     #[arg(long, global = true, env = "TAGLINE_TLS", value_name = "DIR", help_heading = HEADING)]
@@ -47,14 +51,22 @@ impl ClusterArg {
         Ok(Admin::new(client.await.ok().with_context(silent)??))
     }
 
-    fn contact(&self) -> anyhow::Result<Contact> {
+    /// Where the cluster is, which it must be, and how to be let in. It may ask for a password.
+    pub fn contact(&self) -> anyhow::Result<Contact> {
+        Ok(Contact::new(&self.cluster, self.credentials()?).expecting(self.cluster_id))
+    }
+
+    fn credentials(&self) -> anyhow::Result<Credentials> {
         let Some(user) = &self.user else {
-            return Ok(Contact::of_member(&self.cluster, self.membership()?.as_ref()));
+            return Ok(self
+                .membership()?
+                .as_ref()
+                .map(Membership::credentials)
+                .unwrap_or_default());
         };
         let dir = self.tls.as_ref().context("--user needs --tls, to protect the password")?;
         let password = read_password(PASSWORD_VARIABLE, &format!("Password of {user}: "))?;
-        let credentials = Credentials::visitor(dir, plain(user, &password).into())?;
-        Ok(Contact { addresses: self.cluster.clone(), credentials })
+        Ok(Credentials::visitor(dir, plain(user, &password).into())?)
     }
 
     /// The certificates of a process that must be a member, if the cluster is secured.

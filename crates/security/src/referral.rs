@@ -12,5 +12,5 @@ use crate::sasl::plain;
 pub async fn refer_basic(addresses: &str, member: &Membership, header: &str) -> Result<(), Denied> {
     let (name, password) = parse_basic(header).ok_or(Denied)?;
     let credentials = member.as_visitor(plain(&name, &password).into());
-    discover(Contact { addresses: addresses.into(), credentials }).await.map(drop).or(Err(Denied))
+    discover(Contact::new(addresses, credentials)).await.map(drop).or(Err(Denied))
 }

@@ -14,6 +14,8 @@ use crate::{TaskReport, WorkerId};
 pub struct Status {
     /// The cluster's name.
     pub cluster: String,
+    /// The id that it was given when it was created.
+    pub cluster_id: String,
     /// The node that acts as the controller.
     pub controller: Option<NodeId>,
     /// Whether it may yet move tasks or replicas, although nothing more happens.

@@ -45,7 +45,7 @@ impl Admin {
         let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
         let catalog =
             catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
-        Survey::new(catalog, nodes, sightings).into_status()
+        Survey::new(catalog, nodes, sightings).into_status(self.client().cluster())
     }
 
     /// What each node says of itself and of the workers, if it is not much slower than most.
@@ -93,7 +93,7 @@ impl Survey {
         Self { catalog, nodes, pids, controller, is_placing, beats }
     }
 
-    fn into_status(self) -> Status {
+    fn into_status(self, cluster: &log::ClusterIdentity) -> Status {
         let (mut jobs, mut tasks) = (Vec::new(), Vec::new());
         for job in self.catalog.jobs.values() {
             let own = self.tasks(job);
@@ -121,7 +121,8 @@ impl Survey {
         let shards: Vec<_> =
             self.catalog.shards.iter().map(|(&id, it)| self.shard(id, it)).collect();
         Status {
-            cluster: self.catalog.cluster.to_string(),
+            cluster: cluster.name.clone(),
+            cluster_id: cluster.id.to_string(),
             controller: self.controller,
             is_placing: self.is_placing,
             nodes: self.processes(),

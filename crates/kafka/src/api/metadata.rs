@@ -99,7 +99,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
             .with_name(Some(name))
     });
     Ok(MetadataResponse::default()
-        .with_cluster_id(Some(catalog.cluster.to_string().into()))
+        .with_cluster_id(Some(door.host.client.cluster().id.to_string().into()))
         // Every node passes changes on to the controller.
         .with_controller_id(broker_id(door.host.node))
         .with_brokers(brokers.map(|(&id, node)| broker(id, node)).collect())

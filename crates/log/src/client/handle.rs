@@ -14,9 +14,9 @@ use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec}
 use crate::protocol::{Inquiry, Reply};
 use crate::vetting::MAX_OPERATION_TAGS;
 use crate::{
-    Answer, Command, ConnectError, Contact, Failure, Fence, HolderId, Item, MAX_RECORD_BYTES, Mark,
-    NodeId, NodeStatus, Operation, Position, Published, Query, Record, RecordError, Refusal, Seek,
-    ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
+    Answer, ClusterIdentity, Command, ConnectError, Contact, Failure, Fence, HolderId, Item,
+    MAX_RECORD_BYTES, Mark, NodeId, NodeStatus, Operation, Position, Published, Query, Record,
+    RecordError, Refusal, Seek, ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
 };
 
 /// How much a [`Writer`] may have unsaved before `append` waits.
@@ -49,6 +49,7 @@ pub struct Client {
     errands: mpsc::UnboundedSender<Errand>,
     patience: Duration,
     is_lingering: bool,
+    cluster: Arc<ClusterIdentity>,
 }
 
 impl Client {
@@ -61,8 +62,14 @@ impl Client {
     /// Runs a session as a task of the current runtime.
     pub fn spawn(transport: Transport, session: Session) -> Self {
         let (errands, inbox) = mpsc::unbounded_channel();
+        let cluster = Arc::new(transport.cluster().clone());
         tokio::spawn(Task::run(transport, session, inbox));
-        Self { errands, patience: Duration::from_secs(10), is_lingering: false }
+        Self { errands, patience: Duration::from_secs(10), is_lingering: false, cluster }
+    }
+
+    /// The cluster that it first reached. It talks to no other.
+    pub fn cluster(&self) -> &ClusterIdentity {
+        &self.cluster
     }
 
     /// The same connection, giving up after `patience`.

@@ -17,8 +17,8 @@ use super::socket::tune;
 use super::strangers::{Stranger, Strangers};
 use super::{Foreign, Pass, Screened, Socket};
 use crate::protocol::{Request, Response};
-use crate::store::Identity;
-use crate::{ConnectionId, MAX_RECORD_BYTES, Topology, WireError};
+use crate::store::{FolderState, Identity};
+use crate::{ConnectionId, Introduction, MAX_RECORD_BYTES, Topology, WireError};
 
 /// The largest frame that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_RECORD_BYTES;
@@ -112,18 +112,22 @@ impl Door {
                 drop(self.arrivals.send(Arrival::Client(stream, from.to_string(), pass)).await)
             }
             (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
-            (Greeting::Introduction { .. }, _) => {}
+            (Greeting::Introduction(_), _) => {}
         }
         Ok(())
     }
 
     fn greeting(&self, hello: &Hello) -> Greeting {
-        let Identity { cluster, node } = self.identity.clone();
+        let Identity { cluster, node } = &self.identity;
         match &hello.to {
-            None => Greeting::Introduction { cluster, topology: self.topology.borrow().clone() },
-            Some((name, id)) if (name, *id) == (&cluster, node) => Greeting::Welcome,
-            Some((name, id)) => Greeting::Refused(format!(
-                "it is node {node} of cluster {cluster:?}, not node {id} of cluster {name:?}"
+            None => {
+                let folder =
+                    FolderState::Used(self.identity.clone(), self.topology.borrow().clone());
+                Greeting::Introduction(Introduction { node: *node, folder, is_running: true })
+            }
+            Some((wanted, id)) if (wanted, id) == (cluster, node) => Greeting::Welcome,
+            Some((wanted, id)) => Greeting::Refused(format!(
+                "it is node {node} of cluster {cluster}, not node {id} of cluster {wanted}"
             )),
         }
     }

@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
 use super::traffic::CONNECTIONS;
-use crate::{Credentials, NodeId, Route, Topology};
+use crate::{ClusterId, ClusterIdentity, Credentials, Introduction, NodeId, Route};
 
 /// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
 pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
@@ -30,7 +30,7 @@ pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
-    pub to: Option<(String, NodeId)>,
+    pub to: Option<(ClusterIdentity, NodeId)>,
     /// Set if it is a node that will send peer messages.
     pub from: Option<(NodeId, Route)>,
     /// Set if it is a visitor to a secured cluster.
@@ -42,10 +42,7 @@ pub(super) struct Hello {
 pub(super) enum Greeting {
     Welcome,
     /// For a client that is finding its way in.
-    Introduction {
-        cluster: String,
-        topology: Topology,
-    },
+    Introduction(Introduction),
     Refused(String),
 }
 
@@ -58,6 +55,12 @@ pub enum ConnectError {
     /// A node answered, but is not the one that was expected.
     #[error("the node at {0} refuses: {1}")]
     Refused(String, String),
+    /// A node answered, but serves nobody yet.
+    #[error("the node at {0} has not started yet; its log says what it is waiting for")]
+    Starting(String),
+    /// A node answered, but is not of the cluster that was asked for, or met first.
+    #[error("the node at {0} is of cluster {1}, not of the one with id {2}; check the address")]
+    OtherCluster(String, ClusterIdentity, ClusterId),
 }
 
 /// Both halves of a connection.

@@ -14,8 +14,8 @@ use super::guard::Guard;
 use super::transport::Shortcut;
 use crate::store::FileDisk;
 use crate::{
-    Client, ConnectionId, Credentials, Foreign, Membership, Node, NodeConfig, NodeId, Session,
-    ShardId, StartError, Topology, Transport, Visitor,
+    Client, ClusterIdentity, ConnectionId, Credentials, Foreign, Membership, Node, NodeConfig,
+    NodeId, Session, ShardId, StartError, Topology, Transport, Visitor,
 };
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -66,7 +66,7 @@ impl Presence {
 /// A log node on its own threads: one for all logic and sockets, and a few for the disk.
 /// Dropping it stops the node as a crash would, and waits until its folder is free.
 pub struct Server {
-    cluster: String,
+    cluster: ClusterIdentity,
     shortcut: Shortcut,
     offered: watch::Sender<Topology>,
     topology: watch::Receiver<Topology>,

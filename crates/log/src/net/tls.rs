@@ -5,7 +5,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rustls::client::WantsClientCert;
@@ -16,6 +16,8 @@ use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVeri
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::ClusterId;
 
 /// The DNS name that marks a certificate as a member's. No public authority can issue it.
 pub const MEMBER_NAME: &str = "member.tagline.internal";
@@ -72,7 +74,8 @@ impl Membership {
     }
 
     /// For connecting as a member.
-    pub(super) fn credentials(&self) -> Credentials {
+    /// What a member shows to the nodes that it dials.
+    pub fn credentials(&self) -> Credentials {
         Credentials { tls: Some(Arc::clone(&self.client)), login: None }
     }
 
@@ -131,13 +134,24 @@ pub struct Contact {
     pub addresses: String,
     /// What to show there.
     pub credentials: Credentials,
+    /// The only cluster that it leads to. Clones share this, and the first to connect sets it.
+    pub(super) cluster_id: Arc<OnceLock<ClusterId>>,
 }
 
 impl Contact {
+    /// For whichever cluster first answers at these addresses.
+    pub fn new(addresses: &str, credentials: Credentials) -> Self {
+        Self { addresses: addresses.into(), credentials, cluster_id: Arc::default() }
+    }
+
+    /// The same, but if an id is given, for that cluster alone.
+    pub fn expecting(self, id: Option<ClusterId>) -> Self {
+        Self { cluster_id: id.map_or(self.cluster_id, |id| Arc::new(id.into())), ..self }
+    }
+
     /// For a member of a secured cluster or, with no membership, anyone in an unsecured one.
     pub fn of_member(addresses: &str, membership: Option<&Membership>) -> Self {
-        let credentials = membership.map(Membership::credentials).unwrap_or_default();
-        Self { addresses: addresses.into(), credentials }
+        Self::new(addresses, membership.map(Membership::credentials).unwrap_or_default())
     }
 }
 

@@ -6,14 +6,21 @@
 //! falls silent.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
-use super::link::{Backlog, ConnectError, Greeting, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
+use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use super::metronome::Metronome;
 use crate::protocol::{End, Request, RequestId, Response};
-use crate::{Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError};
+use crate::store::FolderState;
+use crate::{
+    ClusterIdentity, Contact, Credentials, Introduction, NodeId, Route, Session, Topology,
+    Transmit, WireError,
+};
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
 const INBOX_FRAMES: usize = 256;
@@ -23,16 +30,32 @@ const UNUSED_TICKS: u32 = 100;
 const PING_TICKS: u32 = 100;
 /// Its replays go elsewhere after so many, which is longer than the session waits for any node.
 const DEAD_TICKS: u32 = PING_TICKS + 350;
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
-    cluster: String,
+    cluster: ClusterIdentity,
     pub(super) credentials: Credentials,
     shortcut: Option<Shortcut>,
     lines: BTreeMap<(NodeId, Route), Line>,
     last_serial: u64,
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
     metronome: Metronome,
+    refusals: RefusalLog,
+}
+
+/// When a refusal was last logged. A session dials again and again, since its cluster may return.
+#[derive(Clone, Default)]
+struct RefusalLog(Arc<Mutex<Option<Instant>>>);
+
+impl RefusalLog {
+    fn report(&self, error: &ConnectError) {
+        let mut last = self.0.lock();
+        if last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!(%error, "cannot connect");
+        }
+    }
 }
 
 /// The way to a node in this process.
@@ -76,8 +99,8 @@ impl Transport {
         Ok((Self { credentials: contact.credentials, ..transport }, session))
     }
 
-    /// For an unsecured cluster whose name and shape are known already. Needs a tokio runtime.
-    pub fn new(cluster: String, topology: Topology) -> (Self, Session) {
+    /// For an unsecured cluster whose identity and shape are known already. Needs a tokio runtime.
+    pub fn new(cluster: ClusterIdentity, topology: Topology) -> (Self, Session) {
         let (lines, inbox) = (BTreeMap::new(), mpsc::channel(INBOX_FRAMES));
         let transport = Self {
             cluster,
@@ -87,12 +110,13 @@ impl Transport {
             last_serial: 0,
             inbox,
             metronome: Metronome::new(),
+            refusals: RefusalLog::default(),
         };
         (transport, Session::new(topology, rand::random()))
     }
 
-    /// The name of the cluster.
-    pub fn cluster(&self) -> &str {
+    /// The only cluster that it talks to.
+    pub fn cluster(&self) -> &ClusterIdentity {
         &self.cluster
     }
 
@@ -247,7 +271,7 @@ impl Transport {
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
         let origin = Origin { node, route, serial };
         let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
-        let credentials = self.credentials.clone();
+        let (credentials, refusals) = (self.credentials.clone(), self.refusals.clone());
         let shortcut = self.shortcut.clone().filter(|shortcut| shortcut.node == node);
         let link = Link::spawn(|backlog| async move {
             let stream = match (shortcut, address) {
@@ -257,6 +281,10 @@ impl Transport {
                 }
                 (None, Some(address)) => match Stream::dial(&address, &hello, &credentials).await {
                     Ok((stream, _)) => Some(stream),
+                    Err(error @ ConnectError::Refused(..)) => {
+                        refusals.report(&error);
+                        None
+                    }
                     Err(error) => {
                         tracing::debug!(%node, %error, "cannot connect");
                         None
@@ -301,17 +329,25 @@ async fn carry(
     }
 }
 
-/// The name and shape of the cluster, from the first to answer of some `HOST:PORT`s with commas
-/// between.
-pub async fn discover(contact: impl Into<Contact>) -> Result<(String, Topology), ConnectError> {
-    let Contact { addresses, credentials } = contact.into();
+/// The identity and shape of the cluster, from the first to answer of some `HOST:PORT`s with commas
+/// between. From then on `contact` and its clones lead to no other cluster.
+pub async fn discover(
+    contact: impl Into<Contact>,
+) -> Result<(ClusterIdentity, Topology), ConnectError> {
+    let Contact { addresses, credentials, cluster_id } = contact.into();
     let mut attempts = tokio::task::JoinSet::new();
     for address in addresses.split(',').map(|address| address.trim().to_owned()) {
-        let credentials = credentials.clone();
+        let (credentials, cluster_id) = (credentials.clone(), Arc::clone(&cluster_id));
         attempts.spawn(async move {
-            match Stream::dial(&address, &Hello::default(), &credentials).await?.1 {
-                Greeting::Introduction { cluster, topology } => Ok((cluster, topology)),
-                _ => Err(ConnectError::Unreachable(address, WireError::Malformed)),
+            let Introduction {
+                folder: FolderState::Used(owner, topology), is_running: true, ..
+            } = Introduction::ask(address.clone(), credentials).await?
+            else {
+                return Err(ConnectError::Starting(address));
+            };
+            match *cluster_id.get_or_init(|| owner.cluster.id) {
+                id if id == owner.cluster.id => Ok((owner.cluster, topology)),
+                id => Err(ConnectError::OtherCluster(address, owner.cluster, id)),
             }
         });
     }

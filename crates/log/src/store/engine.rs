@@ -35,9 +35,9 @@ use crate::{Mark, ShardId, Slice, Spaces, Stamp, Tag};
 ///
 /// ```
 /// # use std::sync::Arc;
-/// # use tagline_log::{NodeId, ShardId, store::*};
+/// # use tagline_log::{ClusterIdentity, NodeId, ShardId, store::*};
 /// let (disk, shard) = (MemoryDisk::new(7), ShardId(1));
-/// let identity = Identity { cluster: "shop".into(), node: NodeId(1) };
+/// let identity = Identity { cluster: ClusterIdentity::new("shop", 1), node: NodeId(1) };
 /// let open = || Store::open(Arc::new(disk.clone()), &identity, StoreConfig::default());
 ///
 /// let (mut store, _) = open()?;

@@ -6,13 +6,13 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, NodeId, ShardId, Slice, Stamp, Tag};
+use crate::{ClusterIdentity, Mark, NodeId, ShardId, Slice, Stamp, Tag};
 
 /// Whose data a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
-    /// The cluster's name.
-    pub cluster: String,
+    /// The cluster.
+    pub cluster: ClusterIdentity,
     /// The node.
     pub node: NodeId,
 }
@@ -193,7 +193,7 @@ pub enum OpenError {
     },
     /// It is another node's.
     #[error(
-        "{folder} belongs to node {} of cluster {:?}; start that node on it, or use another folder",
+        "{folder} belongs to node {} of cluster {}; start that node on it, or use another folder",
         owner.node,
         owner.cluster
     )]

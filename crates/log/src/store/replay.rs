@@ -36,11 +36,22 @@ pub(super) struct Opened {
 }
 
 /// An [`OpenError`] that does not know its folder yet.
-enum Refusal {
+pub(super) enum Refusal {
     Foreign(Identity),
     OtherFormat(u32),
     Damaged,
     Io(io::Error),
+}
+
+impl Refusal {
+    pub fn in_folder(self, folder: String) -> OpenError {
+        match self {
+            Self::Foreign(owner) => OpenError::Foreign { folder, owner },
+            Self::OtherFormat(version) => OpenError::OtherFormat { folder, version },
+            Self::Damaged => OpenError::Damaged { folder },
+            Self::Io(error) => OpenError::Io { folder, error },
+        }
+    }
 }
 
 impl From<io::Error> for Refusal {
@@ -55,12 +66,7 @@ pub(super) fn open(
     config: &StoreConfig,
 ) -> Result<Opened, OpenError> {
     let folder = disk.location();
-    recover(disk, identity, config).map_err(|refusal| match refusal {
-        Refusal::Foreign(owner) => OpenError::Foreign { folder, owner },
-        Refusal::OtherFormat(version) => OpenError::OtherFormat { folder, version },
-        Refusal::Damaged => OpenError::Damaged { folder },
-        Refusal::Io(error) => OpenError::Io { folder, error },
-    })
+    recover(disk, identity, config).map_err(|refusal| refusal.in_folder(folder))
 }
 
 fn recover(
@@ -103,12 +109,10 @@ fn recover(
 }
 
 /// The newest valid manifest, and which copy to write first.
-fn load_or_format(
+pub(super) fn newest_manifest(
     disk: &dyn Disk,
-    identity: &Identity,
-    config: &StoreConfig,
-) -> Result<(Manifest, u32), Refusal> {
-    let files = disk.list()?;
+    files: &BTreeMap<FileName, u64>,
+) -> Result<Option<(Manifest, u32)>, Refusal> {
     let mut valid = Vec::new();
     for copy in 0..2 {
         let Some(&len) = files.get(&FileName::Manifest(copy)) else { continue };
@@ -118,12 +122,26 @@ fn load_or_format(
             Copy::Unreadable => {}
         }
     }
-    let (manifest, weaker) = match valid.into_iter().max_by_key(|(it, _)| it.generation) {
+    Ok(valid.into_iter().max_by_key(|(it, _)| it.generation))
+}
+
+pub(super) fn has_data(files: &BTreeMap<FileName, u64>) -> bool {
+    files.keys().any(|it| matches!(it, FileName::Segment(_) | FileName::Table(_)))
+}
+
+/// As [`newest_manifest`], but a folder without data gets a first one.
+pub(super) fn load_or_format(
+    disk: &dyn Disk,
+    identity: &Identity,
+    config: &StoreConfig,
+) -> Result<(Manifest, u32), Refusal> {
+    let files = disk.list()?;
+    let (manifest, weaker) = match newest_manifest(disk, &files)? {
         Some((found, _)) if found.identity != *identity => {
             return Err(Refusal::Foreign(found.identity));
         }
         Some(found) => found,
-        None if !files.keys().any(|it| matches!(it, FileName::Segment(_) | FileName::Table(_))) => {
+        None if !has_data(&files) => {
             let first = Manifest::first(identity.clone(), config);
             first.save(disk, &mut 0).map_err(Setback::into_error)?;
             (first, 0)

@@ -86,7 +86,7 @@ fn run(
         let (mut rng, disks) = (SmallRng::seed_from_u64(seed), ids.map(|_| MemoryDisk::new(seed)));
         let now = |tick: u32| Now { monotonic: TICK * tick, wall_ns: WALL_NS };
         let open = |at: usize| {
-            let identity = Identity { cluster: "test".into(), node: ids[at] };
+            let identity = Identity { cluster: ClusterIdentity::new("test", 1), node: ids[at] };
             let (topology, store) = (Some(topology.clone()), StoreConfig::tiny());
             let config = NodeConfig { identity, topology, store, tuning: tuning.clone() };
             Node::open(Arc::new(disks[at].clone()), config, seed * 3 + at as u64, now(0)).unwrap()

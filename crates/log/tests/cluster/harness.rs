@@ -76,7 +76,7 @@ impl Cluster {
 
 fn config(dir: &TempDir, node: NodeId, listener: TcpListener, topology: &Topology) -> ServerConfig {
     let node = NodeConfig {
-        identity: Identity { cluster: "test".into(), node },
+        identity: Identity { cluster: ClusterIdentity::new("test", 1), node },
         topology: Some(topology.clone()),
         store: StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::default() },
         // Small, so that a follower that is away for a moment needs a snapshot.

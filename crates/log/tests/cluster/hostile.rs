@@ -25,7 +25,7 @@ fn preamble() -> Vec<u8> {
 
 /// A client's greeting to node 1, followed by `rest`.
 fn greeted(rest: &[u8]) -> Vec<u8> {
-    let hello = message(&(Some(("test", NodeId(1))), None::<()>, None::<()>));
+    let hello = message(&(Some((("test", ClusterId(1)), NodeId(1))), None::<()>, None::<()>));
     [&preamble()[..], &frame(&hello)[..], rest].concat()
 }
 
@@ -127,7 +127,8 @@ async fn mangled_requests_with_good_checksums_never_stop_a_node() {
 #[tokio::test]
 async fn a_client_of_another_cluster_gets_no_answers() {
     let cluster = Cluster::start().await;
-    let (transport, session) = Transport::new("other".into(), cluster.topology.clone());
+    let namesake = ClusterIdentity::new("test", 2);
+    let (transport, session) = Transport::new(namesake, cluster.topology.clone());
     assert_eq!(Client::spawn(transport, session).status(NodeId(1)).await, Err(Failure::Unknown));
 }
 
@@ -208,7 +209,8 @@ async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let nodes = [(NodeId(9), "x".repeat(65 << 20))].into();
     let huge = gossip(&Topology { nodes, ..Topology::default() });
     let newer = Topology { version: 2, ..cluster.topology.clone() };
-    let hello = (Some(("test", NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
+    let hello =
+        (Some((("test", ClusterId(1)), NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
     let bytes = [&preamble()[..], &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
 
     let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();

@@ -12,7 +12,7 @@ use tagline_log::{Mark, NodeId, Seek, ShardId, Slice, Stamp, TICK, Tag};
 pub const SHARD: ShardId = ShardId(1);
 
 pub fn identity() -> Identity {
-    Identity { cluster: "shop".into(), node: NodeId(1) }
+    Identity { cluster: tagline_log::ClusterIdentity::new("shop", 1), node: NodeId(1) }
 }
 
 pub fn tag(index: u32) -> Tag {

@@ -128,7 +128,8 @@ fn the_folder_of_another_node_or_cluster_is_refused() {
     Rig::on(&disk);
     for other in [
         Identity { node: NodeId(2), ..identity() },
-        Identity { cluster: "bank".into(), ..identity() },
+        Identity { cluster: tagline_log::ClusterIdentity::new("shop", 2), ..identity() },
+        Identity { cluster: tagline_log::ClusterIdentity::new("bank", 1), ..identity() },
     ] {
         let error = Store::open(Arc::new(disk.clone()), &other, StoreConfig::tiny()).err();
         assert!(matches!(error, Some(OpenError::Foreign { owner, .. }) if owner == identity()));

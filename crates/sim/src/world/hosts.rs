@@ -71,7 +71,10 @@ impl World {
     /// any topology that there has ever been.
     pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
         let config = NodeConfig {
-            identity: Identity { cluster: "simulated".into(), node: id },
+            identity: Identity {
+                cluster: tagline_log::ClusterIdentity::new("simulated", 1),
+                node: id,
+            },
             topology: self.topologies.choose(&mut self.rng).cloned(),
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: if self.is_cramped { Tuning::tiny() } else { Tuning::default() },

@@ -84,7 +84,7 @@ fn a_ruined_replica_without_peers_does_not_start_again_from_nothing() {
 
 /// Takes the third slice out of a node's store, and leaves no sign of it.
 fn lose_a_slice(disk: &MemoryDisk, node: NodeId) {
-    let identity = Identity { cluster: "simulated".into(), node };
+    let identity = Identity { cluster: tagline_log::ClusterIdentity::new("simulated", 1), node };
     let (mut store, mut recovered) =
         Store::open(Arc::new(disk.clone()), &identity, StoreConfig::tiny()).unwrap();
     let drain = |store: &mut Store| {

@@ -71,7 +71,8 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
     runtime()?.block_on(async {
         match command {
             Command::Worker(args) => {
-                args.serve(&cluster.cluster, cluster.membership()?, definitions).await
+                let membership = cluster.membership()?;
+                args.serve(cluster.contact()?, membership, definitions).await
             }
             Command::State(args) => {
                 println!("{}", args.show(&cluster.connect().await?, definitions).await?);

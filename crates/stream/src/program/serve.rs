@@ -59,11 +59,12 @@ impl WorkerArgs {
     /// them over and returns. Call it on a runtime that nothing else blocks.
     pub async fn serve(
         self,
-        cluster: &str,
+        cluster: impl Into<Contact>,
         membership: Option<Membership>,
         definitions: &[Definition],
     ) -> anyhow::Result<()> {
-        let cluster = Contact::of_member(cluster, membership.as_ref());
+        // All threads use clones of one contact, so they cannot end up in different clusters.
+        let cluster = cluster.into();
         self.dir.iter().try_for_each(std::fs::create_dir_all)?;
         if let Some(at) = &self.listen {
             check_exposure(at, membership.is_some(), self.insecure)?;

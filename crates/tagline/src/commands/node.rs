@@ -3,32 +3,27 @@
 use std::net::TcpListener;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
+use tagline_control::startup::Startup;
 use tagline_control::{Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, genesis};
 use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
-    Contact, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
-    discover,
+    ClusterId, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Tuning,
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
+use super::startup::find_cluster;
 use crate::ClusterArg;
 use crate::output::line;
 
 const DEFAULT_NAME: &str = "tagline";
-/// How long a founder looks for a cluster that exists already.
-const LOOK_AROUND: Duration = Duration::from_millis(300);
-/// How long the node at a `--join` address has to answer.
-const JOIN_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
@@ -69,8 +64,16 @@ struct Serve {
     /// [default: that of the cluster joined, or else "tagline"]
     #[arg(long)]
     name: Option<String>,
+    /// The cluster's id, which `tagline status` shows. A node that is given it never creates a
+    /// cluster, even if every founder's disk has failed to mount
+    #[arg(long, value_name = "ID")]
+    cluster_id: Option<ClusterId>,
+    /// On an empty folder, join although most other nodes are empty too, or do not answer. Records
+    /// that only they held are lost
+    #[arg(long)]
+    force_join: bool,
     /// Create a cluster of these nodes, each written `ID=HOST:PORT[@RACK]`, with commas between.
-    /// Give every founder the same list. It is harmless once the cluster exists
+    /// Give every founder the same list. It has no effect unless all their folders are empty
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<Founder>,
     /// With --create: how many data shards
@@ -122,18 +125,20 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let (id, node) = (NodeId(args.id), args.describe()?);
-    let (cluster, topology) = args.find_cluster(membership.as_ref()).await?;
+    let (startup, store) = (args.startup(&node)?, args.store());
+    let listener =
+        TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
+    let (cluster, topology) =
+        find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     if let Some(address) = topology.as_ref().and_then(|it| it.nodes.get(&id)) {
         ensure!(*address == node.address, "node {id} is at {address}, not {}", node.address);
     }
-    let listener =
-        TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
-    let config = NodeConfig { identity, topology, store: args.store(), tuning: Tuning::default() };
+    let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
     let mut server =
         Server::start(ServerConfig { dir: args.dir, listener, membership, node: config })?;
-    tracing::info!(%id, cluster, address = node.address, "the node has started");
+    tracing::info!(%id, %cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -146,7 +151,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
-    let mut agent = Agent::start(server, &cluster, node.clone());
+    let mut agent = Agent::start(server, &cluster.name, node.clone());
     let gatekeeper = args.tls.is_some().then(|| Gatekeeper::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
@@ -232,50 +237,22 @@ impl Serve {
         }
     }
 
-    /// The cluster's name, and its shape unless the node must go by what its folder remembers.
-    async fn find_cluster(
-        &self,
-        membership: Option<&Membership>,
-    ) -> anyhow::Result<(String, Option<Topology>)> {
-        let name = self.name.clone().unwrap_or_else(|| DEFAULT_NAME.into());
-        let discover = |seeds: &str| discover(Contact::of_member(seeds, membership));
-        if let Some(seeds) = &self.join {
-            let found = timeout(JOIN_PATIENCE, discover(seeds)).await;
-            return match (found.context("no answer").and_then(|it| Ok(it?)), &self.name) {
-                (Ok((theirs, _)), Some(ours)) if theirs != *ours => {
-                    bail!("{seeds} belongs to cluster {theirs}, not to {ours}")
-                }
-                (Ok((theirs, topology)), _) => Ok((theirs, Some(topology))),
-                (Err(error), _) if is_empty(&self.dir) => {
-                    Err(error.context(format!("joining {seeds}")))
-                }
-                (Err(_), _) => Ok((name, None)),
-            };
-        }
-        if self.create.is_empty() {
-            ensure!(!is_empty(&self.dir), "a new node needs --create or --join");
-            return Ok((name, None));
-        }
+    fn startup(&self, node: &Node) -> anyhow::Result<Startup> {
+        let seeds = self.join.iter().flat_map(|seeds| seeds.split(','));
+        let seeds = Vec::from_iter(seeds.map(|seed| seed.trim().to_owned()));
+        let is_told = !self.create.is_empty() || !seeds.is_empty();
+        ensure!(is_told || !is_empty(&self.dir), "a new node needs --create or --join");
         let replicas = self.replicas.unwrap_or(if self.create.len() < 3 { 1 } else { 3 });
-        let first = genesis(&self.create, self.shards, replicas)?;
-        // A founder whose disk was wiped should not go by a shape that the cluster has outgrown.
-        let seeds = Vec::from_iter(first.nodes.values().cloned()).join(",");
-        if is_empty(&self.dir)
-            && let Ok(Ok((theirs, topology))) = timeout(LOOK_AROUND, discover(&seeds)).await
-            && theirs == name
-        {
-            // It may have been given more shards since.
-            let founders = |it: &Topology| {
-                let shards = it.shards.values().take(first.shards.len());
-                Vec::from_iter(shards.map(|place| place.founders.clone()))
-            };
-            ensure!(
-                founders(&topology) == founders(&first),
-                "cluster {name} was created with other founders, --shards or --replicas"
-            );
-            return Ok((name, Some(topology)));
-        }
-        Ok((name, Some(first)))
+        let first = (!self.create.is_empty()).then(|| genesis(&self.create, self.shards, replicas));
+        Ok(Startup {
+            node: NodeId(self.id),
+            address: node.address.clone(),
+            name: self.name.clone().or_else(|| seeds.is_empty().then(|| DEFAULT_NAME.into())),
+            id: self.cluster_id,
+            genesis: first.transpose()?,
+            seeds,
+            force_join: self.force_join,
+        })
     }
 }
 

@@ -17,5 +17,6 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    args.worker.serve(&args.cluster.cluster, args.cluster.membership()?, JOBS).await
+    let membership = args.cluster.membership()?;
+    args.worker.serve(args.cluster.contact()?, membership, JOBS).await
 }

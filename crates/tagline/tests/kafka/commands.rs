@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::process::Stdio;
 
+use kafka_protocol::messages::MetadataRequest;
 use serde_json::{Value, json};
 
 use crate::harness::Cluster;
@@ -30,6 +31,14 @@ fn the_command_line_and_kafka_clients_read_each_other() {
         [&json!(2), &json!(null), &json!("three")]
     );
     assert!(stream(&cluster, "read clicks -p 0 -o 4").is_err());
+}
+
+#[test]
+fn metadata_gives_the_cluster_id_that_status_shows() {
+    let cluster = Cluster::start(&[]);
+    let id = cluster.leader().call(&MetadataRequest::default()).unwrap().cluster_id.unwrap();
+    assert_eq!(id.len(), 32);
+    assert!(cluster.cli().run(&["status"]).unwrap().contains(&format!(", id {id},")));
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Rig {
     pub fn contact(&self, user: &str) -> Contact {
         let login = format!("\0{user}\0{PASSWORD}").into();
         let credentials = Credentials::visitor(&self.member, login).unwrap();
-        Contact { addresses: self.addresses[0].clone(), credentials }
+        Contact::new(&self.addresses[0], credentials)
     }
 
     /// A connection that checks the node's certificate, and shows the one in `identity`.

@@ -43,7 +43,10 @@ impl Cli {
         let mut command = Command::new(&self.executable);
         command.env("TAGLINE_CLUSTER", &self.address).stdin(Stdio::null());
         // The caller's own login is for the caller's own cluster.
-        command.env_remove("TAGLINE_TLS").env_remove("TAGLINE_USER");
+        command
+            .env_remove("TAGLINE_TLS")
+            .env_remove("TAGLINE_USER")
+            .env_remove("TAGLINE_CLUSTER_ID");
         command.envs(self.tls.iter().map(|dir| ("TAGLINE_TLS", dir)));
         command
     }

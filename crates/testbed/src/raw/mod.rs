@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tagline_log::{Client, Order, ShardId, Stamp, Tag, Topology, Transport};
+use tagline_log::{Client, ClusterIdentity, Order, ShardId, Stamp, Tag, Topology, Transport};
 
 use crate::oracle::{Latencies, Summary};
 
@@ -57,7 +57,7 @@ pub(crate) struct Outcome {
 
 /// A cluster to put load on.
 pub(crate) struct Target {
-    name: String,
+    cluster: ClusterIdentity,
     topology: Topology,
     shards: Vec<ShardId>,
 }
@@ -81,9 +81,9 @@ struct Run<'a> {
 
 impl Target {
     pub fn connect(address: &str) -> Result<Self> {
-        let (name, topology) = block_on(tagline_log::discover(address))?;
+        let (cluster, topology) = block_on(tagline_log::discover(address))?;
         let shards = topology.shards.keys().copied().filter(|&it| it != ShardId::CONTROL).collect();
-        Ok(Self { name, topology, shards })
+        Ok(Self { cluster, topology, shards })
     }
 
     pub fn run(&self, traffic: &Traffic) -> Result<Outcome> {
@@ -122,7 +122,7 @@ impl Target {
     }
 
     fn session(&self) -> (Transport, tagline_log::Session) {
-        Transport::new(self.name.clone(), self.topology.clone())
+        Transport::new(self.cluster.clone(), self.topology.clone())
     }
 
     fn client(&self) -> Client {

@@ -44,6 +44,7 @@ impl Child {
         command.args(&self.arguments);
         // These are meant for the commands that are typed beside `up`, not for its processes.
         command.env_remove("TAGLINE_CONFIG").env_remove("TAGLINE_TLS").env_remove("TAGLINE_USER");
+        command.env_remove("TAGLINE_CLUSTER_ID");
         command.env(parent::VARIABLE, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let process = command.spawn().with_context(|| format!("starting {}", self.name))?;

@@ -1,0 +1,135 @@
+//! A node's first moments: it asks other nodes which cluster they are of, and answers them, until
+//! [`Startup`] lets it open its store. A folder that is refused has not been written to.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{anyhow, bail};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tagline_control::startup::{Answers, Startup, Step};
+use tagline_log::store::{Disk, FileDisk, FolderState, Identity, OpenError, Store, StoreConfig};
+use tagline_log::{ClusterIdentity, ConnectError, Credentials, Introduction, Membership, Topology};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// How long a round waits for answers at first. A node that knows its cluster starts without those
+/// that are slower, and the check in every greeting then keeps it apart from any other cluster.
+const FIRST_ROUND: Duration = Duration::from_secs(1);
+const LONGEST_ROUND: Duration = Duration::from_secs(5);
+/// The pause between rounds is a tenth of the time waited so far, within these limits.
+const LEAST_PAUSE: Duration = Duration::from_millis(10);
+const MOST_PAUSE: Duration = Duration::from_millis(250);
+/// How long a node is outvoted before it gives up. If its folder is the right one, the others may
+/// be just about to get theirs back.
+const OUTVOTED_PATIENCE: Duration = Duration::from_secs(10);
+/// A wait is explained once it has lasted this long, and then again at each interval.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(1);
+const EXPLAIN_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The node's cluster, and its shape unless the node must go by what its folder remembers.
+pub async fn find_cluster(
+    startup: &Startup,
+    dir: &Path,
+    store: &StoreConfig,
+    listener: &TcpListener,
+    membership: Option<&Membership>,
+) -> anyhow::Result<(ClusterIdentity, Option<Topology>)> {
+    let disk = FileDisk::open(dir)?;
+    let folder = Store::inspect(&disk)?;
+    if let Some(owner) = folder.owner().cloned()
+        && (owner.node != startup.node || !startup.accepts(&owner.cluster))
+    {
+        bail!(OpenError::Foreign { folder: disk.location(), owner });
+    }
+    let (own, shown) =
+        watch::channel(Introduction { node: startup.node, folder, is_running: false });
+    let credentials = membership.map(Membership::credentials).unwrap_or_default();
+    tokio::select! {
+        Err(error) = Introduction::serve(shown, listener, membership.cloned()) => Err(error.into()),
+        found = take_steps(startup, &disk, store, &own, &credentials) => found,
+    }
+}
+
+async fn take_steps(
+    startup: &Startup,
+    disk: &FileDisk,
+    store: &StoreConfig,
+    own: &watch::Sender<Introduction>,
+    credentials: &Credentials,
+) -> anyhow::Result<(ClusterIdentity, Option<Topology>)> {
+    let began = Instant::now();
+    let (mut outvoted_since, mut explain_at) = (None, began + EXPLAIN_AFTER);
+    loop {
+        let folder = own.borrow().folder.clone();
+        let deadline = Instant::now() + began.elapsed().clamp(FIRST_ROUND, LONGEST_ROUND);
+        let (answers, failure) = ask_around(startup, &folder, credentials, deadline).await;
+        let reason = match startup.decide(&folder, &answers, rand::random()) {
+            Step::Start(cluster, topology) => return Ok((cluster, topology)),
+            Step::Refuse(reason) => bail!(reason),
+            Step::Format(cluster) => {
+                tracing::info!(%cluster, "creating a new cluster");
+                let owner = Identity { cluster, node: startup.node };
+                Store::format(
+                    disk,
+                    &owner,
+                    &StoreConfig { salt: rand::random(), ..store.clone() },
+                )?;
+                own.send_modify(|it| it.folder = FolderState::Formatted(owner));
+                continue;
+            }
+            Step::Outvoted(reason) => {
+                if outvoted_since.get_or_insert_with(Instant::now).elapsed() > OUTVOTED_PATIENCE {
+                    bail!("refusing {}: {reason}", disk.location());
+                }
+                reason
+            }
+            Step::Wait(reason) => {
+                outvoted_since = None;
+                reason
+            }
+        };
+        let is_joining = folder == FolderState::Empty && !startup.seeds.is_empty();
+        if let Some(error) = failure.filter(|_| is_joining && answers.is_empty()) {
+            return Err(anyhow!(error).context(format!("joining {}", startup.seeds.join(","))));
+        }
+        if Instant::now() >= explain_at {
+            explain_at = Instant::now() + EXPLAIN_INTERVAL;
+            tracing::warn!(folder = disk.location(), "the node has not started: {reason}");
+        }
+        sleep((began.elapsed() / 10).clamp(LEAST_PAUSE, MOST_PAUSE)).await;
+    }
+}
+
+/// One round of answers, and the reason why some node gave none, if there is one.
+async fn ask_around(
+    startup: &Startup,
+    folder: &FolderState,
+    credentials: &Credentials,
+    deadline: Instant,
+) -> (Answers, Option<ConnectError>) {
+    let ask = |address: String| async {
+        let answer = Introduction::ask(address.clone(), credentials.clone()).await;
+        (address, answer)
+    };
+    let (mut answers, mut failure) = (Answers::new(), None);
+    let mut asked = startup.addresses(folder, &answers);
+    let mut pending = FuturesUnordered::from_iter(asked.iter().cloned().map(ask));
+    while !startup.has_majority(folder, &answers, asked.len())
+        && let Ok(Some((address, answer))) = timeout_at(deadline, pending.next()).await
+    {
+        match answer {
+            // The node has reached itself, under another name.
+            Ok(peer) if peer.node == startup.node && !peer.is_running => {}
+            Ok(peer) => {
+                let answer = Answers::from([(address, peer)]);
+                let named = startup.addresses(folder, &answer).into_iter();
+                pending.extend(named.filter(|it| asked.insert(it.clone())).map(ask));
+                answers.extend(answer);
+            }
+            Err(error) => failure = Some(error),
+        }
+    }
+    (answers, failure)
+}

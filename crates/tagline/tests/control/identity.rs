@@ -1,0 +1,246 @@
+//! Folders, workers and clients of two clusters that have the same name and addresses.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use tagline_log::{Client, Failure, NodeId};
+use tagline_testbed::cluster::{Cli, free_ports};
+use tempfile::TempDir;
+
+use crate::rig::{TAGLINE, eventually};
+
+const NODES: [u16; 3] = [1, 2, 3];
+
+/// Three machines whose nodes are started by hand, always with the same `--create`.
+struct Machines {
+    running: BTreeMap<String, Child>,
+    first_port: u16,
+    home: TempDir,
+}
+
+impl Machines {
+    fn new() -> Self {
+        let (first_port, home) = (free_ports(3).unwrap(), TempDir::new().unwrap());
+        Self { running: BTreeMap::new(), first_port, home }
+    }
+
+    fn address(&self, node: u16) -> String {
+        format!("127.0.0.1:{}", self.first_port + node - 1)
+    }
+
+    fn cli(&self, node: u16) -> Cli {
+        Cli::new(TAGLINE, self.address(node))
+    }
+
+    fn folder(&self, node: u16, disks: &str) -> PathBuf {
+        self.home.path().join(format!("{disks}-{node}"))
+    }
+
+    fn spawn(&mut self, name: &str, arguments: &str) {
+        self.kill(name);
+        let log = File::create(self.home.path().join(name)).unwrap();
+        let child = Command::new(TAGLINE).args(arguments.split_whitespace()).stderr(log).spawn();
+        self.running.insert(name.into(), child.unwrap());
+    }
+
+    fn kill(&mut self, name: &str) {
+        if let Some(mut child) = self.running.remove(name) {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+    }
+
+    /// Starts a node, in place of the one that runs there, on its folder of the set `disks`.
+    fn start(&mut self, node: u16, disks: &str, options: &str) {
+        let founders = NODES.map(|id| format!("{id}={}", self.address(id))).join(",");
+        let (listen, dir) = (self.address(node), self.folder(node, disks));
+        let place = format!("--id {node} --listen {listen} --dir {}", dir.display());
+        self.spawn(&node.to_string(), &format!("node {place} --create {founders} {options}"));
+    }
+
+    fn kill_nodes(&mut self) {
+        NODES.iter().for_each(|node| self.kill(&node.to_string()));
+    }
+
+    /// Starts all nodes afresh, and gives their cluster's id once it is at rest.
+    async fn start_all(&mut self, disks: &str) -> String {
+        self.kill_nodes();
+        NODES.into_iter().for_each(|node| self.start(node, disks, ""));
+        self.await_cluster().await
+    }
+
+    async fn await_cluster(&self) -> String {
+        self.cli(1).run(&["wait"]).unwrap();
+        let status = self.cli(1).run(&["status", "--json"]).unwrap();
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        status["cluster_id"].as_str().unwrap().into()
+    }
+
+    async fn await_log(&self, name: &str, words: &str) -> String {
+        let read = async || fs::read_to_string(self.home.path().join(name)).ok();
+        let what = format!("{name} says {words:?}");
+        eventually(&what, async || read().await.filter(|log| log.contains(words))).await
+    }
+
+    fn create_stream_of_hundred(&self) {
+        self.cli(1).run(&["stream", "create", "notes"]).unwrap();
+        self.write_hundred();
+    }
+
+    fn write_hundred(&self) {
+        let numbers = Vec::from_iter((0..100).map(|number| number.to_string()));
+        let mut arguments = vec!["stream", "write", "notes"];
+        arguments.extend(numbers.iter().map(String::as_str));
+        self.cli(1).run(&arguments).unwrap();
+    }
+
+    async fn count_records(&self) -> usize {
+        let read = async || self.cli(1).run(&["stream", "read", "notes"]).ok();
+        eventually("the stream can be read", read).await.lines().count()
+    }
+
+    fn contents(&self, node: u16, disks: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+        let files = fs::read_dir(self.folder(node, disks)).unwrap().map(|it| it.unwrap().path());
+        files.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// A cluster on the `old` disks whose terms are high, and one with 100 records on the `new`.
+    async fn with_old_and_new_cluster() -> (Self, String, String) {
+        let mut machines = Self::new();
+        let old = machines.start_all("old").await;
+        for _ in 0..3 {
+            assert_eq!(machines.start_all("old").await, old);
+        }
+        let new = machines.start_all("new").await;
+        assert_ne!(old, new);
+        machines.create_stream_of_hundred();
+        (machines, old, new)
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        Vec::from_iter(self.running.keys().cloned()).iter().for_each(|name| self.kill(name));
+    }
+}
+
+#[tokio::test]
+async fn a_folder_of_an_older_cluster_is_refused_and_unchanged_while_the_majority_serves() {
+    let (mut machines, old, new) = Machines::with_old_and_new_cluster().await;
+    let before = machines.contents(3, "old");
+    machines.start(3, "old", "");
+    let log = machines.await_log("3", "error: refusing").await;
+    assert!(log.contains(&old) && log.contains(&new), "{log}");
+    assert!(!machines.running.get_mut("3").unwrap().wait().unwrap().success());
+    assert!(machines.contents(3, "old") == before);
+    machines.write_hundred();
+    assert_eq!(machines.count_records().await, 200);
+}
+
+#[tokio::test]
+async fn a_folder_of_an_older_cluster_that_starts_before_the_others_does_them_no_harm() {
+    let (mut machines, _, new) = Machines::with_old_and_new_cluster().await;
+    machines.kill_nodes();
+    machines.start(3, "old", "");
+    machines.await_log("3", "the node has started").await;
+    machines.start(1, "new", "");
+    machines.start(2, "new", "");
+    machines.await_log("3", &format!("of cluster \"tagline\" (id {new}), not node")).await;
+    machines.start(3, "new", "");
+    assert_eq!(machines.await_cluster().await, new);
+    assert_eq!(machines.count_records().await, 100);
+}
+
+#[tokio::test]
+async fn real_disks_that_return_one_at_a_time_to_a_cluster_made_without_them_keep_their_records() {
+    let mut machines = Machines::new();
+    let real = machines.start_all("real").await;
+    machines.create_stream_of_hundred();
+    for _ in 0..3 {
+        assert_ne!(machines.start_all("unmounted").await, real);
+    }
+    for node in [1, 2] {
+        machines.start(node, "real", "");
+        let words = if node == 1 { "The folder is unchanged" } else { "the node has started" };
+        machines.await_log(&node.to_string(), words).await;
+    }
+    machines.start(3, "real", "");
+    assert_eq!(machines.await_cluster().await, real);
+    assert_eq!(machines.count_records().await, 100);
+}
+
+#[tokio::test]
+async fn nodes_that_are_told_the_id_create_no_cluster_on_empty_folders() {
+    let mut machines = Machines::new();
+    let real = machines.start_all("real").await;
+    machines.create_stream_of_hundred();
+    machines.kill_nodes();
+    for node in NODES {
+        machines.start(node, "unmounted", &format!("--cluster-id {real}"));
+    }
+    for node in NODES {
+        machines.await_log(&node.to_string(), "Is the disk mounted?").await;
+        assert!(machines.contents(node, "unmounted").is_empty());
+    }
+    let error = machines.cli(1).run(&["status"]).unwrap_err();
+    assert!(format!("{error:#}").contains("has not started yet"), "{error:#}");
+    for node in NODES {
+        machines.start(node, "real", &format!("--cluster-id {real}"));
+    }
+    assert_eq!(machines.await_cluster().await, real);
+    assert_eq!(machines.count_records().await, 100);
+}
+
+#[tokio::test]
+async fn two_empty_founders_neither_create_a_cluster_nor_join_the_third_until_forced() {
+    let mut machines = Machines::new();
+    let real = machines.start_all("real").await;
+    machines.create_stream_of_hundred();
+    machines.kill_nodes();
+    machines.start(1, "empty", "");
+    machines.start(2, "empty", "");
+    machines.await_log("1", "creating a cluster takes every founder").await;
+    machines.start(3, "real", "");
+    machines.start(1, "empty", "");
+    machines.await_log("1", "--force-join").await;
+    assert!(machines.contents(1, "empty").is_empty() && machines.contents(2, "empty").is_empty());
+
+    // Node 2's disk was only late, and node 1's is lost.
+    machines.start(2, "real", "");
+    assert_eq!(machines.await_cluster().await, real);
+    assert_eq!(machines.count_records().await, 100);
+
+    machines.kill("2");
+    machines.start(1, "replaced", "--force-join");
+    machines.start(2, "replaced", "");
+    assert_eq!(machines.await_cluster().await, real);
+    assert_eq!(machines.count_records().await, 100);
+}
+
+#[tokio::test]
+async fn a_worker_and_a_client_refuse_another_cluster_and_go_on_when_theirs_is_back() {
+    let mut machines = Machines::new();
+    let first = machines.start_all("first").await;
+    let address = machines.address(1);
+    machines.spawn("worker", &format!("worker --name w --threads 1 --cluster {address}"));
+    let client = Client::connect(&address).await.unwrap();
+    assert_eq!(client.cluster().id.to_string(), first);
+    let cli = machines.cli(1);
+    let processes_up = || cli.status().map_or(0, |it| it.nodes.iter().filter(|it| it.up).count());
+    eventually("the worker is up", async || (processes_up() == 4).then_some(())).await;
+
+    let second = machines.start_all("second").await;
+    machines.await_log("worker", &format!("(id {second}), not node")).await;
+    assert_eq!(client.status(NodeId(1)).await, Err(Failure::Unknown));
+    let error = cli.run(&["status", "--cluster-id", &first]).unwrap_err();
+    assert!(format!("{error:#}").contains(&second), "{error:#}");
+    machines.spawn("told", &format!("worker --cluster {address} --cluster-id {first}"));
+    machines.await_log("told", &format!("not of the one with id {first}")).await;
+    assert_eq!(cli.status().unwrap().nodes.len(), 3);
+
+    machines.start_all("first").await;
+    eventually("both workers are up", async || (processes_up() == 5).then_some(())).await;
+    eventually("the client is served", async || client.status(NodeId(1)).await.ok()).await;
+}
