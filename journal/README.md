@@ -43,6 +43,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [liveness.md](liveness.md): noticing that a worker is gone
 - [planned-moves.md](planned-moves.md): draining, restarting and upgrading without a crash's pause
 - [security.md](security.md): keeping others out of four protocols on one port
+- [slow-clients.md](slow-clients.md): one budget for half-sent requests, and evicting idle connections
 - [watching.md](watching.md): metrics and a console that cost nothing until asked
 
 **Speed**

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tagline_log::{RequestReader, Slot};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, timeout};
 
 use crate::api::{self, Caller};
@@ -21,12 +22,6 @@ const MAX_OTHER_REQUEST_BYTES: usize = 8 << 20;
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
 const MAX_BYTES_IN_FLIGHT: usize = 8 << 20;
-
-/// The input buffer grows by this much at least, and by what has arrived at most: a length alone
-/// reserves nothing.
-const READ_BYTES: usize = 32 << 10;
-/// A buffer that had to hold a larger request than this is not used again.
-const KEPT_BYTES: usize = 4 << 20;
 
 /// A connection on which nothing happens is closed after one to two of these.
 const IDLE: Duration = Duration::from_secs(10 * 60);
@@ -43,8 +38,8 @@ pub enum Hangup {
     Io(#[from] io::Error),
     #[error("this node cannot reach the rest of the cluster")]
     CutOff,
-    #[error("there are too many connections")]
-    Crowded,
+    #[error("it was idle, and the node has too many connections")]
+    Evicted,
     #[error("it must first log in, by SASL with SCRAM or PLAIN")]
     NoLogin,
     #[error(transparent)]
@@ -83,8 +78,10 @@ impl Hangup {
 }
 
 /// Bytes that have arrived and are not yet being served.
-#[derive(Default)]
-struct Inbox(BytesMut);
+struct Inbox {
+    bytes: BytesMut,
+    reader: RequestReader,
+}
 
 /// What is known of the next request before it is decoded.
 struct Frame {
@@ -93,44 +90,46 @@ struct Frame {
 }
 
 impl Inbox {
-    /// The next request, once all of it is here.
+    /// The next request, once its start is here.
     fn peek(&self) -> Result<Option<Frame>, Hangup> {
-        let Some(mut start) = self.0.get(..LENGTH_BYTES + 2) else { return Ok(None) };
+        let Some(mut start) = self.bytes.get(..LENGTH_BYTES + 2) else { return Ok(None) };
         let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
         if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
             return Err(Hangup::TooLarge(len));
         }
-        Ok((self.0.len() >= LENGTH_BYTES + len).then_some(Frame { len, is_produce }))
+        Ok(Some(Frame { len, is_produce }))
     }
 
-    fn take(&mut self, frame: &Frame) -> Bytes {
-        self.0.advance(LENGTH_BYTES);
-        let request = self.0.split_to(frame.len).freeze();
-        if frame.len > KEPT_BYTES {
-            self.0 = BytesMut::from(&self.0[..]);
+    /// The request, once all of it is here.
+    fn take(&mut self, frame: &Frame) -> Option<Bytes> {
+        if self.bytes.len() < LENGTH_BYTES + frame.len {
+            return None;
         }
-        request
+        self.bytes.advance(LENGTH_BYTES);
+        let request = self.bytes.split_to(frame.len).freeze();
+        self.reader.finish(&mut self.bytes);
+        Some(request)
     }
 
     /// False at the end of the stream. Cancel-safe.
-    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<bool> {
-        if self.0.capacity() - self.0.len() < READ_BYTES / 8 {
-            self.0.reserve(READ_BYTES.max(self.0.len()));
-        }
-        Ok(stream.read_buf(&mut self.0).await? > 0)
+    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> Result<bool, Hangup> {
+        let len = LENGTH_BYTES + self.peek()?.map_or(0, |frame| frame.len);
+        Ok(self.reader.read(stream, &mut self.bytes, len).await? > 0)
     }
 }
 
 pub async fn serve(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    slot: Slot,
     caller: &Caller<'_>,
 ) -> Result<std::convert::Infallible, Hangup> {
-    let mut inbox = Inbox::default();
+    let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
     let (mut bytes_in_flight, mut only_produces) = (0, true);
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
     let mut was_active = false;
     loop {
+        // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
             let Some(frame) = inbox.peek()? else { break false };
             let has_room =
@@ -138,7 +137,8 @@ pub async fn serve(
             if !(in_flight.is_empty() || frame.is_produce && only_produces && has_room) {
                 break true;
             }
-            let answer = api::start(caller, inbox.take(&frame)).await?;
+            let Some(request) = inbox.take(&frame) else { break false };
+            let answer = api::start(caller, request).await?;
             in_flight.push_back(answer.map(move |answer| (frame.len, answer)));
             (bytes_in_flight, only_produces) = (bytes_in_flight + frame.len, frame.is_produce);
             was_active = true;
@@ -153,7 +153,11 @@ pub async fn serve(
                     next = in_flight.next().now_or_never().flatten();
                 }
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
-                timeout(WRITE_PATIENCE, written).await.map_err(|_| Hangup::Idle)??;
+                tokio::select! {
+                    biased;
+                    written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| Hangup::Idle)??,
+                    error = inbox.reader.overdue() => return Err(error.into()),
+                }
             }
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {
                 return Err(Hangup::Closed);

@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError;
 use tagline_control::{Admin, Catalog, Stream};
 use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
 use tagline_security::{Gatekeeper, Login};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::api::{Caller, log_in};
 use crate::connection::{self, Hangup};
@@ -18,8 +18,6 @@ use crate::groups::Seats;
 use crate::partitions::Tails;
 use crate::producer_ids::ProducerIds;
 use crate::scout::Scout;
-
-const MAX_CONNECTIONS: usize = 20_000;
 
 /// How long the log gets to answer a question, before the client is told to look elsewhere.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -48,7 +46,6 @@ pub struct Door {
     pub(crate) tails: Tails,
     pub(crate) seats: Seats,
     pub(crate) producer_ids: ProducerIds,
-    connections: Semaphore,
 }
 
 impl Door {
@@ -60,18 +57,19 @@ impl Door {
             tails: Tails::new(host.client.clone()),
             seats: Seats::start(host.clone()),
             producer_ids: ProducerIds::default(),
-            connections: Semaphore::new(MAX_CONNECTIONS),
             host,
         })
     }
 
     /// Serves one client until either side hangs up.
     pub async fn serve(self: Arc<Self>, client: Foreign) {
-        let peer = client.from.ip();
-        let Err(ending) = self.admit_and_serve(client).await;
-        if matches!(ending, Hangup::Crowded) {
-            tracing::warn!(%peer, "turned a Kafka client away: {ending}");
-        } else if ending.blames_client() {
+        let (peer, slot) = (client.from.ip(), client.slot.clone());
+        let ending = tokio::select! {
+            biased;
+            Err(ending) = self.admit_and_serve(client) => ending,
+            () = slot.evicted() => Hangup::Evicted,
+        };
+        if ending.blames_client() {
             tracing::info!(%peer, "hung up on a Kafka client: {ending}");
         } else {
             tracing::debug!(%peer, "a Kafka connection ended: {ending}");
@@ -79,7 +77,7 @@ impl Door {
     }
 
     async fn admit_and_serve(&self, client: Foreign) -> Result<Infallible, Hangup> {
-        let Foreign { mut socket, from, stranger, .. } = client;
+        let Foreign { mut socket, from, slot, .. } = client;
         let (login, is_librdkafka) = match &self.host.gatekeeper {
             Some(gatekeeper) => {
                 let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
@@ -88,8 +86,7 @@ impl Door {
             }
             None => (None, false),
         };
-        drop(stranger);
-        let _place = self.connections.try_acquire().map_err(|_| Hangup::Crowded)?;
+        slot.let_in();
         // Without a catalog, every topic would seem not to exist.
         if !self.await_catalog(1).await {
             return Err(Hangup::CutOff);
@@ -99,7 +96,7 @@ impl Door {
         tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),
-            ending = connection::serve(socket, &caller) => ending,
+            ending = connection::serve(socket, slot, &caller) => ending,
         }
     }
 

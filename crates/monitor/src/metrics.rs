@@ -48,7 +48,7 @@ pub struct Metrics {
 impl Metrics {
     /// A page with what every process shows: its use of the network.
     pub fn of_this_process() -> Self {
-        let Traffic { connections, sent, received } = Traffic::of_this_process();
+        let Traffic { connections, evicted, too_slow, sent, received } = Traffic::of_this_process();
         let both_ways = |of: fn(Volume) -> u64| {
             [("sent", sent), ("received", received)]
                 .map(|(way, volume)| (vec![("direction", way.into())], of(volume)))
@@ -57,6 +57,9 @@ impl Metrics {
         page.gauge("network_connections", "Connections that speak the log's protocol", open);
         page.counter("network_messages", "Messages on them", both_ways(|it| it.messages));
         page.counter("network_bytes", "Bytes in those messages", both_ways(|it| it.bytes));
+        let closed = [("idle", evicted), ("slow", too_slow)]
+            .map(|(reason, count)| (vec![("reason", reason.into())], count));
+        page.counter("connections_evicted", "Clients closed to make room for others", closed);
         page
     }
 

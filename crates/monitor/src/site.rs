@@ -9,10 +9,12 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::future::OptionFuture;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use tagline_log::Slot;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -62,14 +64,17 @@ impl Site {
     }
 
     /// Takes over a connection, once `opening` has yielded it. That too runs on the site's thread.
+    /// It is closed early if its `slot` on a node is evicted.
     pub fn serve<C>(
         &self,
         from: IpAddr,
+        slot: Option<Slot>,
         opening: impl Future<Output = io::Result<C>> + Send + 'static,
     ) where
         C: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let Some(place) = self.seat(from) else { return };
+        slot.iter().for_each(Slot::let_in);
         let service = TowerToHyperService::new(self.routes.clone());
         self.runtime.spawn(async move {
             let Ok(Ok(connection)) = tokio::time::timeout(IDLE_TIME, opening).await else { return };
@@ -77,7 +82,10 @@ impl Site {
             http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
             let serving = http.serve_connection(TokioIo::new(connection), service);
             // Whatever went wrong, the visitor has been told or has gone.
-            drop(tokio::time::timeout(LIFETIME, serving).await);
+            tokio::select! {
+                _ = tokio::time::timeout(LIFETIME, serving) => {}
+                Some(()) = OptionFuture::from(slot.as_ref().map(Slot::evicted)) => {}
+            }
             drop(place);
         });
     }

@@ -7,23 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
+use super::connections::Connections;
 use super::driver::Arrival;
 use super::frame::MAGIC;
 use super::guard::{ADMISSION_TIME, Guard};
 use super::link::{Greeting, Hello, Input, Stream};
 use super::socket::tune;
-use super::strangers::{Stranger, Strangers};
-use super::{Foreign, Pass, Screened, Socket};
+use super::{Foreign, Pass, Screened, Slot, Socket};
 use crate::protocol::{Request, Response};
 use crate::store::{FolderState, Identity};
 use crate::{ConnectionId, Introduction, MAX_RECORD_BYTES, Topology, WireError};
 
 /// The largest frame that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_RECORD_BYTES;
-/// What all clients together may have in large frames that are still arriving.
-const ARRIVING_BYTES: usize = 256 << 20;
 /// Some clients of other protocols connect long before they speak.
 const SILENCE_TIME: Duration = Duration::from_secs(600);
 
@@ -33,16 +31,11 @@ pub(super) struct Door {
     pub foreign: mpsc::Sender<Foreign>,
     pub guard: Option<Guard>,
     pub arrivals: mpsc::Sender<Arrival>,
-    pub budget: Semaphore,
 }
 
 impl Door {
-    pub fn budget() -> Semaphore {
-        Semaphore::new(ARRIVING_BYTES)
-    }
-
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let strangers = Strangers::new(self.guard.is_some());
+        let connections = Connections::new(self.guard.is_some());
         loop {
             let (socket, from) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -52,13 +45,14 @@ impl Door {
                     continue;
                 }
             };
-            let Some(stranger) = strangers.seat(from.ip()).await else {
+            let Some(slot) = connections.admit(from.ip()).await else {
                 tracing::debug!(%from, "closed a connection: its host has too many not let in");
                 continue;
             };
             let door = Arc::clone(&self);
             tokio::spawn(async move {
-                if let Err(error) = door.admit(socket, from, stranger).await {
+                let admitted = slot.unless_evicted(door.admit(socket, from, slot.clone())).await;
+                if let Some(Err(error)) = admitted {
                     report(&from, &error);
                 }
             });
@@ -70,7 +64,7 @@ impl Door {
         &self,
         socket: TcpStream,
         from: SocketAddr,
-        stranger: Stranger,
+        slot: Slot,
     ) -> Result<(), WireError> {
         tune(&socket)?;
         let mut first = [0];
@@ -80,11 +74,11 @@ impl Door {
             return Ok(());
         }
         let (socket, first_byte, is_member) = match &self.guard {
-            Some(guard) => guard.unwrap(socket, first[0]).await?,
+            Some(guard) => guard.unwrap(socket, first[0], slot.clone()).await?,
             None => (Socket::plain(socket), first[0], true),
         };
         if first_byte != MAGIC[0] {
-            let foreign = Foreign { socket: socket.let_loose()?, first_byte, from, stranger };
+            let foreign = Foreign { socket: socket.let_loose()?, first_byte, from, slot };
             return self.foreign.try_send(foreign).map_err(|_| WireError::Magic);
         }
         let mut stream = Stream::accepted(socket)?;
@@ -104,6 +98,11 @@ impl Door {
             Err(reason) => (Greeting::Refused(reason), None),
         };
         stream.greet(&greeting).await?;
+        slot.let_in();
+        // A peer is never kept waiting or evicted. It has two connections, since new ones replace old.
+        if !hello.from.is_some_and(|(peer, _)| self.topology.borrow().nodes.contains_key(&peer)) {
+            stream.input.limit_to(slot);
+        }
         match (greeting, hello.from) {
             (Greeting::Welcome, Some((peer, route))) => {
                 drop(self.arrivals.send(Arrival::Peer(peer, route, stream)).await)
@@ -153,7 +152,7 @@ impl Door {
             };
         }
         loop {
-            match input.frame(MAX_REQUEST_BYTES, Some(&self.budget)).await {
+            match input.frame(MAX_REQUEST_BYTES).await {
                 Ok(requests) => {
                     drop(self.arrivals.send(Arrival::Requests(connection, requests)).await)
                 }
@@ -169,7 +168,7 @@ impl Door {
         mut screen: impl FnMut(Request) -> Screened,
     ) -> Result<Infallible, WireError> {
         loop {
-            for request in input.frame(MAX_REQUEST_BYTES, Some(&self.budget)).await? {
+            for request in input.frame(MAX_REQUEST_BYTES).await? {
                 let arrival = match screen(request) {
                     Screened::Passed(request) => Arrival::Requests(connection, vec![request]),
                     Screened::Answered(response) => Arrival::OwnerResponse(connection, response),
@@ -183,7 +182,9 @@ impl Door {
 /// Logs why a connection ended: quietly if the other side just went away.
 pub(super) fn report(from: &dyn std::fmt::Display, error: &WireError) {
     match error {
-        WireError::Io(_) => tracing::debug!(%from, %error, "a connection ended"),
+        WireError::Io(_) | WireError::Evicted => {
+            tracing::debug!(%from, %error, "a connection ended")
+        }
         _ => tracing::warn!(%from, reason = %error, "closed a connection"),
     }
 }

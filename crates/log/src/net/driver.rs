@@ -29,7 +29,6 @@ const ARRIVALS: usize = 256;
 const CONGESTED_BYTES: usize = 16 << 20;
 /// A client with this much unread is cut off.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
-const MAX_CLIENTS: usize = 20_000;
 /// How many questions one client may have with the node's owner.
 const MAX_QUESTIONS: usize = 1024;
 
@@ -106,7 +105,6 @@ impl Driver {
             foreign: wiring.foreign.clone(),
             guard: wiring.guard.clone(),
             arrivals: arrivals_in.clone(),
-            budget: Door::budget(),
         });
         tokio::spawn(Arc::clone(&door).accept(listener));
         tokio::spawn(async move {
@@ -216,9 +214,6 @@ impl Driver {
     }
 
     fn welcome(&mut self, Stream { input, output }: Stream, from: String, pass: Option<Pass>) {
-        if self.clients.len() >= MAX_CLIENTS {
-            return tracing::warn!(from, reason = "too many clients", "closed a connection");
-        }
         self.last_connection += 1;
         let (connection, door, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());

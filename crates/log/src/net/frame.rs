@@ -5,8 +5,9 @@
 //! frame      = length: u32, crc32c: u32, message+
 //! ```
 //!
-//! A reader allocates only for bytes that have arrived, within a budget that all connections
-//! share, and treats anything unexpected as the end of the connection.
+//! A reader treats anything unexpected as the end of the connection. A node reads its clients'
+//! frames within its [budget](super::receive_budget). Any other reader allocates only for bytes that
+//! have arrived.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -15,9 +16,9 @@ use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::Semaphore;
 
 use super::traffic::{RECEIVED, SENT};
+use super::{RequestReader, Slot};
 use crate::FORMAT;
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
@@ -27,13 +28,11 @@ const HEADER_BYTES: usize = 8;
 /// A frame takes no more messages once it is this large.
 const FULL_BYTES: usize = 128 << 10;
 const MAX_MESSAGES: usize = 4096;
-/// Frames up to this size need no share of the budget.
+/// Room for a frame of up to this size is made at once.
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
 /// Handling a frame of this size can keep a node that is short of CPU silent for an election's
 /// time. It is above what gathers under load, so it takes a record of nearly that size.
 const HUGE_BYTES: usize = 3584 << 10;
-/// A frame that holds a share of the budget has this long for each [`SMALL_BYTES`] of it.
-const LARGE_FRAME_TIME: Duration = Duration::from_secs(30);
 /// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is
 /// longer.
 const PROGRESS_TIME: Duration = Duration::from_millis(50);
@@ -64,6 +63,9 @@ pub enum WireError {
     /// The other side stopped halfway.
     #[error("the other side is too slow")]
     Stalled,
+    /// The node has too many connections, and this was one of the idlest.
+    #[error("it was idle, and the node has too many connections")]
+    Evicted,
     /// The node is secured, and the other side did not begin with TLS.
     #[error("the other side speaks plain text, and this node only TLS")]
     PlainText,
@@ -128,6 +130,8 @@ impl Encoder {
 pub(super) struct Decoder<R> {
     stream: R,
     buffer: BytesMut,
+    /// Set on a connection that a node has accepted, unless it is from a peer.
+    limited: Option<RequestReader>,
     on_progress: Box<dyn FnMut() + Send>,
     on_huge_frame: Box<dyn FnMut() + Send>,
 }
@@ -135,7 +139,12 @@ pub(super) struct Decoder<R> {
 impl<R: AsyncRead + Unpin> Decoder<R> {
     pub fn new(stream: R) -> Self {
         let (on_progress, on_huge_frame) = (Box::new(|| {}), Box::new(|| {}));
-        Self { stream, buffer: BytesMut::new(), on_progress, on_huge_frame }
+        Self { stream, buffer: BytesMut::new(), limited: None, on_progress, on_huge_frame }
+    }
+
+    /// From now on it reads within the node's budget, and fails once the slot is evicted.
+    pub fn limit_to(&mut self, slot: Slot) {
+        self.limited = Some(RequestReader::new(slot));
     }
 
     /// Has `warn` called before the work on a huge frame, and gives whoever it wakes a turn.
@@ -161,11 +170,10 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         }
     }
 
-    /// The messages of the next frame. `budget` has a permit for each byte of large frames.
+    /// The messages of the next frame.
     pub async fn frame<M: DeserializeOwned>(
         &mut self,
         max_bytes: usize,
-        budget: Option<&Semaphore>,
     ) -> Result<Vec<M>, WireError> {
         self.fill(HEADER_BYTES, &mut None).await?;
         let mut reported = None;
@@ -174,21 +182,13 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
             return Err(WireError::TooLarge(len));
         }
         self.warn_if_huge(len).await;
-        match budget.filter(|_| len > SMALL_BYTES) {
-            Some(budget) => {
-                let _share = budget.acquire_many(len as u32).await.expect("never closed");
-                while self.buffer.len() < len {
-                    let part = self.fill(len.min(self.buffer.len() + SMALL_BYTES), &mut reported);
-                    let filled = tokio::time::timeout(LARGE_FRAME_TIME, part).await;
-                    filled.map_err(|_| WireError::Stalled)??;
-                }
-            }
-            None => self.fill(len, &mut reported).await?,
-        }
+        self.fill(len, &mut reported).await?;
         self.warn_if_huge(len).await;
         let messages = decode(&self.buffer[..len], crc);
         self.buffer.advance(len);
-        if len > 4 * SMALL_BYTES {
+        if let Some(reader) = &mut self.limited {
+            reader.finish(&mut self.buffer);
+        } else if len > 4 * SMALL_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         messages.inspect(|it| RECEIVED.count_frame(it.len(), HEADER_BYTES + len))
@@ -202,17 +202,24 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
     }
 
     /// `reported` is when the wait for this frame began, or when word of it was last given.
-    async fn fill(&mut self, len: usize, reported: &mut Option<Instant>) -> io::Result<()> {
+    async fn fill(&mut self, len: usize, reported: &mut Option<Instant>) -> Result<(), WireError> {
         while self.buffer.len() < len {
             let now = Instant::now();
             if now >= *reported.get_or_insert(now) + PROGRESS_TIME {
                 *reported = Some(now);
                 (self.on_progress)();
             }
-            let missing = len - self.buffer.len();
-            self.buffer.reserve(missing.min(self.buffer.len().max(SMALL_BYTES)) + (16 << 10));
-            if self.stream.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+            let count = if let Some(reader) = &mut self.limited {
+                let slot = reader.slot().clone();
+                let read = reader.read(&mut self.stream, &mut self.buffer, len);
+                slot.unless_evicted(read).await.ok_or(WireError::Evicted)??
+            } else {
+                let missing = len - self.buffer.len();
+                self.buffer.reserve(missing.min(self.buffer.len().max(SMALL_BYTES)) + (16 << 10));
+                self.stream.read_buf(&mut self.buffer).await?
+            };
+            if count == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::frame::MAGIC;
 use super::link::{Greeting, Hello, Stream};
-use super::{Membership, Pass, Socket, Visitor, WireError};
+use super::{Membership, Pass, Slot, Socket, Visitor, WireError};
 
 /// How long a client has for each of its first byte, the handshake, and its login.
 pub const ADMISSION_TIME: Duration = Duration::from_secs(10);
@@ -42,6 +42,7 @@ impl Guard {
         &self,
         socket: TcpStream,
         first_byte: u8,
+        slot: Slot,
     ) -> Result<(Socket, u8, bool), WireError> {
         if first_byte == MAGIC[0] {
             let mut stream = Stream::accepted(Socket::plain(socket))?;
@@ -53,13 +54,15 @@ impl Guard {
             return Err(WireError::PlainText);
         }
         let (socket, membership) = (socket.into_std()?, self.membership.clone());
-        let handshake =
-            async move { timeout(ADMISSION_TIME, Socket::secure(socket, &membership)).await };
+        let handshake = async move {
+            let securing = timeout(ADMISSION_TIME, Socket::secure(socket, &membership));
+            slot.unless_evicted(securing).await.and_then(Result::ok)
+        };
         match self.handshakes.spawn(handshake).await {
-            Ok(Ok(Err(error))) if error.kind() == std::io::ErrorKind::InvalidData => {
+            Ok(Some(Err(error))) if error.kind() == std::io::ErrorKind::InvalidData => {
                 Err(WireError::Handshake(error))
             }
-            Ok(Ok(outcome)) => Ok(outcome?),
+            Ok(Some(outcome)) => Ok(outcome?),
             _ => Err(WireError::Stalled),
         }
     }

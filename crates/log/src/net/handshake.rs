@@ -12,13 +12,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use super::connections::Connections;
 use super::guard::{ADMISSION_TIME, Guard};
 use super::link::{Greeting, Hello, Stream};
 use crate::store::FolderState;
-use crate::{ConnectError, Credentials, Membership, NodeId, Socket, WireError};
+use crate::{ConnectError, Credentials, Membership, NodeId, Slot, Socket, WireError};
 
-/// How many connections a starting node handles at once. More wait to be accepted.
-const MAX_CONNECTIONS: usize = 1024;
 /// The pause after the operating system has failed to accept a connection.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -52,32 +51,31 @@ impl Introduction {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener.try_clone()?)?;
         let guard = membership.map(|it| Guard::start(it, mpsc::channel(1).0)).transpose()?;
-        let mut connections = JoinSet::new();
+        let (connections, mut answers) = (Connections::new(guard.is_some()), JoinSet::new());
         loop {
-            tokio::select! {
-                Some(_) = connections.join_next() => {}
-                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
-                    let Ok((socket, _)) = accepted else {
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                        continue;
-                    };
-                    let answer = answer(socket, guard.clone(), introduction.clone());
-                    connections.spawn(tokio::time::timeout(ADMISSION_TIME, answer));
-                }
-            }
+            while answers.try_join_next().is_some() {}
+            let Ok((socket, from)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            let Some(slot) = connections.admit(from.ip()).await else { continue };
+            let answer = answer(socket, slot.clone(), guard.clone(), introduction.clone());
+            let answer = tokio::time::timeout(ADMISSION_TIME, answer);
+            answers.spawn(async move { slot.unless_evicted(answer).await });
         }
     }
 }
 
 async fn answer(
     socket: TcpStream,
+    slot: Slot,
     guard: Option<Guard>,
     introduction: watch::Receiver<Introduction>,
 ) -> Result<(), WireError> {
     let mut first = [0];
     socket.peek(&mut first).await?;
     let (socket, _, is_member) = match guard {
-        Some(guard) => guard.unwrap(socket, first[0]).await?,
+        Some(guard) => guard.unwrap(socket, first[0], slot).await?,
         None => (Socket::plain(socket), first[0], true),
     };
     let mut stream = Stream::accepted(socket)?;

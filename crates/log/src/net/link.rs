@@ -144,7 +144,7 @@ impl Stream {
 
     async fn be_greeted<M: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<M, WireError> {
         self.input.preamble().await?;
-        self.input.frame(max_bytes, None).await?.pop().ok_or(WireError::Malformed)
+        self.input.frame(max_bytes).await?.pop().ok_or(WireError::Malformed)
     }
 }
 

@@ -179,7 +179,7 @@ async fn converse(
     input.on_huge_frame(move || drop(reporter.try_send(Arrival::Strain)));
     let listen = async {
         loop {
-            match input.frame(max_bytes, None).await {
+            match input.frame(max_bytes).await {
                 Ok(envelopes) => {
                     drop(arrivals.send(Arrival::Envelopes(peer, route, envelopes)).await)
                 }

@@ -5,6 +5,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(super) static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+pub(super) static EVICTED: AtomicU64 = AtomicU64::new(0);
+pub(super) static TOO_SLOW: AtomicU64 = AtomicU64::new(0);
 pub(super) static SENT: Meter = Meter::new();
 pub(super) static RECEIVED: Meter = Meter::new();
 
@@ -13,6 +15,10 @@ pub(super) static RECEIVED: Meter = Meter::new();
 pub struct Traffic {
     /// Those that are open, or being opened.
     pub connections: u64,
+    /// Connections of any protocol that were closed to make room for new ones.
+    pub evicted: u64,
+    /// Connections of any protocol that were closed for being slow with a large request.
+    pub too_slow: u64,
     /// Since the process started.
     pub sent: Volume,
     /// Since the process started.
@@ -33,6 +39,8 @@ impl Traffic {
     pub fn of_this_process() -> Self {
         Self {
             connections: CONNECTIONS.load(Relaxed),
+            evicted: EVICTED.load(Relaxed),
+            too_slow: TOO_SLOW.load(Relaxed),
             sent: SENT.read(),
             received: RECEIVED.read(),
         }

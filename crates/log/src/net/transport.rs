@@ -316,7 +316,7 @@ async fn carry(
     });
     let receive = async {
         loop {
-            match input.frame(MAX_NODE_FRAME_BYTES, None).await {
+            match input.frame(MAX_NODE_FRAME_BYTES).await {
                 Ok(all) => drop(inbox.send(News { origin, responses: Some(all) }).await),
                 Err(error) => return error,
             }

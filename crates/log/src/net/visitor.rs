@@ -6,7 +6,7 @@ use std::pin::Pin;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use super::{Socket, Stranger};
+use super::{Slot, Socket};
 use crate::protocol::{Request, Response};
 
 /// A connection that speaks another protocol.
@@ -17,8 +17,8 @@ pub struct Foreign {
     pub first_byte: u8,
     /// The other end.
     pub from: SocketAddr,
-    /// Keep this until the client has logged in.
-    pub stranger: Stranger,
+    /// Keep this for as long as the socket, and close that when this is evicted.
+    pub slot: Slot,
 }
 
 /// A client of a secured log that is not a member, and asks to be let in.

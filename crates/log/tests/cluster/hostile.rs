@@ -87,6 +87,20 @@ async fn a_bad_frame_closes_its_connection() {
 }
 
 #[tokio::test]
+async fn clients_that_stop_in_the_middle_of_large_frames_make_way_for_one_that_does_not() {
+    let cluster = Cluster::start().await;
+    let start = greeted(&[&(7u64 << 20).to_le_bytes()[..], &[0; 40_000]].concat());
+    let mut hogs = Vec::new();
+    for address in cluster.topology.nodes.values().cycle().take(3 * 50) {
+        hogs.push(TcpStream::connect(address).await.unwrap());
+        hogs.last_mut().unwrap().write_all(&start).await.unwrap();
+    }
+    let record = Record::new().with(TAG, vec![0; 3 << 20]);
+    save(&cluster.writer(1, SHARDS[0]).await, record).await.unwrap();
+    eventually(async || (Traffic::of_this_process().too_slow > 0).then_some(())).await;
+}
+
+#[tokio::test]
 async fn mangled_requests_with_good_checksums_never_stop_a_node() {
     let cluster = Cluster::start().await;
     assert_serves(&cluster).await;

@@ -64,9 +64,9 @@ impl Board {
         let site = Site::start(routes.with_state(self))?;
         loop {
             match (listener.accept().await, membership.clone()) {
-                (Ok((socket, from)), None) => site.serve(from.ip(), async { Ok(socket) }),
+                (Ok((socket, from)), None) => site.serve(from.ip(), None, async { Ok(socket) }),
                 (Ok((socket, from)), Some(member)) => {
-                    site.serve(from.ip(), async move { Ok(member.accept(socket).await?.0) })
+                    site.serve(from.ip(), None, async move { Ok(member.accept(socket).await?.0) })
                 }
                 (Err(_), _) => tokio::time::sleep(Duration::from_millis(100)).await,
             }

@@ -186,7 +186,7 @@ async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receive
     let door = Door::open(host);
     while let Some(client) = connections.recv().await {
         match Site::recognises(client.first_byte) {
-            true => site.serve(client.from.ip(), async { Ok(client.socket) }),
+            true => site.serve(client.from.ip(), Some(client.slot), async { Ok(client.socket) }),
             false => drop(tokio::spawn(door.clone().serve(client))),
         }
     }

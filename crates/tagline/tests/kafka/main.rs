@@ -7,6 +7,7 @@ mod failover;
 mod fetch;
 mod fuzz;
 mod harness;
+mod hogs;
 mod outputs;
 mod produce;
 mod strays;
