@@ -51,6 +51,8 @@ impl Rig {
         rig.reboot_all(0).await;
         rig.run("job start billing --partitions 2").unwrap();
         rig.bill_more().await;
+        // Records start to age only once their shard has sampled them.
+        tokio::time::sleep(LONG_ENOUGH_TO_TRIM).await;
         rig
     }
 
