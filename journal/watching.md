@@ -41,3 +41,11 @@ it would have counted against the next charge. It is the input that made the mar
 - The latency chart was flat through a takeover. It took differences within one instance, and so dropped a new instance's first
   markers, which are exactly the late ones.
 - The histogram's last bucket was not written as `+Inf`. The browser suite now passes every page through Prometheus's own parser.
+
+## Logs never wait
+
+Lines go through a queue of 1 MiB to a thread of their own. They used to be written by whoever logged them, so a pipe that nobody read stopped
+the log's thread, and a full disk made the logging library panic as it tried to report the failure. Panics and the last error go the same way,
+since a worker must outlive a job's panic, and a node that has failed must exit. The oldest lines are dropped, so that the last ones have room.
+Making the descriptor non-blocking was rejected, because other processes share it and it does nothing for a disk. `tracing-appender` was read and
+rejected: it does not count writes that fail, and when its queue is stuck at an exit it calls `println!`, which can block or panic in turn.

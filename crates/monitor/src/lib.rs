@@ -6,7 +6,9 @@
 mod logs;
 mod metrics;
 mod site;
+mod stderr;
 
 pub use logs::LogArgs;
 pub use metrics::{Distribution, Labels, Metrics};
 pub use site::{Challenge, Health, Site};
+pub use stderr::{flush_stderr, print_to_stderr};

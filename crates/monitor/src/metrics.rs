@@ -46,7 +46,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    /// A page with what every process shows: its use of the network.
+    /// A page with what every process shows: its use of the network, and what its log lost.
     pub fn of_this_process() -> Self {
         let Traffic { connections, evicted, too_slow, sent, received } = Traffic::of_this_process();
         let both_ways = |of: fn(Volume) -> u64| {
@@ -60,6 +60,8 @@ impl Metrics {
         let closed = [("idle", evicted), ("slow", too_slow)]
             .map(|(reason, count)| (vec![("reason", reason.into())], count));
         page.counter("connections_evicted", "Clients closed to make room for others", closed);
+        let dropped = [(Labels::new(), crate::stderr::dropped_lines())];
+        page.counter("log_lines_dropped", "Lines that standard error did not take", dropped);
         page
     }
 

@@ -8,7 +8,7 @@ mod tally;
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tagline_monitor::LogArgs;
+use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 use tagline_stream::program::parse_with_config;
 
@@ -31,14 +31,16 @@ fn cores() -> usize {
 }
 
 fn main() -> ExitCode {
-    match run(parse_with_config()) {
+    let code = match run(parse_with_config()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_to_stderr(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    flush_stderr();
+    code
 }
 
 fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {

@@ -13,7 +13,7 @@ mod upgrade;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tagline_monitor::LogArgs;
+use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 
 pub use config::parse_with_config;
@@ -57,13 +57,15 @@ enum Command {
 /// }
 /// ```
 pub fn main(definitions: &[Definition]) -> ExitCode {
-    match run(parse_with_config(), definitions) {
+    let code = match run(parse_with_config(), definitions) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_to_stderr(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    flush_stderr();
+    code
 }
 
 fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyhow::Result<()> {

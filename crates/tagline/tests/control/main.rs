@@ -12,5 +12,6 @@ mod raw_log;
 mod retention;
 mod rig;
 mod shards;
+mod stuck_output;
 mod up;
 mod workers;

@@ -14,6 +14,7 @@ use futures::future::{join_all, try_join_all};
 use tagline_control::Admin;
 use tagline_control::status::Status;
 use tagline_log::{Client, Contact, Membership};
+use tagline_monitor::{flush_stderr, print_to_stderr};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -78,7 +79,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let membership = tls.as_deref().map(Membership::load).transpose()?;
     let contact = Contact::of_member(&shape.address(0), membership.as_ref());
     if let Some(tls) = &tls {
-        eprintln!("secured: export TAGLINE_TLS={}, then see `tagline user add`", tls.display());
+        print_to_stderr(format_args!(
+            "secured: export TAGLINE_TLS={}, then see `tagline user add`",
+            tls.display()
+        ));
     }
 
     let outcome = tokio::select! {
@@ -114,15 +118,20 @@ async fn start_and_tend(
     .await?;
     // A folder that was last used days ago must not seem ready for producers.
     if let Some(skew) = admin.status().await.shards.iter().find_map(|shard| shard.clock_skew) {
-        eprintln!("warning: {skew}");
+        print_to_stderr(format_args!("warning: {skew}"));
     }
     drop(admin);
     let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
     let scheme = if shape.is_secure { "https" } else { "http" };
-    line(format_args!(
+    let ready = format!(
         "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers), \
          console at {scheme}://{address}/"
-    ))?;
+    );
+    // Whatever becomes of this line, the processes must be tended.
+    std::thread::spawn(move || {
+        flush_stderr();
+        drop(line(ready));
+    });
     try_join_all(children.iter_mut().map(|child| child.tend(!args.no_restart))).await?;
     std::future::pending().await
 }
@@ -162,8 +171,11 @@ async fn wait_until_usable(admin: &Admin, pids: &[u32]) {
         if Instant::now() > explain_at {
             explain_at += 3 * SETTLE;
             let up = status.nodes.iter().filter(|node| node.up).count();
-            eprintln!("waiting: {up} of {} processes are up", pids.len());
-            status.warnings.iter().for_each(|warning| eprintln!("waiting: {warning}"));
+            print_to_stderr(format_args!("waiting: {up} of {} processes are up", pids.len()));
+            status
+                .warnings
+                .iter()
+                .for_each(|warning| print_to_stderr(format_args!("waiting: {warning}")));
         }
         sleep(POLL).await;
     }
