@@ -17,7 +17,8 @@ At first the minute counted from the other side's latest event, both ways. That 
 so did cutoffs. The tests had compared only final results. `billing/tests/pacing.rs` compares with an unpaced job after every burst.
 
 The hard part was the cursor. A feed has one, and a skipped slice would lie behind it after a restart. So the waiting partition gets a
-feed of its own, and the task's state says so. It never goes back, because a job that joins on event time is right in any order.
+feed of its own, and the task's state says so. We thought that a job that joins on event time is right in any order. That is
+so only for events that are on time: see [pacing-and-late-events.md](pacing-and-late-events.md).
 
 The job asks for this by name, with `Job::pace`. Doing it for every join would be wrong: a table join whose rows are rarely updated
 has a large state and a silent side, and is perfectly well.

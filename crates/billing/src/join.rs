@@ -69,9 +69,15 @@ impl Join {
         }
     }
 
+    /// An impression and its expiry. The watermark decides whether it is still held, so that no
+    /// outcome depends on when its memory happens to be freed.
+    fn held(&mut self, key: &Packed, out: &Out<'_, Outcome>) -> Option<(Held, Time)> {
+        self.held.get(key).filter(|&(_, expiry)| expiry >= out.watermark())
+    }
+
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
         let key = pack(id);
-        if self.held.get(&key).is_some() {
+        if self.held(&key, out).is_some() {
             return;
         }
         let Impression { advertiser, cpc, .. } = impression;
@@ -90,7 +96,7 @@ impl Join {
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
         let mut click = Waiting { click_id, ts: out.time(), reason: Reason::NoImpression };
         let key = pack(id);
-        if let Some((mut held, expiry)) = self.held.get(&key)
+        if let Some((mut held, expiry)) = self.held(&key, out)
             && (expiry - self.attribution..=expiry).contains(&click.ts)
             && charge(id, &mut held, &mut click, out)
         {

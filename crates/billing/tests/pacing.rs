@@ -1,4 +1,5 @@
-//! Leaving a stream in the log delays no row for events that are on time.
+//! Leaving a stream in the log bounds memory, changes no outcome, and delays no row for events that
+//! are on time.
 
 use std::collections::BTreeMap;
 
@@ -83,5 +84,157 @@ fn however_the_streams_take_turns_and_the_tasks_crash_every_row_is_out_as_early_
             }
             assert!(news(&mut paced) == news(&mut free), "seed {seed}");
         }
+    }
+}
+
+fn impression(id: i64, ts: i64) -> Value {
+    json!({"impression_id": id.to_string(), "advertiser": "a", "cpc": 1, "ts": ts})
+}
+
+fn click(id: i64, ts: i64) -> Value {
+    json!({"click_id": format!("at {ts}"), "impression_id": id.to_string(), "ts": ts})
+}
+
+fn heartbeat(ts: i64) -> Value {
+    json!({"heartbeat": true, "ts": ts})
+}
+
+#[test]
+fn a_heartbeat_ahead_on_impressions_costs_no_charge() {
+    let mut job = start("0", 2);
+    job.send("clicks", "", &heartbeat(0));
+    job.send("impressions", "", &impression(0, 0));
+    job.send("impressions", "", &heartbeat(120_000));
+    for id in 1..=200 {
+        job.run();
+        job.send("impressions", "", &impression(id, id));
+        job.send("clicks", "", &click(id, id + 1));
+    }
+    assert_eq!(job.take::<Value>("charges").len(), 200);
+}
+
+/// Impressions and clicks in order of time, but for some that are early, late or repeated, and for
+/// heartbeats and bad records. `disorder` in a thousand are far from their place.
+fn unruly_traffic(rng: &mut SmallRng, disorder: u32) -> [Vec<Value>; 2] {
+    let mut sides = [Vec::new(), Vec::new()];
+    for id in 0..600 {
+        let ts = 4_000_000 + id * 12_000;
+        let mut add = |rng: &mut SmallRng, side: usize, ts: i64, event: Value| {
+            let spread = if rng.random_ratio(disorder, 1000) { 1_500_000 } else { 8_000 };
+            sides[side].push((ts + rng.random_range(-spread / 4..spread), event));
+        };
+        for cpc in 0..rng.random_range(0..10_u32).div_ceil(8) {
+            let mut event = impression(id, ts);
+            event["cpc"] = cpc.into();
+            add(rng, 0, ts, event);
+        }
+        for _ in 0..rng.random_range(0..4) {
+            let delay = [0, 590_000, rng.random_range(0..700_000)][rng.random_range(0..3)];
+            let ts = ts + delay + rng.random_range(-2_000..12_000);
+            add(rng, 1, ts, click(id, ts));
+        }
+        for side in 0..2 {
+            if rng.random_ratio(disorder, 4000) {
+                let ahead = rng.random_range(0..1_200_000);
+                add(rng, side, ts, heartbeat(ts + ahead));
+            } else if rng.random_ratio(1, 50) {
+                add(rng, side, ts, json!("bad"));
+            }
+        }
+    }
+    sides.map(|mut events| {
+        events.sort_by_key(|&(place, _)| place);
+        events.into_iter().map(|(_, event)| event).collect()
+    })
+}
+
+/// Every click's outcome and every reject, and the sums of each window's rows.
+fn bill(job: &mut Rehearsal) -> (Vec<String>, BTreeMap<String, u64>) {
+    let mut sums = BTreeMap::new();
+    for row in job.take::<Value>("spend") {
+        for field in ["impressions", "clicks", "spend"] {
+            let sum = sums.entry(format!("{field} from {}", row["window_start"])).or_default();
+            *sum += row[field].as_u64().unwrap();
+        }
+    }
+    let mut rows = news(job);
+    rows.extend(job.take::<Value>("rejects").iter().map(Value::to_string));
+    rows.sort();
+    (rows, sums)
+}
+
+#[test]
+fn pacing_changes_no_outcome_whatever_is_late_early_or_repeated() {
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let pace_above = ["0", "1KiB", "4KiB"][rng.random_range(0..3)];
+        let mut jobs = [start("1GiB", 2), start(pace_above, rng.random_range(1..=2))];
+        let disorder = [0, 3, 20, 200][rng.random_range(0..4)];
+        let longest_burst = [3, 40, 400][rng.random_range(0..3)];
+        let mut streams = unruly_traffic(&mut rng, disorder).map(Vec::into_iter);
+        let mut log_time = 0;
+        while streams.iter().any(|rest| rest.len() > 0) {
+            let side = rng.random_range(0..2);
+            for _ in 0..rng.random_range(0..longest_burst) {
+                let batch = Vec::from_iter(streams[side].by_ref().take(rng.random_range(1..5)));
+                // The log's clock trails the events, so that some are dated ahead of it.
+                let times = batch.iter().filter_map(|event| event["ts"].as_i64());
+                log_time = log_time.max(times.min().unwrap_or(0) - rng.random_range(0..200_000));
+                let values = Vec::from_iter(batch.iter().map(Value::to_string));
+                for job in &mut jobs {
+                    job.set_log_time(log_time);
+                    let records = values.iter().map(|value| (None, Some(value.as_bytes())));
+                    job.send_batch(STREAMS[side], 0, records);
+                    match rng.random_range(0..100) {
+                        0 => job.crash(),
+                        1..5 => job.run(),
+                        5..30 => _ = job.step(),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        let [free, paced] = jobs.map(|mut job| {
+            job.set_log_time(100_000_000);
+            for stream in ["bids", "impressions", "clicks"] {
+                job.send(stream, "", &heartbeat(100_000_000));
+            }
+            bill(&mut job)
+        });
+        let difference = free.0.iter().zip(&paced.0).find(|(free, paced)| free != paced);
+        assert!(free == paced, "seed {seed}: {difference:?}");
+    }
+}
+
+#[test]
+fn memory_stays_bounded_while_a_silent_side_catches_up_by_its_backlog_or_at_a_leap() {
+    const EVENTS: i64 = 100_000;
+    const START: i64 = 1_000_000;
+    let events = [impression, click];
+    for (leader, leaps) in [(0, false), (0, true), (1, false), (1, true)] {
+        let [free, paced] = ["1GiB", "0"].map(|pace_above| {
+            let (mut job, silent) = (start(pace_above, 2), 1 - leader);
+            job.send("bids", "", &heartbeat(100_000_000));
+            job.send(STREAMS[silent], "", &heartbeat(START));
+            for id in 0..EVENTS {
+                // Some are 20 seconds late, and some come from a clock that was never set.
+                let ts = match id % 100 {
+                    0 => START + id * 400 - 20_000,
+                    1 => 0,
+                    _ => START + id * 400,
+                };
+                job.send(STREAMS[leader], "", &events[leader](id, ts));
+            }
+            job.run();
+            for id in if leaps { EVENTS } else { 0 }..=EVENTS {
+                job.send(STREAMS[silent], "", &events[silent](id, START + id * 400));
+            }
+            let mut peak_bytes = job.state_bytes();
+            while job.step() {
+                peak_bytes = peak_bytes.max(job.state_bytes());
+            }
+            peak_bytes
+        });
+        assert!(paced * 10 < free, "{} leads, {leaps}: {paced} against {free}", STREAMS[leader]);
     }
 }

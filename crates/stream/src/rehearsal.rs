@@ -222,6 +222,11 @@ impl Rehearsal {
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
     }
 
+    /// About how many bytes of state the tasks hold now.
+    pub fn state_bytes(&self) -> u64 {
+        self.tasks.iter().map(|reader| reader.task.state_bytes()).sum()
+    }
+
     /// How many bytes of changelog a [crash](Rehearsal::crash) would replay now.
     pub fn changelog_bytes(&self) -> usize {
         let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));

@@ -106,7 +106,7 @@ pub(crate) enum Feed {
     Ahead,
     /// Like `Ahead`, for partial aggregates, which must not delay anything else.
     Bulk,
-    /// One partition that has had to wait for another, and is read by itself from then on.
+    /// A second read of one partition, for the records that pacing has left in the log.
     Apart(Tag),
 }
 
@@ -117,6 +117,16 @@ pub(crate) struct Inlet {
     pub clock: Clock,
     pub lateness: Time,
     pub push: Intake,
+    pub peek: Peek,
+}
+
+/// What a record means for event time.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing {
+    pub time: Time,
+    pub is_heartbeat: bool,
+    /// The watermark of its partition is at least this once it has been processed.
+    pub watermark: Time,
 }
 
 /// Two streams of which neither may run far ahead: see [`Job::pace`](crate::Job::pace).
@@ -129,6 +139,9 @@ pub(crate) struct Pairing {
 
 /// Decodes one record, and pushes it on.
 pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>)>;
+
+/// Decodes one record for its timing alone. A record that would be rejected has none.
+pub(crate) type Peek = Box<dyn Fn(&Message<'_>) -> Option<Timing>>;
 
 /// Takes one event from the front of a shuffled slice, and pushes it on if it is given a step.
 pub(crate) type Receiver = Box<dyn FnMut(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;

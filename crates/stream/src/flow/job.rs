@@ -107,12 +107,17 @@ impl Job {
     ///
     /// While a partition's state is over `state_bytes`, and one stream's watermark there is over a
     /// minute beyond any partner of what has come from the other, the one that leads is left in the
-    /// log. So a silent partition costs disk instead of memory. The one that lags is always read. A
-    /// stream that has once waited keeps its own order, but no longer the log's order with others.
+    /// log. So a silent partition costs disk instead of memory. An event overtakes the records that
+    /// wait only if it has no partner among them, or if it is dated ahead of the log's clock and
+    /// they are on time. So events meet their partners as they would without pacing.
+    ///
+    /// Records that wait are decoded more than once. A stream can be paced with only one other.
     pub fn pace(&mut self, streams: [&str; 2], reach: Duration, state_bytes: u64) {
         let mut graph = self.graph.borrow_mut();
         let inlet = |stream| graph.inlets.iter().position(|it| it.stream == stream);
         let inlets = streams.map(|it| inlet(it).expect("a stream is read before it is paced"));
+        let mut paced = graph.pairings.iter().flat_map(|pairing| pairing.inlets);
+        assert!(paced.all(|inlet| !inlets.contains(&inlet)), "a stream is paced only once");
         graph.pairings.push(Pairing { inlets, reach: millis(reach), state_bytes });
     }
 

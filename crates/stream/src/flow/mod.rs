@@ -15,7 +15,7 @@ mod stream;
 mod window;
 
 pub use definition::{Definition, Params};
-pub(crate) use graph::{Feed, Graph, NamedStore, Output, Step};
+pub(crate) use graph::{Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
 pub use job::Job;
 pub use keyed::Keyed;
 pub use process::{Out, Process, Side, State, Timers};

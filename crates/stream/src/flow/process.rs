@@ -34,12 +34,19 @@ pub trait Process: 'static {
 pub struct Out<'a, T> {
     step: &'a mut Step,
     outlet: &'a Outlet<T>,
+    input: &'a Clock,
 }
 
 impl<T> Out<'_, T> {
     /// The event time of what is being handled.
     pub fn time(&self) -> Time {
         self.step.time
+    }
+
+    /// The watermark of all the process's input, as of this very record. Timers and expiry follow it
+    /// a little later, by an amount that depends on how busy the task is.
+    pub fn watermark(&self) -> Time {
+        self.input.get()
     }
 
     /// Makes an event with the time of what is being handled.
@@ -163,7 +170,8 @@ impl<P: Process> Operator for Running<P> {
             }
             let (key, ()) = timers.agenda.borrow_mut().pop();
             step.time = time.saturating_sub(1);
-            self.process.on_timer(&key, &mut Out { step, outlet: &self.outlet });
+            self.process
+                .on_timer(&key, &mut Out { step, outlet: &self.outlet, input: &self.input });
         }
         // Only now, so that a timer still finds whatever had not expired by its time.
         let watermark = self.input.get();
@@ -211,8 +219,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
         stream.outlet.attach(move |step, event| {
-            let Running { process, outlet, .. } = &mut *running.borrow_mut();
-            process.on_event(&key_of(&event), event, &mut Out { step, outlet });
+            let Running { process, outlet, input, .. } = &mut *running.borrow_mut();
+            process.on_event(&key_of(&event), event, &mut Out { step, outlet, input });
         });
         next
     }

@@ -1,11 +1,13 @@
 //! Sources: how a stream's records become events, and move event time.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::graph::{Feed, Inlet, Outlet, Step};
+use super::graph::{Feed, Inlet, Outlet, Step, Timing};
 use crate::time::Clock;
 use crate::{Time, millis};
 
@@ -34,6 +36,16 @@ pub enum Decoded<T> {
     Event(T, Time),
     /// Word that event time has come this far, and nothing else.
     Heartbeat(Time),
+}
+
+impl<T> Decoded<T> {
+    fn timing(&self, message: &Message<'_>, lateness: Time) -> Timing {
+        let (time, counts_as, is_heartbeat) = match *self {
+            Self::Event(_, time) => (time, time.min(message.logged), false),
+            Self::Heartbeat(time) => (time, time, true),
+        };
+        Timing { time, is_heartbeat, watermark: counts_as.saturating_sub(lateness) }
+    }
 }
 
 /// A record that could not be decoded: see [`Job::rejects`](crate::Job::rejects).
@@ -114,14 +126,22 @@ impl<T: 'static> Source<T> {
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, mut decode, lateness, feed } = self;
+        let Self { stream, decode, lateness, feed } = self;
+        let decode = Rc::new(RefCell::new(decode));
+        let peek_decode = decode.clone();
+        let peek = move |message: &Message<'_>| {
+            Some(peek_decode.borrow_mut()(message).ok()?.timing(message, lateness))
+        };
         let (name, watermark) = (stream.clone(), clock.clone());
-        let push = move |step: &mut Step, message: &Message<'_>| match decode(message) {
-            Ok(Decoded::Event(event, time)) => {
-                events.push_at(step, time, event);
-                watermark.raise(time.min(message.logged).saturating_sub(lateness));
+        let push = move |step: &mut Step, message: &Message<'_>| match decode.borrow_mut()(message)
+        {
+            Ok(decoded) => {
+                let timing = decoded.timing(message, lateness);
+                if let Decoded::Event(event, time) = decoded {
+                    events.push_at(step, time, event);
+                }
+                watermark.raise(timing.watermark);
             }
-            Ok(Decoded::Heartbeat(time)) => watermark.raise(time.saturating_sub(lateness)),
             Err(mut error) => {
                 error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
                 assert!(rejects.is_attached(), "{error}; use Job::rejects to pass such records");
@@ -133,6 +153,6 @@ impl<T: 'static> Source<T> {
                 );
             }
         };
-        Inlet { stream, feed, clock, lateness, push: Box::new(push) }
+        Inlet { stream, feed, clock, lateness, push: Box::new(push), peek: Box::new(peek) }
     }
 }

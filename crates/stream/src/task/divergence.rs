@@ -58,7 +58,7 @@ impl Task {
     pub fn overlap(&self, feed: Feed) -> Overlap {
         let mut records = BTreeMap::new();
         self.inputs.reached.for_each(|(tag, shard), reached| {
-            if self.inputs.roles[&tag].0 == feed {
+            if self.inputs.is_in(tag, feed) {
                 let last = records.entry(shard).or_insert((reached.stamp, tag));
                 *last = (reached.stamp, tag).max(*last);
             }
@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_slice_fits_only_if_its_stamp_and_its_offsets_are_on_the_same_side_of_the_cursor() {
-        let cursor = Reached { offset: 20, stamp: Stamp(5), watermark: None, is_apart: false };
+        let cursor = Reached { offset: 20, stamp: Stamp(5), watermark: None };
         let fits = |stamp, offset| {
             cursor.fits(&Mark { stamp: Stamp(stamp), offset, count: 10, ..Mark::default() })
         };

@@ -44,8 +44,6 @@ pub(super) struct Reached {
     pub stamp: Stamp,
     /// A source partition's watermark.
     pub watermark: Option<Time>,
-    /// Whether the tag has a feed of its own.
-    pub is_apart: bool,
 }
 
 pub(super) struct Inputs {
@@ -53,7 +51,7 @@ pub(super) struct Inputs {
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<Feed, VecDeque<Slice>>,
     pub reached: Table<(Tag, ShardId), Reached>,
-    /// Whether a tag has changed its feed, and the driver has not heard.
+    /// Whether the feeds have changed, and the driver has not heard.
     pub is_regrouped: bool,
 }
 
@@ -68,22 +66,16 @@ impl Inputs {
         self.queues.entry(feed).or_default();
     }
 
-    /// Gives a partition that has been read from a feed of its own.
-    pub fn set_apart(&mut self, tag: Tag) {
-        let (_, home) = self.furthest(tag).expect("it has a watermark");
-        self.reached.get_mut(&(tag, home)).expect("just found").is_apart = true;
-        self.regroup();
-        self.is_regrouped = true;
+    /// Empties the feeds, and has a second one for each of these partitions and for no other.
+    pub fn regroup(&mut self, apart: Vec<Tag>) {
+        let feeds =
+            self.roles.values().map(|role| role.0).chain(apart.into_iter().map(Feed::Apart));
+        self.queues = feeds.map(|feed| (feed, VecDeque::new())).collect();
     }
 
-    /// Makes the feeds what the state says that they are, and empty.
-    pub fn regroup(&mut self) {
-        self.reached.for_each(|(tag, _), reached| {
-            if reached.is_apart {
-                self.roles.entry(tag).and_modify(|role| role.0 = Feed::Apart(tag));
-            }
-        });
-        self.queues = self.roles.values().map(|role| (role.0, VecDeque::new())).collect();
+    /// Whether the feed reads this tag.
+    pub fn is_in(&self, tag: Tag, feed: Feed) -> bool {
+        feed == self.roles[&tag].0 || feed == Feed::Apart(tag)
     }
 
     /// The feed that is served after this one, or first.
@@ -97,14 +89,14 @@ impl Inputs {
     }
 
     pub fn tags(&self, feed: Feed) -> Vec<Tag> {
-        self.roles.iter().filter(|(_, role)| role.0 == feed).map(|(&tag, _)| tag).collect()
+        self.roles.keys().copied().filter(|&tag| self.is_in(tag, feed)).collect()
     }
 
     /// A point in the feed behind which everything has been processed.
     pub fn cursor(&self, feed: Feed) -> Cursor {
         let mut cursor = Cursor::default();
         self.reached.for_each(|(tag, shard), reached| {
-            if self.roles[&tag].0 == feed {
+            if self.is_in(tag, feed) {
                 cursor.advance(Position { stamp: reached.stamp.previous(), shard });
             }
         });

@@ -5,6 +5,7 @@
 //! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
+mod backlog;
 mod commit;
 mod divergence;
 mod inputs;
@@ -31,6 +32,7 @@ use marker::Markers;
 pub(crate) use marker::Part;
 use meter::Meter;
 pub(crate) use outbox::Outbox;
+use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
 pub(crate) use trail::Trail;
@@ -120,6 +122,7 @@ pub(crate) struct Task {
     lanes: Vec<Lane>,
     step: Step,
     inputs: Inputs,
+    pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
     changelog: Changelog,
@@ -182,7 +185,8 @@ impl Task {
 
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|it| it.store.clone());
-        let changelog = Changelog::new(own.chain(jobs).collect());
+        let pacing = Pacing::new();
+        let changelog = Changelog::new(own.chain(jobs).chain([pacing.store()]).collect());
         let streams = &wiring.job.plan.streams;
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
@@ -207,6 +211,7 @@ impl Task {
             wiring,
             lanes,
             inputs,
+            pacing,
             announcers,
             gatherers,
             changelog,
@@ -215,6 +220,10 @@ impl Task {
 
     pub fn changelog(&self) -> Tag {
         self.markers.tag()
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.changelog.live_bytes()
     }
 
     /// Applies the next slice of the task's changelog.
@@ -234,7 +243,7 @@ impl Task {
                 self.lanes[lane].graph.inlets[inlet].clock.raise(watermark);
             }
         });
-        self.inputs.regroup();
+        self.inputs.regroup(self.pacing.apart());
         self.suspect = suspect;
         self.cadence.is_opening = instance == 1;
         Ok(())

@@ -1,44 +1,284 @@
-//! Leaving in the log an input that is far ahead of its partner: see
-//! [`Job::pace`](crate::Job::pace).
+//! Leaving in the log an input that is far ahead of its partner, without changing what the job
+//! computes: see [`Job::pace`](crate::Job::pace).
 //!
 //! A feed is read in one order, so to stop at one of its partitions would stop the very heartbeat
-//! that is waited for. Instead the partition moves to a feed of its own, with its own cursor and
-//! hold, and only that feed waits. The move is part of the task's state, and is never undone.
+//! that is waited for. Instead the feed goes on, and only notes the times of that partition's records
+//! in a [`Backlog`]. A second feed, with its own cursor and hold, reads them again when their turn
+//! comes. It is closed once the two partitions are in step again.
+//!
+//! The partner's records overtake the backlog, which is safe for those that have no partner in it.
+//! The watermark shows that for the backlog's events that are on time, and the notes for those that
+//! are late. Any other record blocks its feed until enough of the backlog has been processed.
 
-use tagline_log::Tag;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use super::Task;
-use super::inputs::Input;
-use crate::Time;
-use crate::flow::Feed;
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::{Slice, Tag};
+
+use super::backlog::Backlog;
+use super::inputs::{Input, Reached};
+use super::{Fault, Task};
+use crate::flow::{Feed, Inlet, Timing};
+use crate::state::SharedStore;
+use crate::{Message, Table, Time};
 
 /// Inputs that are this close in event time are in step, however large the state is.
 const LEEWAY_MS: Time = 60_000;
 
+pub(super) struct Pacing {
+    /// Each partition that has a second feed.
+    backlogs: Table<Tag, Backlog>,
+    /// Each feed that is blocked until more of this partition's backlog has been processed.
+    blocked: BTreeMap<Feed, Tag>,
+    /// Whether a partition has gained or lost its second feed in this turn.
+    has_changed_feeds: bool,
+}
+
+impl Pacing {
+    pub fn new() -> Self {
+        Self { backlogs: Table::new(), blocked: BTreeMap::new(), has_changed_feeds: false }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.backlogs.store()
+    }
+
+    /// The partitions that have a second feed.
+    pub fn apart(&self) -> Vec<Tag> {
+        let mut tags = Vec::new();
+        self.backlogs.for_each(|tag, _| tags.push(tag));
+        tags
+    }
+
+    /// Notes that a tag has been processed up to `offset`.
+    pub fn note_processed(&mut self, tag: Tag, offset: u64) {
+        if let Some(mut backlog) = self.backlogs.get_mut(&tag) {
+            backlog.advance_to(offset);
+            self.blocked.retain(|_, awaited| *awaited != tag);
+        }
+    }
+
+    fn block(&mut self, feed: Feed, awaited: Tag) -> Admission {
+        self.blocked.insert(feed, awaited);
+        Admission::Blocked
+    }
+}
+
+/// What is to be done with the slice at the front of a feed.
+#[derive(PartialEq)]
+pub(super) enum Admission {
+    /// Its records before this offset may be processed.
+    Before(u64),
+    /// It is left to the partition's other feed.
+    Passed { decoded: usize },
+    /// It stays at the front.
+    Blocked,
+}
+
+const WHOLE: Admission = Admission::Before(u64::MAX);
+const PASSED: Admission = Admission::Passed { decoded: 0 };
+
+/// One partition of a paced pair.
+#[derive(Clone, Copy)]
+struct Paced {
+    lane: usize,
+    inlet: usize,
+    partner: usize,
+    /// How long after one of its events the last partner may be.
+    reach: Time,
+    /// The same for the partner's events.
+    partner_reach: Time,
+    /// Whether its events are the ones that are held for their partners.
+    is_first: bool,
+    state_bytes: u64,
+}
+
+impl Paced {
+    fn reversed(self) -> Self {
+        let Self { inlet, partner, reach, partner_reach, is_first, .. } = self;
+        let (inlet, partner, reach, partner_reach) = (partner, inlet, partner_reach, reach);
+        Self { inlet, partner, reach, partner_reach, is_first: !is_first, ..self }
+    }
+}
+
 impl Task {
-    /// Whether nothing more of this input is to be processed for now.
-    pub(super) fn must_wait(&self, tag: Tag) -> bool {
-        let Input::Source { lane, inlet } = self.inputs.roles[&tag].1 else { return false };
-        let graph = &self.lanes[lane].graph;
-        let leads = |other: usize, reach: Time| {
-            let other = &graph.inlets[other];
-            let latest = other.clock.get().saturating_add(other.lateness);
-            graph.inlets[inlet].clock.get() > latest.saturating_add(reach).saturating_add(LEEWAY_MS)
+    /// Decides on the slice that has come to the front of `feed`.
+    pub(super) fn admit(
+        &mut self,
+        feed: Feed,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<Admission, Fault> {
+        let tag = slice.tag;
+        let Some(paced) = self.paced(tag) else { return Ok(WHOLE) };
+        // A decoder that panics here must not be blamed on the record before.
+        self.origin = None;
+        if feed == Feed::Apart(tag) {
+            return Ok(self.admit_from_backlog(slice));
+        }
+        let waiting = self.pacing.backlogs.get(&tag).map(|backlog| backlog.offsets.clone());
+        match &waiting {
+            Some(waiting) if slice.mark.end_offset() <= waiting.end => return Ok(PASSED),
+            Some(waiting) if waiting.is_empty() => {}
+            Some(_) if self.must_wait(paced) => return self.defer(paced, slice, unpacker),
+            Some(_) => return Ok(self.pacing.block(feed, tag)),
+            None => {}
+        }
+        if let Some((partner, earliest_late)) = self.partners_backlog(paced) {
+            let limit = self.overtake(paced, earliest_late, slice, unpacker)?;
+            return Ok(limit.map_or_else(|| self.pacing.block(feed, partner), Admission::Before));
+        }
+        if self.must_wait(paced)
+            && let Some((Reached { offset, .. }, _)) = self.inputs.furthest(tag)
+            && offset < slice.mark.end_offset()
+        {
+            let watermark = self.inlet(paced).clock.get();
+            self.pacing.backlogs.insert(&tag, Backlog::starting_at(offset, watermark));
+            self.pacing.has_changed_feeds |= waiting.is_none();
+            return self.defer(paced, slice, unpacker);
+        }
+        // A change of feeds is costly, so the second stays until the pair is well within the limits.
+        if waiting.is_some()
+            && (self.excess_lead(paced, self.inlet(paced.reversed()).clock.get()) < -LEEWAY_MS / 2
+                || self.lane_bytes(paced) < paced.state_bytes / 2)
+        {
+            self.pacing.backlogs.remove(&tag);
+            self.pacing.has_changed_feeds = true;
+        }
+        Ok(WHOLE)
+    }
+
+    /// Decides on a slice of a second feed, which must never get ahead of the first.
+    fn admit_from_backlog(&self, slice: &Slice) -> Admission {
+        let mut admission = PASSED;
+        self.pacing.backlogs.for_each(|tag, backlog| {
+            if tag == slice.tag && slice.mark.end_offset() > backlog.offsets.start {
+                let is_due = self.pacing.blocked.values().any(|&awaited| awaited == tag)
+                    || !self.paced(tag).is_some_and(|paced| self.must_wait(paced));
+                let may_go = is_due && !backlog.offsets.is_empty();
+                admission = if may_go { WHOLE } else { Admission::Blocked };
+            }
+        });
+        admission
+    }
+
+    /// Adds the new records of a slice to their partition's backlog.
+    fn defer(
+        &mut self,
+        paced: Paced,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<Admission, Fault> {
+        let reach = paced.reach.max(paced.partner_reach);
+        let horizon = self.inlet(paced.reversed()).clock.get().saturating_sub(reach);
+        let mut backlog = self.pacing.backlogs.get_mut(&slice.tag).expect("it has a backlog");
+        let inlet = &self.lanes[paced.lane].graph.inlets[paced.inlet];
+        peek(inlet, slice, backlog.offsets.end, unpacker, |timing| {
+            backlog.push(timing, horizon);
+            true
+        })?;
+        Ok(Admission::Passed { decoded: slice.mark.count as usize })
+    }
+
+    /// The offset before which a slice's records may overtake their partner's backlog, unless not even
+    /// the next one may.
+    fn overtake(
+        &mut self,
+        paced: Paced,
+        earliest_late: Time,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<Option<u64>, Fault> {
+        let start = self.inputs.furthest(slice.tag).map_or(slice.mark.offset, |it| it.0.offset);
+        if start >= slice.mark.end_offset() {
+            return Ok(Some(u64::MAX));
+        }
+        let inlet = self.inlet(paced);
+        let (mut watermark, is_large) =
+            (inlet.clock.get(), self.lane_bytes(paced) > paced.state_bytes);
+        let end = peek(inlet, slice, start, unpacker, |timing| {
+            let Some(timing) = timing else { return true };
+            watermark = watermark.max(timing.watermark);
+            is_large
+                && self.excess_lead(paced.reversed(), watermark) > 0
+                && timing.time.saturating_add(paced.reach) < earliest_late
+        })?;
+        if end > start {
+            return Ok(Some(end));
+        }
+        // The record's watermark goes first, or a leap in time would bring the whole backlog into
+        // memory before any of it could expire. It must not expire what a late event in the backlog
+        // would have found, and the first stream's watermark could.
+        inlet.clock.raise(if paced.is_first { watermark.min(earliest_late) } else { watermark });
+        self.lanes[paced.lane].wake = Some(Duration::ZERO);
+        Ok(None)
+    }
+
+    /// The partner's tag and the earliest time of its late events, if any of its records wait.
+    fn partners_backlog(&self, paced: Paced) -> Option<(Tag, Time)> {
+        let mut found = None;
+        self.pacing.backlogs.for_each(|tag, backlog| {
+            let is_partner = matches!(self.inputs.roles[&tag].1,
+                Input::Source { lane, inlet } if (lane, inlet) == (paced.lane, paced.partner));
+            if is_partner && !backlog.offsets.is_empty() {
+                found = Some((tag, backlog.earliest_late().unwrap_or(Time::MAX)));
+            }
+        });
+        found
+    }
+
+    fn paced(&self, tag: Tag) -> Option<Paced> {
+        let Input::Source { lane, inlet } = self.inputs.roles[&tag].1 else { return None };
+        let pairing =
+            self.lanes[lane].graph.pairings.iter().find(|it| it.inlets.contains(&inlet))?;
+        let first = Paced {
+            lane,
+            inlet: pairing.inlets[0],
+            partner: pairing.inlets[1],
+            reach: pairing.reach,
+            partner_reach: 0,
+            is_first: true,
+            state_bytes: pairing.state_bytes,
         };
-        let state_bytes =
-            || graph.stores.iter().map(|it| it.store.borrow().live_bytes()).sum::<u64>();
-        graph.pairings.iter().any(|pairing| {
-            let [first, second] = pairing.inlets;
-            let is_ahead = inlet == first && leads(second, 0)
-                || inlet == second && leads(first, pairing.reach);
-            is_ahead && state_bytes() > pairing.state_bytes
-        })
+        Some(if first.inlet == inlet { first } else { first.reversed() })
+    }
+
+    fn inlet(&self, paced: Paced) -> &Inlet {
+        &self.lanes[paced.lane].graph.inlets[paced.inlet]
+    }
+
+    fn lane_bytes(&self, paced: Paced) -> u64 {
+        self.lanes[paced.lane].graph.stores.iter().map(|it| it.store.borrow().live_bytes()).sum()
+    }
+
+    /// By how much a partition is more than the leeway ahead, if its partner has this watermark.
+    fn excess_lead(&self, paced: Paced, partners_watermark: Time) -> Time {
+        let latest = partners_watermark.saturating_add(self.inlet(paced.reversed()).lateness);
+        let allowed = latest.saturating_add(paced.partner_reach).saturating_add(LEEWAY_MS);
+        self.inlet(paced).clock.get().saturating_sub(allowed)
+    }
+
+    fn must_wait(&self, paced: Paced) -> bool {
+        self.excess_lead(paced, self.inlet(paced.reversed()).clock.get()) > 0
+            && self.lane_bytes(paced) > paced.state_bytes
     }
 
     /// Whether it was offered anything that it may process now.
     pub(super) fn has_work(&self) -> bool {
-        let waits = |feed| matches!(feed, Feed::Apart(tag) if self.must_wait(tag));
-        self.inputs.queues.iter().any(|(&feed, queue)| !queue.is_empty() && !waits(feed))
+        self.inputs.queues.iter().any(|(feed, queue)| {
+            queue.front().is_some_and(|slice| match feed {
+                Feed::Apart(_) => self.admit_from_backlog(slice) != Admission::Blocked,
+                _ => !self.pacing.blocked.contains_key(feed),
+            })
+        })
+    }
+
+    pub(super) fn regroup_if_needed(&mut self) {
+        if std::mem::take(&mut self.pacing.has_changed_feeds) {
+            self.inputs.regroup(self.pacing.apart());
+            self.inputs.is_regrouped = true;
+        }
     }
 
     /// Whether its [feeds](Task::feeds) have changed since this was last asked. If so it has
@@ -46,4 +286,29 @@ impl Task {
     pub fn poll_regrouped(&mut self) -> bool {
         std::mem::take(&mut self.inputs.is_regrouped)
     }
+}
+
+/// Shows `accept` the timing of each of a slice's records from offset `start`, and gives the offset
+/// of the first that it does not accept.
+fn peek(
+    inlet: &Inlet,
+    slice: &Slice,
+    start: u64,
+    unpacker: &mut Unpacker,
+    mut accept: impl FnMut(Option<Timing>) -> bool,
+) -> Result<u64, Fault> {
+    let (tag, mark) = (slice.tag, slice.mark);
+    if start < mark.offset {
+        return Err(Fault::Lost(tag));
+    }
+    let (partition, logged) = (tag.index(), mark.logged_ms as Time);
+    let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
+    for offset in mark.offset..mark.end_offset() {
+        let record = records.next().ok_or(Fault::Lost(tag))??;
+        let message = Message { key: record.key, value: record.value, partition, offset, logged };
+        if offset >= start && !accept((inlet.peek)(&message)) {
+            return Ok(offset);
+        }
+    }
+    Ok(mark.end_offset())
 }

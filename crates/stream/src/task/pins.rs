@@ -11,6 +11,7 @@ use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 
 use super::Task;
 use super::inputs::Input;
+use crate::flow::Feed;
 
 /// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
 const LAST_REPEAT_SWEEPS: u32 = 32;
@@ -101,7 +102,7 @@ impl Task {
         let mut pins = Pins::default();
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let stamp = cursors[&feed].on(shard);
+            let stamp = cursors.get(&Feed::Apart(tag)).unwrap_or(&cursors[&feed]).on(shard);
             let own = (shard, self.id.holder(), tag, stamp);
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.

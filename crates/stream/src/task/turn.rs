@@ -1,13 +1,14 @@
 //! A turn: a fraction of a millisecond of one task's work, after which others get theirs.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tagline_batch::{Batch, Unpacker};
 use tagline_log::Slice;
 
 use super::inputs::{Input, Reached};
+use super::pacing::Admission;
 use super::{Fault, Origin, Task};
-use crate::flow::Feed;
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -28,9 +29,16 @@ impl Task {
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
             while self.step.fuel > 0
                 && !self.is_blocked()
-                && let Some(slice) = self.next_slice(feed)
+                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
             {
-                let (done, is_finished) = self.consume(&slice, unpacker)?;
+                let (done, is_finished) = match self.admit(feed, &slice, unpacker)? {
+                    Admission::Before(limit) => self.consume(&slice, limit, unpacker)?,
+                    Admission::Passed { decoded } => (decoded, true),
+                    Admission::Blocked => {
+                        self.inputs.queues.entry(feed).or_default().push_front(slice);
+                        break;
+                    }
+                };
                 (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
                 if !is_finished {
                     self.inputs.queues.entry(feed).or_default().push_front(slice);
@@ -38,6 +46,7 @@ impl Task {
             }
         }
         self.origin = None;
+        self.regroup_if_needed();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
         for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
@@ -49,16 +58,6 @@ impl Task {
         }
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         Ok(())
-    }
-
-    fn next_slice(&mut self, feed: Feed) -> Option<Slice> {
-        let tag = self.inputs.queues.get(&feed)?.front()?.tag;
-        if !self.must_wait(tag) {
-            return self.inputs.queues.get_mut(&feed)?.pop_front();
-        } else if feed != Feed::Apart(tag) {
-            self.inputs.set_apart(tag);
-        }
-        None
     }
 
     /// When it next has work for a turn, if it is offered nothing more.
@@ -75,11 +74,16 @@ impl Task {
         self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
     }
 
-    /// Processes the part of a slice that is new, or a start of that. Gives how many events that
-    /// was, and whether it came to the end.
-    fn consume(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<(usize, bool), Fault> {
+    /// Processes the part of a slice that is new, or a start of that, and nothing from offset
+    /// `limit` on. Gives how many events that was, and whether it came to the end.
+    fn consume(
+        &mut self,
+        slice: &Slice,
+        limit: u64,
+        unpacker: &mut Unpacker,
+    ) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
-        let (feed, input) = self.inputs.roles[&tag];
+        let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });
         let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
@@ -96,7 +100,7 @@ impl Task {
             return Err(Fault::Lost(tag));
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
-        let mut end = mark.end_offset().min(start + most as u64);
+        let mut end = mark.end_offset().min(start + most as u64).min(limit);
         // Stop before the record that the last instance failed at, so that all up to it commits.
         let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
         if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start) {
@@ -147,8 +151,8 @@ impl Task {
         if !had_output && !step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);
         }
-        let (stamp, is_apart) = (mark.stamp, feed == Feed::Apart(tag));
-        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp, watermark, is_apart });
+        self.pacing.note_processed(tag, offset);
+        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp: mark.stamp, watermark });
         Ok(((offset - start) as usize, offset == mark.end_offset()))
     }
 }
