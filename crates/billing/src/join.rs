@@ -63,7 +63,8 @@ impl Join {
     pub fn new(state: &mut State<Id>, attribution: Time) -> Self {
         Self {
             attribution,
-            held: state.expiring("impressions"),
+            // Every impression goes in here, and `Packed` has its own tests of being read back.
+            held: state.expiring("impressions").without_read_back(),
             waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
         }

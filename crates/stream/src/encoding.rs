@@ -9,8 +9,10 @@ use tagline_log::Appender;
 
 /// Anything that can be shuffled or kept as state. Deriving serde's two traits is enough.
 ///
-/// It is stored as [postcard](https://docs.rs/postcard), which does not describe itself, so
-/// `#[serde(flatten)]`, untagged enums and `serde_json::Value` cannot be used here.
+/// It is stored as [postcard](https://docs.rs/postcard), which does not describe itself. So a job is
+/// refused if such a type has `#[serde(flatten)]`, `skip_serializing_if`, an enum that is untagged or
+/// has a `tag`, or a `serde_json::Value`. Each value is also read back before it is committed, and its
+/// task stops if it comes back different.
 pub trait Data: Serialize + DeserializeOwned + 'static {}
 
 impl<T: Serialize + DeserializeOwned + 'static> Data for T {}

@@ -10,12 +10,14 @@
 //! - To see its state, or where an output came from, use [`inspect`].
 //! - To run it, call [`main`] from a program's own.
 
+mod digest;
 mod encoding;
 mod flow;
 pub mod inspect;
 mod packed;
 mod plan;
 pub mod program;
+mod read_back;
 mod rehearsal;
 mod state;
 mod task;

@@ -26,12 +26,29 @@ const MAX_PASSES: usize = 10_000;
 pub(crate) type Anatomy = BTreeMap<String, String>;
 type Names = &'static [&'static str];
 
+/// What an anatomy has where the type asks its input what comes next.
+pub(super) const SELF_DESCRIBING: &str = "unknown";
+
 pub(crate) fn anatomy<T: Data>() -> Anatomy {
-    let (mut notes, mut least) = (Notes::default(), 1);
+    explore::<T>(false, drop)
+}
+
+/// Values of the type, among which are each variant, and both empty and filled values of each part.
+pub(super) fn samples<T: Data>() -> Vec<T> {
+    let mut samples = Vec::new();
+    for is_blank in [false, true] {
+        explore(is_blank, |sample| samples.push(sample));
+    }
+    samples
+}
+
+fn explore<T: Data>(is_blank: bool, mut found: impl FnMut(T)) -> Anatomy {
+    let (mut notes, mut least) = (Notes { is_blank, ..Notes::default() }, 1);
     for passes in 1..=MAX_PASSES {
         let probe = Probe { notes: &mut notes, path: String::new(), within: Vec::new() };
-        if T::deserialize(probe).is_err() {
-            least = RETRIES;
+        match T::deserialize(probe) {
+            Ok(sample) => found(sample),
+            Err(_) => least = RETRIES,
         }
         if passes >= least && notes.choices.values().all(|(visits, ways)| visits >= ways) {
             break;
@@ -43,6 +60,8 @@ pub(crate) fn anatomy<T: Data>() -> Anatomy {
 #[derive(Default)]
 struct Notes {
     anatomy: Anatomy,
+    /// Whether leaves are made up as zero or empty, instead of as one.
+    is_blank: bool,
     /// For each path that has a choice, how often it was visited and how many ways there are.
     choices: BTreeMap<String, (usize, usize)>,
 }
@@ -119,10 +138,10 @@ impl<'de> MapAccess<'de> for Parts<'_> {
 }
 
 macro_rules! leaves {
-    ($($method:ident $what:literal $visit:ident($($sample:expr)?),)*) => {$(
+    ($($method:ident $what:tt $visit:ident($($sample:expr)?),)*) => {$(
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
             self.note($what);
-            visitor.$visit($($sample)?)
+            visitor.$visit($(if self.notes.is_blank { Default::default() } else { $sample })?)
         }
     )*};
 }
@@ -147,12 +166,12 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         deserialize_char "char" visit_char('1'),
         deserialize_str "text" visit_str("1"),
         deserialize_string "text" visit_str("1"),
-        deserialize_bytes "bytes" visit_bytes(&[1; 16]),
-        deserialize_byte_buf "bytes" visit_bytes(&[1; 16]),
+        deserialize_bytes "bytes" visit_bytes(&[1; 16][..]),
+        deserialize_byte_buf "bytes" visit_bytes(&[1; 16][..]),
         deserialize_unit "nothing" visit_unit(),
-        deserialize_any "unknown" visit_unit(),
-        deserialize_identifier "unknown" visit_unit(),
-        deserialize_ignored_any "unknown" visit_unit(),
+        deserialize_any SELF_DESCRIBING visit_unit(),
+        deserialize_identifier SELF_DESCRIBING visit_unit(),
+        deserialize_ignored_any SELF_DESCRIBING visit_unit(),
     }
 
     fn is_human_readable(&self) -> bool {

@@ -68,6 +68,9 @@ impl Definition {
     /// What the cluster needs to know of it, to run it with these parameters.
     pub fn release(&self, params: &Params) -> Result<Release, PlanError> {
         let graph = self.build(params)?;
+        for (subject, stored) in graph.stored_types() {
+            (stored.check)().map_err(|reason| PlanError::Unstorable { subject, reason })?;
+        }
         let (shape, params) = (graph.shape(), params.clone());
         Ok(Release { code: self.code(), params, fixed: graph.fixed, shape })
     }

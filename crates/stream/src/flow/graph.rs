@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tagline_log::Tag;
 
-use super::anatomy::{Anatomy, anatomy};
+use super::stored_type::StoredType;
 use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
 use crate::task::Outbox;
@@ -156,7 +156,7 @@ pub(crate) struct Shuffle {
     /// The least watermark of all senders.
     pub received: Clock,
     pub receive: Receiver,
-    pub anatomy: fn() -> Anatomy,
+    pub event: StoredType,
 }
 
 /// A stream that a stage writes. There is one for each sink.
@@ -194,7 +194,7 @@ pub(crate) struct Graph {
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
     pub constants: Vec<(String, String)>,
     /// The types of the stores' keys and values, each under its subject.
-    types: Vec<(String, fn() -> Anatomy)>,
+    types: Vec<(String, StoredType)>,
 }
 
 impl Graph {
@@ -207,8 +207,8 @@ impl Graph {
     ) {
         let number = 1 + self.stores.iter().filter(|it| it.stage == stage).count();
         let subject = format!("state {name:?}");
-        self.types.push((format!("{subject} key"), anatomy::<K>));
-        self.types.push((format!("{subject} value"), anatomy::<V>));
+        self.types.push((format!("{subject} key"), StoredType::of::<K>()));
+        self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push(NamedStore { stage, name: name.into(), store, view });
     }
@@ -222,9 +222,16 @@ impl Graph {
         self.shuffles.iter().map(|shuffle| shuffle.to + 1).max().unwrap_or(1)
     }
 
+    /// The types of all state and shuffled events, each under its subject.
+    pub fn stored_types(&self) -> impl Iterator<Item = (String, StoredType)> {
+        let shuffles = self.shuffles.iter().enumerate();
+        let events = shuffles.map(|(number, it)| (format!("shuffle {number} event"), it.event));
+        self.types.iter().cloned().chain(events)
+    }
+
     /// What must stay the same for a job's cursors and state to keep their meaning.
     pub fn shape(&self) -> BTreeMap<String, String> {
-        let (mut facts, mut types) = (self.constants.clone(), self.types.clone());
+        let mut facts = self.constants.clone();
         for Inlet { stream, feed, .. } in &self.inlets {
             facts.push((format!("input {stream}"), format!("read {feed:?}")));
         }
@@ -233,7 +240,6 @@ impl Graph {
             let time = if it.received.grain().is_some() { "with" } else { "without" };
             let fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
             facts.push((format!("shuffle {number}"), fact));
-            types.push((format!("shuffle {number} event"), it.anatomy));
         }
         for Pairing { inlets, .. } in &self.pairings {
             let [one, other] = inlets.map(|it| &self.inlets[it].stream);
@@ -242,7 +248,7 @@ impl Graph {
         for Output { stage, stream } in &self.outputs {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
-        for (subject, anatomy) in types {
+        for (subject, StoredType { anatomy, .. }) in self.stored_types() {
             facts.extend(anatomy().into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
         }
         // Two stores may share a name, and two sinks a stream.

@@ -11,6 +11,7 @@ mod session;
 mod shuffle;
 mod sink;
 mod source;
+mod stored_type;
 mod stream;
 mod window;
 

@@ -4,9 +4,10 @@
 //! slice = (time, event)*
 //! ```
 
-use super::anatomy::anatomy;
 use super::graph::{Feed, Shuffle, Step};
+use super::stored_type::StoredType;
 use crate::encoding::{partition_hash, put, spell, take};
+use crate::read_back::put_readable;
 use crate::time::Clock;
 use crate::{Data, Key, Stream};
 
@@ -32,10 +33,21 @@ impl<T: Data> Stream<T> {
         let shuffles = &mut self.graph.borrow_mut().shuffles;
         let number = shuffles.len();
         let (from, sent) = (self.stage, self.clock);
-        shuffles.push(Shuffle { from, to, feed, sent, received, receive, anatomy: anatomy::<T> });
+        shuffles.push(Shuffle {
+            from,
+            to,
+            feed,
+            sent,
+            received,
+            receive,
+            event: StoredType::of::<T>(),
+        });
         self.outlet.attach(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
-            step.outbox.send(number, to, hash, |out| put(out, &(time, &event)));
+            step.outbox.send(number, to, hash, |out| {
+                put(out, &time);
+                put_readable(out, &event);
+            });
         });
         next
     }

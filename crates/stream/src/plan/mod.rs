@@ -18,6 +18,7 @@ use planner::{Planner, Use, deal};
 
 use crate::encoding::put;
 use crate::inspect::Outline;
+use crate::read_back::ADVICE;
 use crate::{Definition, Params};
 
 /// How a job is to be started.
@@ -55,6 +56,14 @@ pub enum PlanError {
         name: String,
         /// What was given.
         value: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A type that the job shuffles or keeps could not be read back.
+    #[error("its {subject} cannot be stored: {reason}; {ADVICE}")]
+    Unstorable {
+        /// Where the job uses the type.
+        subject: String,
         /// What is wrong with it.
         reason: String,
     },

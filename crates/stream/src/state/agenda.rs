@@ -8,6 +8,7 @@ use std::rc::Rc;
 use super::slots::Slots;
 use super::{Store, View};
 use crate::encoding::{Misfit, put, recall};
+use crate::read_back::assert_readable;
 use crate::{Data, Time};
 
 /// A value for each pair of a due time and a key, taken out in order of time.
@@ -48,8 +49,11 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
     #[inline]
     pub fn entry(&mut self, due: Time, key: &K) -> &mut V {
         self.key.clear();
-        put(&mut self.key, &(due, key));
+        put(&mut self.key, &due);
+        let key_start = self.key.len();
+        put(&mut self.key, key);
         let slot = self.slots.find(&self.key).unwrap_or_else(|| {
+            assert_readable(key, &self.key[key_start..]);
             let slot = self.slots.insert(&self.key, V::default());
             self.due.entry(due).or_default().push_back(slot);
             self.len += 1;

@@ -25,6 +25,7 @@ use super::chunk::{CHUNK_BYTES, Chunk, Entry, OFFSET_BITS, entry_at, handle, key
 use super::index::{WideIndex, hash};
 use super::{Store, View};
 use crate::encoding::{Misfit, put, recall, take};
+use crate::read_back::assert_readable;
 use crate::{Data, Time};
 
 /// The place of a chunk of which nothing is logged yet.
@@ -39,12 +40,19 @@ pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,
     key: Vec<u8>,
     value: Vec<u8>,
+    reads_back: bool,
     entries: PhantomData<(K, V)>,
 }
 
 impl<K: Data, V: Data> Expiring<K, V> {
     pub(crate) fn new(arena: Rc<RefCell<Arena>>) -> Self {
-        Self { arena, key: Vec::new(), value: Vec::new(), entries: PhantomData }
+        Self { arena, key: Vec::new(), value: Vec::new(), reads_back: true, entries: PhantomData }
+    }
+
+    /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
+    /// of a job's time, and you vouch that every key and value of its types survives being stored.
+    pub fn without_read_back(self) -> Self {
+        Self { reads_back: cfg!(debug_assertions), ..self }
     }
 
     pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
@@ -77,6 +85,10 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.encode_key(key);
         self.value.clear();
         put(&mut self.value, value);
+        if self.reads_back {
+            assert_readable(key, &self.key);
+            assert_readable(value, &self.value);
+        }
         self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry });
     }
 

@@ -16,6 +16,7 @@ use super::Store;
 use super::index::{Index, hash};
 use crate::Data;
 use crate::encoding::{Misfit, put, put_bytes, take};
+use crate::read_back::put_readable;
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
@@ -225,7 +226,7 @@ impl<V: Data> Store for Slots<V> {
                 put_bytes(out, key.bytes());
             }
             let start = out.len();
-            put(out, value);
+            put_readable(out, value);
             self.logged(slot, out.len() - start, whole.then_some(place));
         }
         (self.dirty, self.pending_bytes) = (dirty, 0);

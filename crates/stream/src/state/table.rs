@@ -12,6 +12,7 @@ use super::slots::Slots;
 use super::{SharedStore, View};
 use crate::Data;
 use crate::encoding::{put, recall};
+use crate::read_back::assert_readable;
 
 /// A map that is saved with each of its task's commits. Made by
 /// [`State::table`](crate::State::table).
@@ -78,7 +79,10 @@ impl<K: Data, V: Data> Table<K, V> {
     {
         let found = self.find(key);
         RefMut::map(self.slots.borrow_mut(), |slots| {
-            let slot = found.unwrap_or_else(|| slots.insert(&self.key, V::default()));
+            let slot = found.unwrap_or_else(|| {
+                assert_readable(key, &self.key);
+                slots.insert(&self.key, V::default())
+            });
             slots.value_mut(slot)
         })
     }
@@ -87,7 +91,10 @@ impl<K: Data, V: Data> Table<K, V> {
     pub fn insert(&mut self, key: &K, value: V) {
         match self.find(key) {
             Some(slot) => *self.slots.borrow_mut().value_mut(slot) = value,
-            None => drop(self.slots.borrow_mut().insert(&self.key, value)),
+            None => {
+                assert_readable(key, &self.key);
+                self.slots.borrow_mut().insert(&self.key, value);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 mod operators;
 mod planning;
 mod state;
+mod stored_types;
 mod upgrades;
 
 use tagline_stream::{Definition, Job, JobSpec, Rehearsal};
