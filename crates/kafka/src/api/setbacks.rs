@@ -12,9 +12,9 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use foldhash::HashMap;
 use kafka_protocol::ResponseError::{self, NotEnoughReplicas, OutOfOrderSequenceNumber};
 use kafka_protocol::messages::ProduceResponse;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 use tagline_log::ShardId;
 
 /// An idempotent producer has at most this many batches of a partition in flight. One that is still
@@ -33,7 +33,7 @@ pub struct Setbacks {
     moves: u64,
     /// How many more of a partition's batches may be out of order, by a hash of topic and index.
     /// One that has had no answer since `leading` changed may have failed at a former leader.
-    excuses: FxHashMap<u64, u8>,
+    excuses: HashMap<u64, u8>,
 }
 
 impl Setbacks {
@@ -54,7 +54,7 @@ impl Setbacks {
         let at_first = if has_changed { after_failure } else { usual };
         for topic in &mut response.responses {
             for answer in &mut topic.partition_responses {
-                let key = FxBuildHasher.hash_one((&topic.name, answer.index));
+                let key = self.excuses.hasher().hash_one((&topic.name, answer.index));
                 if self.excuses.len() == MAX_PARTITIONS && !self.excuses.contains_key(&key) {
                     self.excuses.clear();
                 }

@@ -5,10 +5,9 @@
 //! there for as long as it hears of the same leader, however often it is refused. Hearing once that
 //! there is no leader ends that, and costs any other client one more question.
 
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
-
-use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A client that is still being refused after this long is not just slow to hear of a new leader.
 const STUBBORN: Duration = Duration::from_secs(1);
@@ -18,7 +17,7 @@ const MAX_PARTITIONS: usize = 20_000;
 
 /// The partitions for which one connection was told to go elsewhere, by a hash of topic and index.
 #[derive(Default)]
-pub struct Strays(FxHashMap<u64, Refusals>);
+pub struct Strays(HashMap<u64, Refusals>);
 
 struct Refusals {
     first: Instant,
@@ -28,7 +27,7 @@ struct Refusals {
 impl Strays {
     /// Notes that this node does not lead a partition that the client came to write or read.
     pub fn refuse(&mut self, topic: &str, partition: i32, now: Instant) {
-        let key = FxBuildHasher.hash_one((topic, partition));
+        let key = self.0.hasher().hash_one((topic, partition));
         let first = self.0.get(&key).filter(|it| now < it.last + GONE).map_or(now, |it| it.first);
         if self.0.len() < MAX_PARTITIONS || self.0.contains_key(&key) {
             self.0.insert(key, Refusals { first, last: now });
@@ -42,7 +41,7 @@ impl Strays {
 
     /// Whether the client seems stuck here for this partition. If so, the count starts afresh.
     pub fn take(&mut self, topic: &str, partition: i32) -> bool {
-        let key = FxBuildHasher.hash_one((topic, partition));
+        let key = self.0.hasher().hash_one((topic, partition));
         let is_stuck = self.0.get(&key).is_some_and(|it| it.last >= it.first + STUBBORN);
         is_stuck && self.0.remove(&key).is_some()
     }

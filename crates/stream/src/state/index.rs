@@ -7,9 +7,11 @@
 //! cache line, and most lookups read only one. A bucket counts the handles that found it full and
 //! went on to the next. So a removal leaves no tombstone, and a sliding set is never hashed again.
 
-use std::hash::Hasher;
+use std::hash::{BuildHasher, Hasher};
+use std::sync::LazyLock;
 
-use rustc_hash::FxHasher;
+use foldhash::SharedSeed;
+use foldhash::fast::FoldHasher;
 
 const BUCKET_HANDLES: usize = 12;
 /// A table grows when its buckets have this many handles on average.
@@ -23,9 +25,17 @@ const DIRECTORY_SHIFT: u32 = 24;
 /// The print of a place in a bucket that has no handle.
 const VACANT: u8 = 0;
 
+/// Producers choose the keys, so they must not be able to tell which keys collide. Each process has
+/// its own seeds. Nothing is ever listed in the order of an index, so no output depends on them.
+static SEEDS: LazyLock<(u64, SharedSeed)> = LazyLock::new(|| {
+    let random = std::hash::RandomState::new();
+    (random.hash_one(0), SharedSeed::from_u64(random.hash_one(1)))
+});
+
 #[inline]
 pub(super) fn hash(key: &[u8]) -> u64 {
-    let mut hasher = FxHasher::default();
+    let (seed, shared) = &*SEEDS;
+    let mut hasher = FoldHasher::with_seed(*seed, shared);
     hasher.write(key);
     hasher.finish()
 }
@@ -263,6 +273,21 @@ mod tests {
         let index = slide(|handle| hash(&handle.to_le_bytes()), 300_000, 50_000);
         assert!(index.parts.iter().all(|part| part.buckets.len() <= PART_BUCKETS));
         assert!(index.parts.len() <= 32);
+    }
+
+    #[test]
+    fn keys_that_were_made_to_collide_under_a_hash_without_a_seed_are_spread_out() {
+        // These first eight bytes cancel a constant of that hash, which then multiplies by zero.
+        let key = |rest: u64| [0x243f_6a88_85a3_08d3, rest].map(u64::to_le_bytes).concat();
+        let distinct = |hash_of: fn(&[u8]) -> u64| {
+            std::collections::BTreeSet::from_iter((0..1_000).map(|rest| hash_of(&key(rest)))).len()
+        };
+        let unseeded = |key: &[u8]| {
+            let mut hasher = rustc_hash::FxHasher::default();
+            hasher.write(key);
+            hasher.finish()
+        };
+        assert_eq!((distinct(unseeded), distinct(hash)), (1, 1_000));
     }
 
     #[test]

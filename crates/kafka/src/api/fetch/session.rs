@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
-use rustc_hash::FxHashMap;
+use std::collections::HashMap;
 use tagline_control::Right;
 
 use super::Want;
@@ -34,7 +34,7 @@ pub struct Session {
     /// What the next request must have. None if the session ends with this one.
     next_epoch: Option<i32>,
     /// Indices in `wants`, in a session that lasts.
-    places: FxHashMap<(TopicName, i32), usize>,
+    places: HashMap<(TopicName, i32), usize>,
     catalog_version: u64,
 }
 
