@@ -35,7 +35,8 @@ proxies of 400 KB/s. With the reports switched off, it had not been saved after 
 
 Without TLS anyone can speak as a peer, and can always damage a shard that way. But an entry that failed to decode was committed first and crashed
 the replica afterwards, again at every start. Now every replica checks each command as it applies it (`vetting.rs`), and passes over what makes no
-sense. The test mangles thousands of entries between three nodes, and fails without the check.
+sense. The test mangles thousands of entries between three nodes, and fails without the check. Passing over an entry let replicas differ in
+silence, so a replica now [halts](halting.md) instead.
 
 A second test changes numbers in any letter: votes, acknowledgements, polls and snapshots. It failed at once, when a replica with the highest possible
 term campaigned. Terms and indexes now have a limit, and a snapshot's state is checked before it is taken. A longer run then found an append that named

@@ -35,6 +35,17 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     page.gauge("replica_damaged_ranges", "Yet to be repaired", level(|it| it.damaged as u64));
     let doubts_clocks = level(|it| it.clock_skew.is_some().into());
     page.gauge("replica_clock_skewed", "1 while wrong clocks stop producers", doubts_clocks);
+    let is_halted = level(|it| it.halt.is_some().into());
+    page.gauge("replica_halted", "1 at an undecodable entry, or if its state is wrong", is_halted);
+    page.counter("replica_mends", "Halts that peers have mended", each(|it| it.mends));
+    let agreed = level(|it| it.agreed_index);
+    page.gauge("replica_agreed_index", "The last entry at which most digests were its own", agreed);
+    let differing = level(|it| it.differs_from.len() as u64);
+    page.gauge(
+        "replica_differing_peers",
+        "With another digest, while none has a majority",
+        differing,
+    );
     page.counter("replica_records", "Records saved", each(|it| it.counters.records));
     page.counter("replica_slices", "Slices saved", each(|it| it.counters.slices));
     page.counter("replica_bytes", "Bytes in those slices", each(|it| it.counters.bytes));

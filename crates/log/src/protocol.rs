@@ -116,6 +116,10 @@ pub enum Inquiry {
     Owner(Bytes),
     /// Has the node hand over whatever it leads, now or in the next second. Gets [`Reply::Status`].
     StepDown,
+    /// An operator's order to give up the shard's entry at this index. It has an effect only on a
+    /// replica that cannot [decode](crate::Halt::Undecodable) that entry, and to which no peer
+    /// offers a later state, and it lapses after ten seconds. Gets [`Reply::Status`].
+    Skip(ShardId, u64),
 }
 
 /// The outcome of an [`Inquiry`].

@@ -45,6 +45,15 @@ pub struct ReplicaStatus {
     pub damaged: usize,
     /// How full the shard's table of idempotent producers is. At 100, new ones are refused.
     pub producer_table_percent: u8,
+    /// Why it has stopped applying entries, if it has.
+    pub halt: Option<Halt>,
+    /// How often it has halted and been mended from its peers, since the node started.
+    pub mends: u64,
+    /// The last index at which it knows that most voters had the same digest of their state as it
+    /// had. Zero until the first comparison after it started.
+    pub agreed_index: u64,
+    /// The peers whose digest differs from its own, while no majority shows who is right.
+    pub differs_from: Vec<NodeId>,
     /// What the shard has done in its whole life.
     pub counters: Counters,
     /// Set while the shard refuses producers because it does not believe its nodes' clocks.
@@ -65,6 +74,28 @@ pub enum Role {
     /// Damage has taken entries that it may have acknowledged, and too many of its peers are
     /// damaged too for anyone to tell. It backs no leader until an operator vouches.
     Stranded,
+    /// It serves no client until it is mended. [`ReplicaStatus::halt`] says why.
+    Halted,
+}
+
+/// Why a replica has stopped applying entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Halt {
+    /// Its copy of a committed entry makes no sense. It waits for a peer's state from after that
+    /// entry, or for an operator to have the entry skipped.
+    #[error("it cannot decode entry {index}")]
+    Undecodable {
+        /// The entry's Raft index.
+        index: u64,
+    },
+    /// Its state is not the shard's: most voters have another digest, or it has applied an entry
+    /// that was skipped, or it cannot decode its own checkpoint. Once another replica leads, it
+    /// is deleted and copied anew.
+    #[error("its state as of entry {index} is wrong or unreadable")]
+    Diverged {
+        /// Where that came to light.
+        index: u64,
+    },
 }
 
 /// Running totals, kept as replicated state.

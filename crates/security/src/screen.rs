@@ -32,7 +32,7 @@ impl Screen {
         let refusal = match &request {
             Request::Ping | Request::Credit(..) | Request::Unsubscribe(_) => None,
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
-            Request::Inquire(id, Inquiry::Vouch | Inquiry::StepDown) => {
+            Request::Inquire(id, Inquiry::Vouch | Inquiry::StepDown | Inquiry::Skip(..)) => {
                 (!self.account.is_administrator())
                     .then_some(Response::Reply(*id, Reply::Owner(None)))
             }

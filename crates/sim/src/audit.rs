@@ -40,6 +40,13 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
             all.len() == 1
         })
     })?;
+    // Checksums catch all that the simulator does to disks and messages, so only a state machine
+    // that is not deterministic could make a replica halt, or differ from another.
+    expect(world, "no replica to have diverged", |world| {
+        let statuses = world.nodes().filter_map(|node| Some(world.node(node)?.status()));
+        let mut replicas = statuses.flat_map(|status| status.replicas);
+        replicas.all(|it| it.mends == 0 && it.halt.is_none() && it.differs_from.is_empty())
+    })?;
     let is_doomed = |tag: &mut Tag| history.borrow().retirements().any(|(it, _)| it.has(*tag));
     let mut retired = Vec::from_iter(names.extract_if(.., is_doomed));
     retired.retain(|&tag| history.borrow().has_retired(tag, tag.anchor()));

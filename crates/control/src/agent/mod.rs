@@ -83,7 +83,11 @@ async fn follow_catalog(client: Client, publisher: watch::Sender<Catalog>) {
             for slice in batch.slices {
                 match decode(&slice.data) {
                     Some(entry) => drop(publisher.send_if_modified(|it| it.follow(entry))),
-                    None => tracing::error!("the catalog is in a newer format; upgrade this node"),
+                    None => tracing::error!(
+                        offset = slice.mark.offset,
+                        "a record of the catalog cannot be decoded; this node keeps the catalog \
+                         that it has until the next snapshot"
+                    ),
                 }
             }
         }

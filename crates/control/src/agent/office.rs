@@ -4,6 +4,7 @@
 //! earlier one saved, and none of them can save more.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tagline_log::{
@@ -17,6 +18,9 @@ use super::mover::Mover;
 use crate::controller::Controller;
 use crate::protocol::decode;
 use crate::{CATALOG_TAG, Catalog, Entry, Settings};
+
+/// A catalog that cannot be decoded will hardly be better soon, and each attempt costs a fence.
+const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
 
 pub(super) struct Office {
     pub controller: Controller,
@@ -96,15 +100,26 @@ async fn inherit(client: &Client, cluster: &str, writer: &Writer) -> Option<(Cat
     };
     let spec = ReadSpec { through: Some(last.stamp), ..ReadSpec::new([CATALOG_TAG]) };
     let mut reader = client.reader(spec);
-    let (mut catalog, mut snapshot) = (Catalog::default(), None);
+    let (mut catalog, mut snapshot, mut undecodable) = (Catalog::default(), None, None);
     while let Some(batch) = reader.next().await.ok()? {
         for slice in batch.slices {
-            let entry = decode(&slice.data)?;
+            // Only a later snapshot can make up for an entry that cannot be read.
+            let Some(entry) = decode(&slice.data) else {
+                (snapshot, undecodable) = (None, Some(slice.mark.offset));
+                continue;
+            };
             if matches!(entry, Entry::Snapshot(_)) {
                 snapshot = Some(slice.mark.stamp);
             }
             catalog.follow(entry);
         }
+    }
+    if let (None, Some(offset)) = (snapshot, undecodable) {
+        tracing::error!(
+            offset,
+            "there can be no controller: a record of the catalog cannot be decoded"
+        );
+        sleep(UNDECODABLE_PAUSE).await;
     }
     Some((catalog, snapshot?))
 }

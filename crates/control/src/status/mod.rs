@@ -1,5 +1,6 @@
 //! A cluster's state now, as `tagline status --json` prints it.
 
+mod halts;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -94,6 +95,8 @@ pub struct ShardStatus {
     pub fenced_appends: u64,
     /// Set while it refuses producers because it does not believe its nodes' clocks.
     pub clock_skew: Option<ClockSkew>,
+    /// The nodes whose replica has halted and been mended from its peers, since they started.
+    pub mended: Vec<NodeId>,
 }
 
 /// One job.

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus};
+use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, halts};
 use crate::protocol::Sightings;
 use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
@@ -193,6 +193,11 @@ impl Survey {
             bytes: highest(|it| it.counters.bytes).unwrap_or(0),
             fenced_appends: highest(|it| it.counters.zombies_refused).unwrap_or(0),
             clock_skew: leader.and_then(|(_, replica)| replica.clock_skew),
+            mended: self
+                .replicas(id)
+                .filter(|(_, it)| it.mends > 0)
+                .map(|(node, _)| node)
+                .collect(),
         }
     }
 
@@ -264,6 +269,9 @@ impl Survey {
                 0 => format!("on shard {id}, {skew}"),
                 _ => format!("on shard {id} and {others} more, {skew}"),
             });
+        }
+        for (&id, place) in &self.catalog.shards {
+            warnings.extend(halts::warnings(id, place, &Vec::from_iter(self.replicas(id))));
         }
         for (_, what) in self.catalog.moves() {
             let (from, to, tasks) = (what.from, what.to, what.writers.len());

@@ -22,6 +22,8 @@ use super::journal::{Journal, JournalError};
 use super::{Change, Coordinator, shard_of};
 use crate::Host;
 
+/// A journal that cannot be decoded will hardly be better soon, and each attempt costs a fence.
+const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(100);
 
 /// This node's coordinators.
@@ -94,9 +96,14 @@ impl Seats {
     async fn serve_term(self, shard: ShardId, term: u64) {
         loop {
             let Err(error) = self.coordinate(shard, term).await;
-            tracing::debug!(%shard, "the group coordinator starts afresh: {error}");
             self.vacate(shard);
-            sleep(TICK).await;
+            if let JournalError::Format(_) = error {
+                tracing::error!(%shard, "this shard's consumer groups have no coordinator: {error}");
+                sleep(UNDECODABLE_PAUSE).await;
+            } else {
+                tracing::debug!(%shard, "the group coordinator starts afresh: {error}");
+                sleep(TICK).await;
+            }
         }
     }
 

@@ -85,6 +85,12 @@ pub enum StartError {
     /// It knows of no cluster.
     #[error("the data folder belongs to no cluster yet; create a cluster or join one")]
     NoTopology,
+    /// Its checksums are right, but no node of this build wrote it.
+    #[error(
+        "the list of nodes and shards in the data folder cannot be decoded. Move the folder aside, \
+         and start the node on an empty one; it will copy its shards from its peers"
+    )]
+    UndecodableTopology,
     /// The operating system refused a thread or a socket.
     #[error("cannot start the node: {0}")]
     Io(#[from] std::io::Error),
@@ -113,7 +119,9 @@ impl Node {
             }
             opened => opened,
         }?;
-        let stored = recovered.topology.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        // To go on with an older one would delete the replicas that only the stored one names.
+        let stored = recovered.topology.map(|bytes| postcard::from_bytes(&bytes)).transpose();
+        let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
         let known = config.topology.into_iter().chain(stored);
         let topology =
             known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
@@ -166,16 +174,9 @@ impl Node {
             if placement.holders().any(|holder| holder == cx.me) {
                 let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
                 self.replicas.entry(shard).or_insert_with(create);
-            } else if let Some(replica) = self.replicas.remove(&shard) {
+            } else if let Some(mut replica) = self.replicas.remove(&shard) {
                 tracing::info!(%shard, "the shard has moved away; deleting its replica");
-                replica.close(cx);
-                let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
-                for (_, (_, errand)) in orphans {
-                    if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
-                        cx.answer(asker, Err(Refusal::NotLeader(None).into()));
-                    }
-                }
-                cx.store.remove_shard(shard);
+                delete(shard, &mut replica, cx);
             }
         }
     }
@@ -193,6 +194,11 @@ impl Node {
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
         cx.store.handle_tick(cx.now.monotonic);
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
+        let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
+        for (shard, mut replica) in Vec::from_iter(diverged) {
+            delete(shard, &mut replica, cx);
+            self.replicas.insert(shard, replica.rebuild(cx));
+        }
         if cx.store.has_lost_track() && !self.replicas.is_empty() {
             self.make_up_for_loss();
         }
@@ -252,7 +258,7 @@ impl Node {
                 }
                 Event::WantsCheckpoint(shard) => {
                     if let Some(replica) = self.replicas.get(&shard) {
-                        cx.store.checkpoint(shard, replica.checkpoint());
+                        replica.save_checkpoint(cx);
                     }
                 }
                 Event::Damaged { shard, tag, after, through } => {
@@ -288,4 +294,16 @@ impl Node {
             written_bytes: usage.written_bytes,
         }
     }
+}
+
+/// Lets go of all who wait on a replica, and has the store forget its shard.
+fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
+    replica.close(cx);
+    let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
+    for (_, (_, errand)) in orphans {
+        if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
+            cx.answer(asker, Err(Refusal::NotLeader(None).into()));
+        }
+    }
+    cx.store.remove_shard(shard);
 }

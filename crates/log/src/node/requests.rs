@@ -93,6 +93,12 @@ impl Node {
                 self.context.shuns_lead_until = self.context.ticks + STEP_DOWN_TICKS;
                 Reply::Status(self.status())
             }
+            Inquiry::Skip(shard, index) => {
+                if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.order_skip(index, &self.context);
+                }
+                Reply::Status(self.status())
+            }
             Inquiry::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

@@ -22,6 +22,8 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// How fast the node serves history to peers that catch up and to readers of followers.
     pub replay_bytes_per_second: u64,
+    /// The least time between two comparisons of the replicas' states, in ticks.
+    pub comparison_ticks: u64,
 }
 
 impl Default for Tuning {
@@ -34,6 +36,7 @@ impl Default for Tuning {
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
             replay_bytes_per_second: 600 << 20,
+            comparison_ticks: 1000,
         }
     }
 }
@@ -49,6 +52,7 @@ impl Tuning {
             backlog_bytes: 32 << 10,
             page_bytes: 4 << 10,
             replay_bytes_per_second: 4 << 20,
+            comparison_ticks: 100,
         }
     }
 }

@@ -13,7 +13,7 @@ use super::{Replica, tail};
 use crate::node::Context;
 use crate::shard::ShardState;
 use crate::store::{Checkpoint, LogEnd, WriteMark};
-use crate::{NodeId, Stamp, Tag};
+use crate::{NodeId, Slice, Stamp, Tag};
 
 /// How many tags one request names.
 const TAGS_PER_WANT: usize = 64;
@@ -48,8 +48,9 @@ struct Want {
 }
 
 struct Offer {
-    leader: NodeId,
-    term: u64,
+    sender: NodeId,
+    /// The term in which the sender leads. None if it has only answered a halted replica.
+    term: Option<u64>,
     checkpoint: Checkpoint,
     state: ShardState,
 }
@@ -63,6 +64,11 @@ impl Copier {
 
     pub fn is_catching_up(&self) -> bool {
         self.offer.is_some()
+    }
+
+    /// The last entry behind the state on offer.
+    pub fn offered(&self) -> Option<LogEnd> {
+        self.offer.as_ref().map(|offer| offer.checkpoint.end)
     }
 
     pub fn damaged(&self) -> usize {
@@ -86,7 +92,7 @@ impl Copier {
         }
     }
 
-    fn drop_offer(&mut self) {
+    pub fn drop_offer(&mut self) {
         (self.offer, self.request, self.wait_ticks) = (None, None, 0);
         self.wants.retain(|want| want.damaged_after.is_some());
     }
@@ -108,12 +114,12 @@ impl Replica {
 
     pub(super) fn handle_snapshot(
         &mut self,
-        leader: NodeId,
-        term: u64,
+        sender: NodeId,
+        term: Option<u64>,
         checkpoint: Checkpoint,
         cx: &mut Context,
     ) {
-        if !(1..=term).contains(&checkpoint.end.term) {
+        if !(1..=term.unwrap_or(u64::MAX)).contains(&checkpoint.end.term) {
             return;
         }
         // After a power cut, nobody may have applied as much as the last leader offered.
@@ -123,11 +129,15 @@ impl Replica {
         }
         if let Some(offer) = &mut self.copier.offer {
             // The state on offer is committed, so it is as good from a later leader.
-            (offer.term, offer.leader) = (offer.term, offer.leader).max((term, leader));
+            (offer.term, offer.sender) = (offer.term, offer.sender).max((term, sender));
             return;
         }
-        let state = postcard::from_bytes::<ShardState>(&checkpoint.state).ok();
-        let Some(state) = state.filter(|it| it.is_sound(self.shard)) else { return };
+        let Some(state) = ShardState::decode(&checkpoint.state, self.shard) else {
+            return tracing::error!(shard = %self.shard, %sender, "refusing a snapshot that cannot be decoded");
+        };
+        if !self.may_adopt(&state, checkpoint.end, cx) {
+            return;
+        }
         tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
         let mut lacking: Vec<_> = (state.tags.extents())
             .map(|(tag, trimmed, last)| {
@@ -140,7 +150,7 @@ impl Replica {
             let want = Want { tags: tags.to_vec(), through: state.last_stamp, damaged_after: None };
             self.copier.wants.push_back(want);
         }
-        self.copier.offer = Some(Offer { leader, term, checkpoint, state });
+        self.copier.offer = Some(Offer { sender, term, checkpoint, state });
     }
 
     pub(super) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
@@ -151,6 +161,11 @@ impl Replica {
         let Some(page) = page else { return copier.fail() };
         (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
         copier.trusted_from = copier.trusted_from.max(page.applied);
+        if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
+            let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
+            let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
+            halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
+        }
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
 
@@ -169,9 +184,8 @@ impl Replica {
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
         // Followers first, to leave the leader to its writers.
-        let mut peers = [&self.state.members.voters, cx.wanted(self.shard)].concat();
-        peers.extend(copier.offer.as_ref().map(|offer| offer.leader));
-        peers.retain(|&peer| peer != cx.me);
+        let mut peers = self.peers(cx);
+        peers.extend(copier.offer.as_ref().map(|offer| offer.sender));
         peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
         peers.dedup();
         if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
@@ -185,15 +199,22 @@ impl Replica {
     /// Shows Raft the snapshot on offer, once its slices are here or entries have overtaken it.
     /// The store keeps its writes in order, so they are durable before the snapshot is.
     pub(super) fn accept_offer(&mut self, cx: &mut Context) {
-        let Some(Offer { leader, term, checkpoint, state }) = &self.copier.offer else { return };
+        let Some(Offer { sender, term, checkpoint, state }) = &self.copier.offer else { return };
         let (log, end) = (&self.raft.raft.raft_log, checkpoint.end);
         let is_overtaken = end.index <= log.committed || log.match_term(end.index, end.term);
-        if !is_overtaken && self.copier.damaged() < self.copier.wants.len() {
+        let has_slices = self.copier.damaged() == self.copier.wants.len();
+        // Entries are of no use to a halted replica.
+        if is_overtaken && self.halted.is_some() {
+            self.note_commit(end);
+            if has_slices && self.backlog_reaches(end) {
+                let offer = self.copier.offer.take().expect("it was there just now");
+                self.resume_from(offer.state, offer.checkpoint, cx);
+            }
             return;
         }
-        let (msg_type, from, to) = (MessageType::MsgSnapshot, leader.0.into(), cx.me.0.into());
-        let mut message =
-            eraftpb::Message { msg_type, from, to, term: *term, ..Default::default() };
+        let Some(term) = term.filter(|_| is_overtaken || has_slices) else { return };
+        let (msg_type, from, to) = (MessageType::MsgSnapshot, sender.0.into(), cx.me.0.into());
+        let mut message = eraftpb::Message { msg_type, from, to, term, ..Default::default() };
         let metadata = message.mut_snapshot().mut_metadata();
         (metadata.index, metadata.term) = (end.index, end.term);
         metadata.set_conf_state(tail::conf_state(&state.members));
@@ -210,7 +231,7 @@ impl Replica {
         (self.state, self.applied) = (offer.state, offer.checkpoint.end);
         self.raft.mut_store().reset(self.applied);
         cx.store.reset(self.shard, offer.checkpoint);
-        self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
-        cx.store.retire(self.shard, self.state.tags.retired());
+        self.trim_store(cx);
+        self.end_halt();
     }
 }

@@ -84,9 +84,11 @@ impl Replica {
             MessageType::MsgTimeoutNow if term < self.standing.abstain_through => {
                 return self.rise_to(self.standing.abstain_through);
             }
-            MessageType::MsgTimeoutNow => self.may_campaign(),
+            MessageType::MsgTimeoutNow => self.may_campaign() && self.halted.is_none(),
             // A disk that hangs must not make the queue in front of it grow without end.
-            MessageType::MsgAppend => self.unsynced_bytes < cx.tuning.backlog_bytes,
+            MessageType::MsgAppend => {
+                self.unsynced_bytes < cx.tuning.backlog_bytes && !self.is_backlog_full(cx)
+            }
             MessageType::MsgHeartbeat => {
                 message.term < term || message.commit <= self.log_end().index
             }
@@ -170,9 +172,13 @@ impl Replica {
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
         self.election_ticks = draw_timeout(cx);
-        if self.may_campaign() {
+        if self.may_campaign() && self.may_lead(cx) {
             self.rise_to(self.standing.abstain_through);
-            self.raft.campaign().expect("campaigning cannot fail");
+            match self.halted {
+                None => self.raft.campaign().expect("campaigning cannot fail"),
+                // Raft would wait for a change of members to be applied that follows the entry.
+                Some(_) => self.raft.raft.campaign(raft::CAMPAIGN_PRE_ELECTION),
+            }
         }
     }
 
@@ -256,7 +262,8 @@ impl Replica {
             let members = self.state.members.clone();
             // A log that cannot campaign must not be one that candidates have to match. Whatever
             // has committed of it is on enough of the voters.
-            let end = if self.raft.raft.promotable() { self.log_end() } else { self.applied };
+            let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
+            let end = if can_campaign { self.log_end() } else { self.applied };
             let is_sound = self.is_sound() || self.standing.is_vouched;
             let has_lost = self.standing.lost.is_some();
             let topology_version = cx.topology.version;

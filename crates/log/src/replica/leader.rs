@@ -10,12 +10,13 @@ use raft::StateRole;
 
 use super::Replica;
 use super::clock_reader::ClockReader;
+use super::entry::{self, Payload};
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::Proposal;
 use crate::store::Space;
 use crate::{
-    Answer, Appender, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
+    Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
 };
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -126,9 +127,7 @@ impl Replica {
             leadership.proposed_ceiling = leadership.wanted_ceiling;
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
             let proposal = Proposal { floor, ceiling, clock, commands };
-            let mut data = Vec::with_capacity(bytes + 64);
-            postcard::serialize_with_flavor(&proposal, Appender(&mut data))
-                .expect("a proposal can be serialized");
+            let data = entry::encode(&Payload::Proposal(proposal), bytes);
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
             leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
@@ -186,7 +185,8 @@ impl Replica {
 
     /// Takes up or lays down leadership, to match Raft.
     pub(super) fn follow_role(&mut self, cx: &mut Context) {
-        let term = (self.raft.raft.state == StateRole::Leader).then_some(self.raft.raft.term);
+        let is_leader = self.raft.raft.state == StateRole::Leader && self.halted.is_none();
+        let term = is_leader.then_some(self.raft.raft.term);
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
             self.abdicate(cx);

@@ -13,6 +13,7 @@ impl Replica {
             self.forget_progress(from);
             self.patience.note_restart(from, cx.me);
             self.probation.note_restart(from);
+            self.comparison.is_due = true;
         }
         match letter.message {
             _ if !letter.message.is_in_range() => {}
@@ -35,7 +36,13 @@ impl Replica {
             Message::Receiving => self.note_presence(from),
             Message::Straining => self.handle_straining(from, cx),
             Message::Snapshot { term, checkpoint } => {
-                self.handle_snapshot(from, term, checkpoint, cx)
+                self.handle_snapshot(from, Some(term), checkpoint, cx)
+            }
+            Message::WantState(entry) => self.serve_state(from, entry, cx),
+            Message::State(_) if self.undecodable().is_none() => {}
+            Message::State(checkpoint) => self.handle_snapshot(from, None, checkpoint, cx),
+            Message::Digest { index, digest, wants_reply } => {
+                self.handle_digest(from, index, digest, wants_reply, cx)
             }
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
@@ -67,9 +74,10 @@ impl Replica {
 
     pub(super) fn post(&self, to: NodeId, letter: Letter, cx: &mut Context) {
         let route = match letter.message {
-            Message::Snapshot { .. } | Message::Copied { .. } | Message::Trims { .. } => {
-                Route::Bulk
-            }
+            Message::Snapshot { .. }
+            | Message::State(_)
+            | Message::Copied { .. }
+            | Message::Trims { .. } => Route::Bulk,
             _ => Route::Live,
         };
         cx.send(to, route, self.shard, letter);

@@ -64,6 +64,17 @@ pub(crate) enum Message {
     Receiving,
     /// Between a leader and a follower: the sender has long work ahead, and may fall silent.
     Straining,
+    /// From a replica that cannot decode this committed entry. It asks for any state after that.
+    WantState(LogEnd),
+    /// The answer, from any replica that has one.
+    State(Checkpoint),
+    /// The digest of the sender's state after the entry at `index`.
+    Digest {
+        index: u64,
+        digest: u64,
+        /// Set if the sender lacks the receiver's.
+        wants_reply: bool,
+    },
 }
 
 impl Message {
@@ -72,6 +83,7 @@ impl Message {
         let highest = match self {
             Self::Raft(it) => [it.term, it.index, it.commit, it.reject_hint].into_iter().max(),
             Self::Snapshot { term, checkpoint } => Some(checkpoint.end.index.max(*term)),
+            Self::State(checkpoint) => Some(checkpoint.end.index.max(checkpoint.end.term)),
             Self::Poll { least_term, .. } => Some(*least_term),
             Self::Report { report, .. } => Some(report.term),
             _ => None,

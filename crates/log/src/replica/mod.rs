@@ -2,14 +2,17 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
-//! [`election`], [`standing`], [`steering`], [`copier`] and [`relief`] deal with things going
-//! wrong.
+//! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`] and [`halt`]
+//! deal with things going wrong.
 
 mod audience;
 mod clock_reader;
+mod comparison;
 mod copier;
 mod election;
+mod entry;
 mod feed;
+mod halt;
 mod leader;
 mod mail;
 mod message;
@@ -28,8 +31,10 @@ use std::collections::{BTreeMap, VecDeque};
 use raft::{RawNode, StateRole};
 use rand::RngExt;
 
+use comparison::Comparison;
 use copier::Copier;
 use feed::Feed;
+use halt::Halted;
 use leader::Leadership;
 pub(crate) use message::Letter;
 use message::Life;
@@ -44,7 +49,7 @@ use thrift::Thrift;
 use crate::node::Context;
 use crate::shard::ShardState;
 use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard, WriteMark};
-use crate::{NodeId, ReplicaStatus, Role, ShardId};
+use crate::{Halt, NodeId, ReplicaStatus, Role, ShardId};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -68,6 +73,10 @@ pub(crate) struct Replica {
     leadership: Option<Leadership>,
     feed: Feed,
     copier: Copier,
+    comparison: Comparison,
+    halted: Option<Halted>,
+    /// How often it has halted and been mended since the node started.
+    mends: u64,
 }
 
 impl Replica {
@@ -79,13 +88,11 @@ impl Replica {
         cx: &mut Context,
     ) -> Self {
         let (applied, state) = match disk.checkpoint {
-            Some(Checkpoint { end, state }) => {
-                (end, postcard::from_bytes(&state).expect("the store verifies checkpoints"))
-            }
-            None => (LogEnd::default(), ShardState::new(shard, founders)),
+            Some(Checkpoint { end, state }) => (end, ShardState::decode(&state, shard)),
+            None => (LogEnd::default(), Some(ShardState::new(shard, founders))),
         };
-        state.tags.extents().for_each(|(tag, trimmed, _)| cx.store.trim(shard, tag, trimmed));
-        cx.store.retire(shard, state.tags.retired());
+        let is_unreadable = state.is_none();
+        let state = state.unwrap_or_else(|| ShardState::new(shard, founders));
 
         let mut ballot = disk.ballot;
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
@@ -116,7 +123,14 @@ impl Replica {
             leadership: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),
+            comparison: Comparison::new(cx),
+            halted: None,
+            mends: 0,
         };
+        if is_unreadable {
+            replica.halt(Halt::Diverged { index: applied.index }, cx);
+        }
+        replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
         replica.copier.trusted_from = replica.log_end();
         replica.flush(cx);
@@ -132,6 +146,8 @@ impl Replica {
         if self.standing.is_cleared() {
             self.tick_raft(cx);
             self.steer(cx);
+            self.tick_halt(cx);
+            self.tick_comparison(cx);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.clock_reader.handle_tick(self.shard, &self.state.clock, cx);
@@ -159,12 +175,25 @@ impl Replica {
     }
 
     /// Lets go of everyone who waits on this replica, before it is deleted.
-    pub fn close(mut self, cx: &mut Context) {
+    pub fn close(&mut self, cx: &mut Context) {
         self.abdicate(cx);
         self.feed.end_all(None, |_| true, cx);
     }
 
-    pub fn checkpoint(&self) -> Checkpoint {
+    /// Gives the store a checkpoint, unless the state is not worth keeping.
+    pub fn save_checkpoint(&self, cx: &mut Context) {
+        if !self.has_diverged() {
+            cx.store.checkpoint(self.shard, self.checkpoint());
+        }
+    }
+
+    /// Tells the store of every trim in a state that it has not seen come about.
+    fn trim_store(&self, cx: &mut Context) {
+        self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
+        cx.store.retire(self.shard, self.state.tags.retired());
+    }
+
+    fn checkpoint(&self) -> Checkpoint {
         let state = postcard::to_stdvec(&self.state).expect("the state can be serialized");
         Checkpoint { end: self.applied, state: state.into() }
     }
@@ -183,6 +212,7 @@ impl Replica {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
             _ if !self.standing.is_cleared() => Role::Returning,
+            _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
             _ if self.standing.is_stranded() && self.leader().is_none() => Role::Stranded,
             _ if self.is_caught_up() => Role::Follower,
@@ -199,6 +229,10 @@ impl Replica {
             waiting_for: self.standing.waiting_for(members, cx.placement(self.shard)),
             damaged: self.copier.damaged(),
             producer_table_percent: self.state.producer_table_percent(),
+            halt: self.halted.as_ref().map(|halted| halted.reason),
+            mends: self.mends,
+            agreed_index: self.comparison.agreed_index,
+            differs_from: self.comparison.differing.clone(),
             counters: self.state.counters,
             clock_skew: self.state.clock.skew(),
         }
@@ -208,6 +242,15 @@ impl Replica {
         Some(NodeId(self.raft.raft.leader_id as u32)).filter(|node| node.0 != 0)
     }
 
+    /// The other nodes that may have a copy of the shard.
+    fn peers(&self, cx: &Context) -> Vec<NodeId> {
+        let mut peers = [&self.state.members.voters, cx.wanted(self.shard)].concat();
+        peers.retain(|&peer| peer != cx.me);
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
     fn log_end(&self) -> LogEnd {
         let log = &self.raft.raft.raft_log;
         LogEnd { term: log.last_term(), index: log.last_index() }
@@ -215,7 +258,7 @@ impl Replica {
 
     /// Whether its state and its slices agree, and are no older than it may once have shown.
     fn is_caught_up(&self) -> bool {
-        self.standing.is_cleared() && self.applied >= self.needed()
+        self.standing.is_cleared() && self.halted.is_none() && self.applied >= self.needed()
     }
 
     /// What it must have applied to be caught up.

@@ -100,7 +100,8 @@ impl Replica {
         cx: &mut Context,
     ) {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
-        let has_all = self.standing.is_cleared() && self.state.last_stamp >= through;
+        let is_trusted = self.standing.is_cleared() && !self.has_diverged();
+        let has_all = is_trusted && self.state.last_stamp >= through;
         // The copier would have to apply as much as this replica has lost, which may be endless.
         if !has_all || self.lost() == Some(LogEnd::MAX) || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);

@@ -1,16 +1,16 @@
 //! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
 //! wait for the disk, and committed entries are applied.
 
-use protobuf::Message as _;
 use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, MessageType};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, MessageType};
 
+use super::entry::{self, Decoded, Payload};
 use super::message::{Letter, to_stored};
 use super::{Replica, tail};
-use crate::NodeId;
 use crate::node::Context;
-use crate::shard::{Change, Effect, Effects, Stored};
+use crate::shard::{Change, Effect, Effects, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
+use crate::{Halt, NodeId};
 
 /// For guessing how many slices an entry has, so that their list need not grow.
 const SMALL_SLICE_BYTES: usize = 32;
@@ -70,10 +70,7 @@ impl Replica {
 
         let committed = ready.take_committed_entries();
         self.raft.advance_append_async(ready);
-        if let Some(last) = committed.last().map(|entry| entry.index) {
-            committed.into_iter().for_each(|entry| self.apply(&entry, cx));
-            self.raft.advance_apply_to(last);
-        }
+        self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
     }
@@ -84,29 +81,49 @@ impl Replica {
             self.raft.on_persist_ready(done.number);
             done.letters.into_iter().for_each(|(to, letter)| self.post(to, letter, cx));
         }
-        // A snapshot counts as applied only once it is durable.
+        // Raft is told here of all that was applied, since a snapshot counts only once it is durable.
         let log = &self.raft.raft.raft_log;
         if (log.applied + 1..=log.persisted).contains(&self.applied.index) {
             self.raft.advance_apply_to(self.applied.index);
         }
     }
 
-    fn apply(&mut self, entry: &Entry, cx: &mut Context) {
+    /// Applies the next entry. If it makes no sense, nothing is changed and the result is false.
+    pub(super) fn apply(&mut self, entry: &Entry, cx: &mut Context) -> bool {
+        let Some(decoded) = entry::decode(entry) else { return false };
+        match &decoded {
+            Decoded::Empty if entry.term == self.applied.term => return false,
+            // Raft refuses a change that would leave no voter.
+            Decoded::Change(step) if self.raft.apply_conf_change(step).is_err() => return false,
+            _ => self.advance_to(entry),
+        }
+        match decoded {
+            Decoded::Empty => {}
+            Decoded::Change(step) => self.apply_change(&step),
+            Decoded::Payload(Payload::Proposal(it)) => self.apply_proposal(it, entry, cx),
+            Decoded::Payload(Payload::Compare) => self.take_digest(cx),
+            Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
+            Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),
+        }
+        true
+    }
+
+    pub(super) fn advance_to(&mut self, entry: &Entry) {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         if entry.term != self.applied.term {
             self.state.begin_term();
         }
         self.applied = LogEnd { term: entry.term, index: entry.index };
-        if entry.entry_type == EntryType::EntryConfChange {
-            self.apply_change(entry);
-        } else if !entry.data.is_empty() {
-            self.apply_proposal(entry, cx);
-        }
     }
 
-    fn apply_proposal(&mut self, entry: &Entry, cx: &mut Context) {
+    fn apply_proposal<'a>(
+        &mut self,
+        proposal: Proposal<&'a [u8]>,
+        entry: &'a Entry,
+        cx: &mut Context,
+    ) {
+        self.comparison.is_due |= !proposal.commands.is_empty();
         let Self { shard, state, feed, .. } = self;
-        let Ok(proposal) = postcard::from_bytes(&entry.data) else { return self.pass_over(entry) };
         let room = (entry.data.len() / SMALL_SLICE_BYTES).min(USUAL_SLICES);
         let mut effects = Effects { stored: Vec::with_capacity(room), ..Effects::default() };
         let outcomes = state.apply(proposal, &mut effects);
@@ -130,13 +147,7 @@ impl Replica {
         self.answer(outcomes, cx);
     }
 
-    fn apply_change(&mut self, entry: &Entry) {
-        let step = ConfChange::parse_from_bytes(&entry.data).unwrap_or_default();
-        let is_node = (1..=u32::MAX.into()).contains(&step.node_id);
-        // Raft refuses a change that would leave no voter.
-        if !is_node || self.raft.apply_conf_change(&step).is_err() {
-            return self.pass_over(entry);
-        }
+    fn apply_change(&mut self, step: &ConfChange) {
         let node = NodeId(step.node_id as u32);
         let change = match step.change_type {
             ConfChangeType::AddLearnerNode => Change::AddLearner(node),
@@ -149,11 +160,6 @@ impl Replica {
         }
         self.state.members.apply(change, step.id);
         tracing::info!(shard = %self.shard, ?change, "membership changed");
-    }
-
-    /// No leader writes such an entry. It is committed, so a crash would come again at every start.
-    fn pass_over(&self, entry: &Entry) {
-        tracing::error!(shard = %self.shard, index = entry.index, "ignoring an entry that makes no sense");
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use raft::eraftpb::{ConfChange, ConfChangeType};
 use raft::{ProgressState, SnapshotStatus};
 
-use super::Replica;
+use super::{Replica, entry};
 use crate::NodeId;
 use crate::node::Context;
 use crate::shard::Change;
@@ -134,7 +134,8 @@ impl Replica {
         // A change waits for an entry of this term, lest it race one from an earlier leader.
         if self.leading_term().is_some() {
             let (id, node_id) = (cx.topology.version, node.0.into());
-            let step = ConfChange { change_type, node_id, id, ..Default::default() };
+            let step =
+                entry::seal_change(ConfChange { change_type, node_id, id, ..Default::default() });
             self.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
         }
     }

@@ -56,6 +56,11 @@ impl Tail {
         }
     }
 
+    /// The entries that are here and come after `index`.
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().skip(index.saturating_sub(self.base.index) as usize)
+    }
+
     fn end(&self) -> LogEnd {
         self.entries.back().map_or(self.base, |last| LogEnd { term: last.term, index: last.index })
     }

@@ -5,6 +5,7 @@
 
 mod ages;
 mod clock;
+mod digest;
 mod members;
 mod moves;
 mod producers;
@@ -82,6 +83,10 @@ pub(crate) struct ShardState {
     producers: Producers,
     given_up: GivenUp,
     pub counters: Counters,
+    /// The indexes of the entries that nobody could decode, and that an operator had skipped.
+    pub skipped: Vec<u64>,
+    /// How many digests have been taken.
+    digests: u64,
 }
 
 impl ShardState {
@@ -99,7 +104,14 @@ impl ShardState {
             producers: Producers::default(),
             given_up: GivenUp::default(),
             counters: Counters::default(),
+            skipped: Vec::new(),
+            digests: 0,
         }
+    }
+
+    /// The state in a checkpoint, if a replica of `shard` can go on from it.
+    pub fn decode(bytes: &[u8], shard: ShardId) -> Option<Self> {
+        postcard::from_bytes(bytes).ok().filter(|state: &Self| state.is_sound(shard))
     }
 
     /// Whether a replica of `shard` can go on from it. A snapshot may not have come from a leader.
@@ -113,6 +125,12 @@ impl ShardState {
 
     pub fn producer_table_percent(&self) -> u8 {
         self.producers.percent_full()
+    }
+
+    /// A digest for replicas to compare. If the state is large, each covers another part of it.
+    pub fn next_digest(&mut self) -> u64 {
+        self.digests = self.digests.wrapping_add(1);
+        digest::digest(self, self.digests)
     }
 
     /// Before the first entry of each term: keeps the promises of earlier leaders.

@@ -104,6 +104,12 @@ impl Head {
     }
 }
 
+/// Whether a batch's payload is frames, and nothing but padding after them.
+pub(super) fn is_decodable(payload: &[u8]) -> bool {
+    let end = frames(payload).last().map_or(0, |(_, data)| data.end);
+    payload[end..].iter().all(|&byte| byte == 0)
+}
+
 /// The whole frames at the start of a batch's payload, each with the range of its data.
 pub(super) fn frames(payload: &[u8]) -> impl Iterator<Item = (Head, Range<usize>)> {
     let mut start = 0;
@@ -115,4 +121,20 @@ pub(super) fn frames(payload: &[u8]) -> impl Iterator<Item = (Head, Range<usize>
         start += LENGTHS_BYTES + head_len + data_len;
         Some((head, start - data_len..start))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_that_cannot_be_decoded_is_not_taken_for_the_end_of_its_batch() {
+        let mut payload = Vec::new();
+        (0..2).for_each(|shard| Head::Remove(ShardId(shard)).encode(0, &mut payload));
+        let second_head = payload.len() / 2 + LENGTHS_BYTES;
+        payload.resize(100, 0);
+        assert!(is_decodable(&payload));
+        payload[second_head] = 0x7f;
+        assert!(!is_decodable(&payload));
+    }
 }

@@ -209,6 +209,8 @@ impl Replay<'_> {
                 let Some(found) = &mut current else { continue };
                 found.payload.extend_from_slice(payload);
                 match current.take_if(|_| label.is_last) {
+                    // To apply its first frames, and then the next batch, would leave a hole.
+                    Some(found) if !frame::is_decodable(&found.payload) => self.hear(&found, false),
                     Some(found) if found.number == self.next_batch => {
                         self.apply(pages, file, &found)
                     }

@@ -1,6 +1,6 @@
-//! Entries that no leader wrote, and letters that no peer sent. They can make replicas disagree,
-//! but must never crash one: what was stored is read again at every start, so it would not come
-//! back.
+//! Entries that no leader wrote, and letters that no peer sent. Neither may crash a replica: what was
+//! stored is read again at every start, so it would not come back. And no replica may apply such an
+//! entry, or pass over it.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use tagline_log::*;
 
 const SHARD: ShardId = ShardId(1);
 const TAG: Tag = Tag::local(SHARD, 100, 0);
-/// Stands out in an envelope. It is each proposal's floor, which comes first in its entry.
+/// Stands out in an envelope. It is each proposal's floor, which follows the first byte of its entry.
 const WALL_NS: u64 = 0x1900_0000_1234_5678;
 
 fn commands(number: u64) -> Vec<Command> {
@@ -45,7 +45,9 @@ fn forge_entry(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
         (postcard::to_stdvec(envelope).unwrap(), postcard::to_stdvec(&WALL_NS));
     let floor = floor.unwrap();
     let data = (floor.len()..bytes.len()).find(|&at| bytes[at..].starts_with(&floor));
-    let Some(data) = data.filter(|_| bytes.len() < 400) else { return false };
+    let Some(data) = data.filter(|_| bytes.len() < 400).map(|floor| floor - 1) else {
+        return false;
+    };
     for _ in 0..rng.random_range(1..4) {
         let at = rng.random_range(data..bytes.len());
         bytes[at] = [0, 1, 0x7f, 0xff, rng.random()][rng.random_range(0..5)];
@@ -71,12 +73,14 @@ fn forge_letter(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
 }
 
 /// Runs three nodes under load for each seed, and starts them again. `deliver` is given the tick,
-/// the addressee and each envelope, and says whether that arrives.
+/// the addressee and each envelope, and says whether that arrives. `watch` is given the tick and
+/// each replica after its turn.
 fn run(
     seeds: u64,
     ticks: u32,
     tuning: Tuning,
     mut deliver: impl FnMut(u32, NodeId, &mut Envelope, &mut SmallRng) -> bool,
+    mut watch: impl FnMut(u32, &Node),
 ) {
     let ids = [1, 2, 3].map(NodeId);
     let (nodes, shards) =
@@ -115,6 +119,7 @@ fn run(
                 }
                 nodes[at].flush();
             }
+            watch(tick, &nodes[at]);
         }
         [0, 1, 2].map(open).iter_mut().for_each(Node::flush);
     }
@@ -123,18 +128,62 @@ fn run(
 #[test]
 fn no_forged_entry_crashes_a_replica_or_keeps_it_from_starting() {
     let mut forgeries = 0;
-    run(100, 150, Tuning::default(), |_, _, envelope, rng| {
+    let deliver = |_, to: NodeId, envelope: &mut _, rng: &mut _| {
         forgeries += u32::from(forge_entry(envelope, rng));
-        true
-    });
+        // A peer's state is forged too, and may then name other members.
+        (1..=3).contains(&to.0)
+    };
+    run(100, 150, Tuning::default(), deliver, |_, _| {});
     assert!(forgeries > 5000, "only {forgeries} entries were forged");
+}
+
+#[test]
+fn replicas_halt_at_forged_entries_and_are_mended_to_one_state_once_the_forging_ends() {
+    const FORGING_TICKS: u32 = 150;
+    const TICKS: u32 = 350;
+    let mut when_it_ended = 0;
+    let deliver = |tick, _, envelope: &mut Envelope, rng: &mut _| {
+        if tick < FORGING_TICKS && format!("{envelope:?}").contains("RaftMessage") {
+            forge_entry(envelope, rng);
+        }
+        true
+    };
+    let watch = |tick, node: &Node| {
+        let (id, replica) = (node.status().id, node.status().replicas.remove(0));
+        assert!(!matches!(replica.halt, Some(Halt::Diverged { .. })), "{replica:?}");
+        assert_eq!(replica.differs_from, []);
+        if (tick, id) == (FORGING_TICKS, NodeId(1)) {
+            when_it_ended = replica.applied;
+        } else if tick == TICKS - 1 {
+            assert!(replica.halt.is_none() && replica.agreed_index > when_it_ended, "{replica:?}");
+            assert!(replica.mends > 0 || replica.role == Role::Leader, "{replica:?}");
+        }
+    };
+    run(100, TICKS, Tuning { comparison_ticks: 20, ..Tuning::default() }, deliver, watch);
+}
+
+#[test]
+fn no_forged_digest_or_peers_state_crashes_a_replica() {
+    let mut forgeries = 0;
+    let deliver = |_, to: NodeId, envelope: &mut Envelope, rng: &mut SmallRng| {
+        let text = format!("{envelope:?}");
+        if ["Digest", "State"].iter().any(|kind| text.contains(kind)) {
+            // Most attempts leave bytes that are no envelope.
+            forgeries += u32::from(rng.random() && (0..20).any(|_| forge_letter(envelope, rng)));
+        } else if rng.random_ratio(1, 100) {
+            forge_entry(envelope, rng);
+        }
+        (1..=3).contains(&to.0)
+    };
+    run(100, 300, Tuning { comparison_ticks: 10, ..Tuning::default() }, deliver, |_, _| {});
+    assert!(forgeries > 2000, "only {forgeries} were forged");
 }
 
 #[test]
 fn no_forged_vote_acknowledgement_or_snapshot_does_either() {
     let (mut forgeries, mut snapshots) = (0, 0);
     let tuning = Tuning { backlog_bytes: 8 << 10, ..Tuning::default() };
-    run(200, 400, tuning, |tick, to, envelope, rng| {
+    let deliver = |tick, to: NodeId, envelope: &mut Envelope, rng: &mut SmallRng| {
         let is_snapshot = format!("{envelope:?}").contains("Snapshot");
         if rng.random_ratio(1, if is_snapshot { 2 } else { 30 }) && forge_letter(envelope, rng) {
             (forgeries, snapshots) = (forgeries + 1, snapshots + u32::from(is_snapshot));
@@ -142,6 +191,7 @@ fn no_forged_vote_acknowledgement_or_snapshot_does_either() {
         // Each node in turn hears nothing for a while, which leads to elections and snapshots.
         let is_deaf = tick / 100 == to.0 && tick % 100 < 60;
         !is_deaf && (1..=3).contains(&to.0)
-    });
+    };
+    run(200, 400, tuning, deliver, |_, _| {});
     assert!(forgeries > 2000 && snapshots > 30, "only {forgeries} and {snapshots} were forged");
 }

@@ -2,7 +2,9 @@
 
 mod failures;
 mod forged;
+mod halts;
 mod harness;
 mod hostile;
 mod links;
 mod reads_and_writes;
+mod trio;

@@ -10,6 +10,7 @@ mod node;
 mod remove;
 mod settings;
 mod shard;
+mod skip;
 mod startup;
 mod status;
 mod stream;

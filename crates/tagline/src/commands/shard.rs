@@ -33,6 +33,8 @@ pub enum Action {
     },
     /// Move one partition or task, with all that must share its shard
     Move(Choice),
+    /// Go on without an entry that no replica can decode, when `status` advises it
+    Skip(super::skip::Args),
 }
 
 #[derive(clap::Args)]
@@ -71,8 +73,12 @@ struct Step {
 
 pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
     let admin = cluster.connect().await?;
+    if let Action::Skip(args) = action {
+        return super::skip::run(admin.client(), args).await;
+    }
     let catalog = admin.catalog().await?;
     let (steps, is_dry) = match action {
+        Action::Skip(_) => unreachable!("it needs no catalog, and was run above"),
         Action::List => return print_shards(&catalog, json),
         Action::Add { count } => return print_shards(&add(&admin, catalog, count).await?, json),
         Action::Rebalance { dry_run } => (catalog.rebalancing(), dry_run),

@@ -49,6 +49,13 @@ fn print(status: &Status) -> std::io::Result<()> {
         [shard.id.to_string(), list(shard.leader), replicas, in_sync, shard.records.to_string()]
     });
     table(["SHARD", "LEADER", "REPLICAS", "IN SYNC", "RECORDS"], shards)?;
+    for shard in status.shards.iter().filter(|shard| !shard.mended.is_empty()) {
+        let (id, nodes) = (shard.id, list(&shard.mended));
+        line(format_args!(
+            "\nnote: node {nodes} had to mend shard {id} from its peers. Its log says why; suspect \
+             its memory"
+        ))?;
+    }
     if !status.jobs.is_empty() {
         line("")?;
         print_jobs(&status.jobs)?;

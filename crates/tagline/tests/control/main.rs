@@ -1,6 +1,7 @@
 //! The control plane and the command line, on real processes.
 
 mod clocks;
+mod halts;
 mod identity;
 mod inspection;
 mod job_commands;

@@ -1,0 +1,56 @@
+//! What `status` says about replicas that have halted, or whose states differ.
+
+use tagline_log::{Halt, NodeId, Placement, ReplicaStatus, ShardId};
+
+/// The warnings about one shard, given the replicas that answered.
+pub(super) fn warnings(
+    shard: ShardId,
+    place: &Placement,
+    replicas: &[(NodeId, &ReplicaStatus)],
+) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for (node, replica) in replicas {
+        warnings.extend(replica.differs_from.iter().map(|peer| {
+            format!(
+                "nodes {node} and {peer} differ in their state of shard {shard}, and no majority \
+                 shows which is right. Bring back the shard's other replicas, or if all are up, \
+                 back up their folders and empty those that you trust least"
+            )
+        }));
+        warnings.extend(replica.halt.map(|halt| {
+            let outlook = match halt {
+                Halt::Undecodable { index }
+                    if replicas.iter().all(|(_, it)| it.applied < index) =>
+                {
+                    no_peer_can(shard, index, place, replicas)
+                }
+                Halt::Undecodable { .. } => "It is being mended from a peer".into(),
+                Halt::Diverged { .. } => {
+                    "It will be copied anew as soon as another replica leads".into()
+                }
+            };
+            format!("node {node} has stopped serving shard {shard}: {halt}. {outlook}")
+        }));
+    }
+    warnings
+}
+
+fn no_peer_can(
+    shard: ShardId,
+    index: u64,
+    place: &Placement,
+    replicas: &[(NodeId, &ReplicaStatus)],
+) -> String {
+    let command = format!("tagline shard skip {shard} {index}");
+    match place.holders().find(|&holder| replicas.iter().all(|&(node, _)| node != holder)) {
+        None => format!(
+            "No replica has got past it, so the shard has stopped. To go on without that entry, \
+             whose appends were never acknowledged, run `{command}`"
+        ),
+        Some(silent) => format!(
+            "No replica that answers has got past it, so the shard has stopped. Bring back node \
+             {silent}, which may have. If you cannot, `{command} --force` goes on without that \
+             entry, and loses whatever a silent node acknowledged from it"
+        ),
+    }
+}

@@ -1,0 +1,80 @@
+//! What a Raft entry holds, and how it is encoded.
+//!
+//! ```text
+//! data = payload in postcard, CRC-32C of those bytes: u32
+//! ```
+//!
+//! The wire and the disk have checksums of their own, but an entry also passes through the memory
+//! of several processes. This one is made by the leader and checked just before the entry is
+//! applied, so no replica applies other bytes than the leader proposed.
+
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, Entry, EntryType};
+use serde::{Deserialize, Serialize};
+
+use crate::Appender;
+use crate::shard::Proposal;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Payload<B> {
+    Proposal(Proposal<B>),
+    /// Every replica takes a digest of its state here: see [`comparison`](super::comparison).
+    Compare,
+    /// An operator has given up the entry at this index: see [`halt`](super::halt).
+    Skip(u64),
+}
+
+/// A decoded entry.
+pub(super) enum Decoded<'a> {
+    /// The entry with which a leader begins its term. Anywhere else it has lost its data.
+    Empty,
+    Change(ConfChange),
+    Payload(Payload<&'a [u8]>),
+}
+
+/// `size_hint` is about how many bytes the payload takes.
+pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
+    let mut data = Vec::with_capacity(size_hint + 80);
+    postcard::serialize_with_flavor(payload, Appender(&mut data)).expect("it can be serialized");
+    let checksum = crc_fast::crc32_iscsi(&data);
+    data.extend_from_slice(&checksum.to_le_bytes());
+    data
+}
+
+/// None if no leader wrote these bytes.
+pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
+    if entry.entry_type == EntryType::EntryConfChange {
+        return decode_change(entry).map(Decoded::Change);
+    } else if entry.data.is_empty() {
+        return Some(Decoded::Empty);
+    }
+    let (body, checksum) = entry.data.split_last_chunk()?;
+    if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    let (payload, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some(Decoded::Payload(payload))
+}
+
+/// Raft encodes a change of members itself, so its checksum travels in the context field.
+pub(super) fn seal_change(mut change: ConfChange) -> ConfChange {
+    change.clear_context();
+    let bytes = change.write_to_bytes().expect("it can be serialized");
+    change.context = crc_fast::crc32_iscsi(&bytes).to_le_bytes().to_vec().into();
+    change
+}
+
+pub(super) fn decode_change(entry: &Entry) -> Option<ConfChange> {
+    let is_change = entry.entry_type == EntryType::EntryConfChange;
+    let change = is_change.then(|| ConfChange::parse_from_bytes(&entry.data).ok())??;
+    let is_node = (1..=u32::MAX.into()).contains(&change.node_id);
+    (is_node && seal_change(change.clone()) == change).then_some(change)
+}
+
+/// Whether `entry` says to skip the entry at `index`.
+pub(super) fn skips(entry: &Entry, index: u64) -> bool {
+    // Spares the checksums of all that is too long to be one.
+    const LONGEST_SKIP_BYTES: usize = 16;
+    entry.data.len() <= LONGEST_SKIP_BYTES
+        && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
+}
