@@ -25,13 +25,14 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     }
     for (earlier, later) in timeline.iter().zip(timeline.iter().skip(1)) {
         let is_same_shard = earlier.0.0 == later.0.0;
-        let was_set_back = history.accepted_clocks.iter().any(|&(shard, skew)| {
-            let accepted_ms = skew.wall_ms - TOLERANCE.as_millis() as u64;
-            let doubted_ms = skew.logged_ms + TOLERANCE.as_millis() as u64;
-            shard == later.0.0
-                && [accepted_ms, *later.1, *earlier.1, doubted_ms].is_sorted()
-                && earlier.1 - later.1 > TOLERANCE.as_millis() as u64
+        // Several times may have been accepted, one after the other, between two records.
+        let tolerance_ms = TOLERANCE.as_millis() as u64;
+        let accepted = history.accepted_clocks.iter().filter(|&&(shard, _)| shard == later.0.0);
+        let lowest_ms = accepted.fold(*earlier.1, |lowest_ms, (_, skew)| {
+            let follows_on = lowest_ms <= skew.logged_ms + tolerance_ms;
+            if follows_on { lowest_ms.min(skew.wall_ms - tolerance_ms) } else { lowest_ms }
         });
+        let was_set_back = (lowest_ms..earlier.1.saturating_sub(tolerance_ms)).contains(later.1);
         require!(
             !is_same_shard || earlier.1 <= later.1 || was_set_back,
             "time goes from {earlier:?} to {later:?}"
