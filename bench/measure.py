@@ -2,7 +2,7 @@
 """Runs one of `tagline bench`'s benchmarks, and prints its figures as a row for bench/results.
 
     bench/measure.py LABEL billing --rate 500000
-    bench/measure.py LABEL markers --seconds 600
+    bench/measure.py LABEL markers --seconds 600 --ahead
 
 The program is $TAGLINE, or else this checkout's release build.
 """
@@ -40,14 +40,18 @@ def billing(report, written):
 
 
 def markers(report, _written):
-    """per_second,p50,p99,worst_p99,log_cores,log_mb,verdict"""
+    """per_second,p50,p99,worst_p99,log_cores,log_mb,verdict: once for each order of reading"""
+    return [figure for storm in report.values() for figure in marker_storm(storm)]
+
+
+def marker_storm(report):
     return [
         round(report["per_second"]),
         *(f"{report[name]:.2f}" for name in ("p50_ms", "p99_ms")),
         f"{report['worst_second_p99_ms']:.1f}",
         f"{report['log_cores']:.2f}",
         " ".join(map(str, report["log_resident_mb"])),
-        "WRONG" if report["wrong"] else "right",
+        "WRONG" if report["wrong"] else "held" if report["held"] else "right",
     ]
 
 

@@ -11,8 +11,8 @@ import signal
 import subprocess
 import tempfile
 import time
-from pathlib import Path
 
+from machine import cpu_seconds
 from measure import TAGLINE
 
 PORT = 19400
@@ -22,11 +22,6 @@ STOP_AT, RESUME_AT, SECONDS = 10, 70, 135
 
 def tagline(*arguments):
     return subprocess.run([TAGLINE, *arguments, *CLUSTER], check=True, stdout=subprocess.PIPE).stdout
-
-
-def cpu_seconds(pids):
-    stats = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def measure_idle(log, workers, seconds=10):
@@ -39,6 +34,7 @@ def measure_idle(log, workers, seconds=10):
 
 def measure_catching_up(workers):
     load = ["--rate", "1000000", "--seconds", str(SECONDS), "--attribution", "60s", "--json"]
+    load += "--linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms".split()
     bench = subprocess.Popen([TAGLINE, "bench", "billing", *load, *CLUSTER], stdout=subprocess.PIPE)
     for wait, what in ((STOP_AT, signal.SIGSTOP), (RESUME_AT - STOP_AT, signal.SIGCONT)):
         time.sleep(wait)

@@ -8,7 +8,9 @@ use tagline_testbed::cluster::{Layout, LocalCluster, Role, Status, free_ports};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
-                          --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25";
+                          --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
+                          --shards 3 --input-retention 10s \
+                          --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
 
 fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
@@ -43,6 +45,31 @@ fn the_benchmark_starts_a_cluster_and_finds_every_kind_of_output_right() {
     assert!(report["rows"].as_object().unwrap().values().all(|count| count.as_u64() > Some(0)));
     assert!(report["audited"].as_u64() > Some(0));
     assert!(["per_second", "p50_ms", "p99_ms"].iter().all(|it| report[it].as_f64() > Some(0.0)));
+}
+
+#[test]
+fn every_answer_is_right_when_a_fleet_writes_to_every_partition() {
+    let line = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --duplicates 0.1 \
+                --orphans 0.1 --producers 40 --tasks 6";
+    let (report, success) = report(Command::new(TAGLINE).args(words(line)));
+
+    assert!(success, "{:#}", report["violations"]);
+    assert!(
+        ["charges", "unbilled", "spend"].iter().all(|it| report["rows"][it].as_u64() > Some(0))
+    );
+}
+
+#[test]
+fn a_marker_storm_that_cannot_be_held_fails_and_reports_the_rate_reached_for_both_orders() {
+    let line = "bench markers --json --writers 4 --interval 1us --tags 2 --readers 4 --threads 1 \
+                --seconds 2";
+    let (report, success) = report(Command::new(TAGLINE).args(words(line)));
+
+    assert!(!success);
+    for order in ["ahead", "ordered"] {
+        assert_eq!((&report[order]["held"], &report[order]["wrong"]), (&false.into(), &0.into()));
+        assert!(report[order]["per_second"].is_number());
+    }
 }
 
 #[test]

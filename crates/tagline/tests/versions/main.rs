@@ -86,7 +86,8 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
     fleet.tagline(&format!("job start billing --tasks 24 --standbys 1 --param {times}"));
     let new = [(); 2].map(|()| fleet.add_worker("billing-2"));
     let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s \
-                --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25";
+                --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
+                --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
     thread::scope(|scope| {
         let load =
             scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));

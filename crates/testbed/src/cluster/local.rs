@@ -73,20 +73,29 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts a cluster with the `tagline` binary at `executable`, and waits until it is ready.
     pub fn start(executable: impl AsRef<Path>, layout: &Layout) -> Result<Self> {
-        let executable = executable.as_ref();
         let port = layout.port.map_or_else(|| free_ports(layout.ports()), Ok)?;
+        let Layout { log_nodes, shards, workers, racks, .. } = layout;
+        let shape = format!(
+            "--log-nodes {log_nodes} --shards {shards} --workers {workers} --racks {racks}"
+        );
+        let options = (shape.split(' ').chain((!layout.restart).then_some("--no-restart")))
+            .chain(layout.arguments.iter().map(String::as_str));
+        Self::start_with(executable.as_ref(), port, options)
+    }
+
+    /// The same, with only these options for `tagline up`, so that it decides the rest.
+    pub(crate) fn start_with<'a>(
+        executable: &Path,
+        port: u16,
+        options: impl Iterator<Item = &'a str>,
+    ) -> Result<Self> {
         let home = tempfile::Builder::new().prefix("tagline-").tempdir()?;
         let output = File::options().create(true).append(true).open(home.path().join(OUTPUT))?;
         let up = Command::new(executable)
             .args(["up", "--dir"])
             .arg(home.path().join("cluster"))
             .args(["--port", &port.to_string()])
-            .args(["--log-nodes", &layout.log_nodes.to_string()])
-            .args(["--shards", &layout.shards.to_string()])
-            .args(["--workers", &layout.workers.to_string()])
-            .args(["--racks", &layout.racks.to_string()])
-            .args((!layout.restart).then_some("--no-restart"))
-            .args(&layout.arguments)
+            .args(options)
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)

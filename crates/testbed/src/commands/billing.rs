@@ -20,6 +20,11 @@ const CONTRACT_ATTRIBUTION: Duration = Duration::from_secs(600);
 
 /// Drives the billing job through Kafka clients, times it, and checks every output.
 #[derive(Debug, clap::Args)]
+#[command(
+    mut_arg("shards", left_to("tagline up")),
+    mut_arg("workers", left_to("tagline up")),
+    mut_arg("input_retention", left_to("tagline job start"))
+)]
 pub struct BenchBilling {
     /// Use this cluster, and start none. It may be any Kafka cluster with a billing job on empty
     /// streams; on a Tagline cluster that has no such job, one is started
@@ -59,6 +64,12 @@ pub struct BenchBilling {
     mess: Mess,
     #[command(flatten)]
     lingers: Lingers,
+    /// Send as a fleet: N producers of each stream of events, each writing to every partition
+    /// [default: one producer for each partition]
+    // The order of a partition's records is then unknown, and these options depend on it.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    #[arg(conflicts_with_all = ["late", "garbage", "audit", "share"])]
+    producers: Option<u32>,
     /// Spread the run over N + 1 processes with equal options: 0/N judges all of it, and 1/N to N/N
     /// send. Start the job first. Latency is only as exact as their clocks agree
     #[arg(long, value_name = "I/N", requires_all = ["cluster", "seed", "start_at"])]
@@ -111,6 +122,7 @@ impl BenchBilling {
         let start = self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
         let plan = Plan {
             lingers: self.lingers,
+            producers: self.producers,
             login,
             warmup: Duration::from_secs(self.warmup),
             spread: self.share.zip(start),
@@ -135,6 +147,14 @@ impl BenchBilling {
             println!("{}\n\n{report}", report.timeline());
         }
         Ok(report.correct)
+    }
+}
+
+/// Takes away an option's default, so that the product's own applies.
+fn left_to(command: &str) -> impl FnOnce(clap::Arg) -> clap::Arg {
+    move |option| {
+        let help = option.get_help().map(ToString::to_string).unwrap_or_default();
+        option.default_value(None).help(format!("{help} [default: that of `{command}`]"))
     }
 }
 

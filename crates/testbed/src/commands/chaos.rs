@@ -70,8 +70,14 @@ impl Chaos {
     pub fn run(self, tagline: &Path) -> Result<bool> {
         let seed = self.seed.unwrap_or_else(fresh_seed);
         let standbys = self.standbys.unwrap_or((seed % 2) as u32);
-        let setup =
-            Setup { log_nodes: 4, shards: 3, workers: 5, tasks: 24, standbys, ..Setup::small() };
+        let setup = Setup {
+            log_nodes: 4,
+            shards: Some(3),
+            workers: Some(5),
+            tasks: 24,
+            standbys,
+            ..Setup::small()
+        };
         let mut layout = setup.layout();
         // Soon enough that the longest faults get a node's replicas moved to the spare.
         layout.arguments.extend(["--heal-after", "4s"].map(String::from));

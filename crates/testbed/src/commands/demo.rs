@@ -42,8 +42,9 @@ impl Demo {
             mess: Mess::SOME,
         };
         let setup = Setup::small();
-        println!("Starting {} log nodes and {} workers...", setup.log_nodes, setup.workers);
-        let cluster = LocalCluster::start(tagline, &setup.layout())?;
+        let layout = setup.layout();
+        println!("Starting {} log nodes and {} workers...", layout.log_nodes, layout.workers);
+        let cluster = LocalCluster::start(tagline, &layout)?;
         setup.start_billing(cluster.cli(), &load)?;
         println!(
             "`billing` runs as {} tasks. Kafka clients reach it at {address}.\n\

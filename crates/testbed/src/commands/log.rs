@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use humantime::parse_duration;
-use serde_json::json;
+use serde_json::{Value, json};
 use tagline_log::Order;
 
 use super::setup::{cores, settle_disk};
@@ -16,15 +16,18 @@ use crate::trial::thousands;
 /// Long enough for a killed node to be back, and to have caught up, by the next kill.
 const FAILOVER_TIME: Duration = Duration::from_secs(6);
 
-/// Measures the log: flat out, then at light load, and optionally how selective a read is.
+/// Measures the log: at light load, then flat out in a steady state, and optionally how selective a read is.
 #[derive(Debug, clap::Args)]
 pub struct BenchLog {
-    /// Records a second in the first part [default: as many as the cluster takes]
+    /// Records a second in the heavy part [default: as many as the cluster takes]
     #[arg(long, value_name = "N")]
     rate: Option<f64>,
-    /// How long the first part lasts
-    #[arg(long, default_value_t = 5, value_name = "N")]
+    /// How long the heavy part lasts. Readers trim what they have read, so upkeep is part of it
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..), value_name = "N")]
     seconds: u64,
+    /// Seconds of the heavy part that are left out of its figures; at most half of it
+    #[arg(long, default_value_t = 20, value_name = "SECONDS")]
+    warmup: u64,
     /// The size of a record
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     bytes: u32,
@@ -59,12 +62,18 @@ pub struct BenchMarkers {
     /// The size of a slice
     #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(16..=1 << 16))]
     bytes: u32,
-    /// Read in position order, instead of each shard's slices as they come
+    /// Only make the run in which readers take each shard's slices as they come
+    #[arg(long, conflicts_with = "ordered")]
+    ahead: bool,
+    /// Only make the run in which they read in position order
     #[arg(long)]
     ordered: bool,
-    /// How long it lasts
-    #[arg(long, default_value_t = 20, value_name = "N")]
+    /// How long each run lasts
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..), value_name = "N")]
     seconds: u64,
+    /// Seconds of each run that are left out of its figures; at most half of it
+    #[arg(long, default_value_t = 2, value_name = "SECONDS")]
+    warmup: u64,
     #[command(flatten)]
     common: Common,
 }
@@ -109,10 +118,13 @@ impl Common {
 
     fn say(&self, what: &str, outcome: &Outcome) {
         if !self.json {
-            let Outcome { per_second, latency, worst_second_p99_ms, wrong } = outcome;
+            let Outcome { per_second, latency, worst_second_p99_ms, wrong, .. } = outcome;
+            let saved = thousands(outcome.saved_per_second as u64);
+            let held =
+                if outcome.held { String::new() } else { format!("   not held; {saved}/s saved") };
             println!(
                 "{what:<30}{:>10}/s   p50 {:.2} ms   p99 {:.2} ms   \
-                 worst second's p99 {worst_second_p99_ms:.2} ms   max {:.0} ms   {wrong} wrong",
+                 worst second's p99 {worst_second_p99_ms:.2} ms   max {:.0} ms   {wrong} wrong{held}",
                 thousands(*per_second as u64),
                 latency.p50_ms,
                 latency.p99_ms,
@@ -125,6 +137,9 @@ impl Common {
 impl BenchLog {
     /// Runs the benchmark. True if every slice was read once, intact and in order.
     pub fn run(self, tagline: &Path) -> Result<bool> {
+        if self.common.cluster.is_none() {
+            settle_disk(Duration::from_secs(self.seconds))?;
+        }
         let (target, cluster) = self.common.target(tagline)?;
         let threads = self.common.threads();
         let heavy = Traffic {
@@ -134,19 +149,27 @@ impl BenchLog {
             tags_per_record: 1,
             slice_bytes: self.bytes as usize,
             shared: None,
-            trim: false,
+            trim: true,
             duration: Duration::from_secs(self.seconds),
+            warmup: Duration::from_secs(self.warmup.min(self.seconds / 2)),
             threads,
         };
-        let duration = heavy.duration.min(Duration::from_secs(3));
-        let light =
-            Traffic { writers: 6, rate: Some(500.0), duration, threads: 1, ..heavy.clone() };
+        let (duration, warmup) = (heavy.duration.min(Duration::from_secs(3)), Duration::ZERO);
+        let light = Traffic {
+            writers: 6,
+            rate: Some(500.0),
+            trim: false,
+            duration,
+            warmup,
+            threads: 1,
+            ..heavy.clone()
+        };
         let ordered = Traffic { shared: Some(Order::Ordered), ..light.clone() };
         let measure = |what, traffic| target.run(traffic).inspect(|it| self.common.say(what, it));
         let light = measure("light, tags on one shard", &light)?;
         let ordered = measure("light, tags on all shards", &ordered)?;
         let duration = FAILOVER_TIME;
-        let steady = Traffic { rate: Some(200_000.0), duration, trim: true, ..heavy.clone() };
+        let steady = Traffic { rate: Some(200_000.0), duration, warmup, ..heavy.clone() };
         let mut failovers = Vec::new();
         for cluster in cluster.iter().flat_map(|it| (0..self.failovers).map(move |_| it)) {
             failovers.push(with_a_leader_killed(cluster, || measure("a leader killed", &steady))?);
@@ -181,8 +204,26 @@ impl BenchLog {
 }
 
 impl BenchMarkers {
-    /// Runs the benchmark. True if every slice was read once, intact and in order.
+    /// Runs the benchmark. True if every slice was read once, intact and in order. It is an error
+    /// if they were, but not at the rate that was asked for.
     pub fn run(self, tagline: &Path) -> Result<bool> {
+        let runs = [("ahead", Order::Ahead, self.ordered), ("ordered", Order::Ordered, self.ahead)];
+        let (mut report, mut is_right, mut is_held) = (json!({}), true, true);
+        for (name, order, _) in runs.into_iter().filter(|(.., is_left_out)| !is_left_out) {
+            let (outcome, figures) = self.storm(tagline, name, order)?;
+            is_right &= outcome.wrong == 0;
+            is_held &= outcome.held;
+            report[name] = figures;
+        }
+        if self.common.json {
+            println!("{report}");
+        }
+        ensure!(is_held || !is_right, "every slice was right, but the rate was not held");
+        Ok(is_right)
+    }
+
+    /// One run, on a cluster of its own so that it inherits no backlog.
+    fn storm(&self, tagline: &Path, name: &str, order: Order) -> Result<(Outcome, Value)> {
         if self.common.cluster.is_none() {
             settle_disk(Duration::from_secs(self.seconds))?;
         }
@@ -196,9 +237,10 @@ impl BenchMarkers {
             tags: self.readers as usize,
             tags_per_record: self.tags as usize,
             slice_bytes: self.bytes as usize,
-            shared: Some(if self.ordered { Order::Ordered } else { Order::Ahead }),
+            shared: Some(order),
             trim: true,
             duration: Duration::from_secs(self.seconds),
+            warmup: Duration::from_secs(self.warmup.min(self.seconds / 2)),
             threads: self.common.threads().min(self.writers as usize),
         };
         let (outcome, (cores, resident_mb)) = std::thread::scope(|scope| {
@@ -206,17 +248,15 @@ impl BenchMarkers {
             (target.run(&traffic), watcher.join().expect("the watcher does not panic"))
         });
         let outcome = outcome?;
-        self.common.say("markers", &outcome);
-        if self.common.json {
-            let mut report = serde_json::to_value(&outcome)?;
-            (report["log_cores"], report["log_resident_mb"]) = (json!(cores), json!(resident_mb));
-            println!("{report}");
-        } else if !nodes.is_empty() {
+        self.common.say(&format!("markers, read {name}"), &outcome);
+        if !self.common.json && !nodes.is_empty() {
             println!(
                 "the log used {cores:.1} cores; its memory through the run, in MB: {resident_mb:?}"
             );
         }
-        Ok(outcome.wrong == 0)
+        let mut figures = serde_json::to_value(&outcome)?;
+        (figures["log_cores"], figures["log_resident_mb"]) = (json!(cores), json!(resident_mb));
+        Ok((outcome, figures))
     }
 }
 

@@ -8,12 +8,15 @@ use anyhow::{Result, ensure};
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::cluster::{Cli, Layout, LocalCluster, Role, Status};
+use crate::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
 use crate::kafka::Login;
 use crate::load::Load;
 use crate::trial::{Trial, thousands};
 
-/// The size of a cluster and of the billing job on it.
+/// More workers than `tagline up` starts of its own accord.
+const MOST_DEFAULT_WORKERS: u16 = 32;
+
+/// The size of a cluster and of the billing job on it. What is `None` is left to the product.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The cluster and job to start")]
 pub(super) struct Setup {
@@ -21,11 +24,11 @@ pub(super) struct Setup {
     #[arg(long, default_value_t = 3, value_name = "N")]
     pub log_nodes: u16,
     /// Data shards
-    #[arg(long, default_value_t = 3, value_name = "N")]
-    pub shards: u16,
+    #[arg(long, default_value = "3", value_name = "N")]
+    pub shards: Option<u16>,
     /// Worker processes
-    #[arg(long, default_value_t = 8, value_name = "N")]
-    pub workers: u16,
+    #[arg(long, default_value = "8", value_name = "N")]
+    pub workers: Option<u16>,
     /// Racks
     #[arg(long, default_value_t = 3, value_name = "N")]
     pub racks: u16,
@@ -43,7 +46,7 @@ pub(super) struct Setup {
     pub params: Vec<String>,
     /// How long input is kept once the job has consumed it
     #[arg(long, default_value = "10s", value_parser = parse_duration, value_name = "TIME")]
-    pub input_retention: Duration,
+    pub input_retention: Option<Duration>,
 }
 
 impl Setup {
@@ -59,15 +62,25 @@ impl Setup {
         if std::env::var_os("TAGLINE_CLUSTER").is_some() {
             eprintln!("starting a cluster: a benchmark heeds --cluster, but not TAGLINE_CLUSTER");
         }
-        // A process that dies in a benchmark should show, and not be replaced.
-        let cluster = LocalCluster::start(tagline, &Layout { restart: false, ..self.layout() })?;
+        let cluster = self.start_cluster(tagline, &[])?;
         Ok((cluster.cli().clone(), Some(cluster)))
+    }
+
+    /// A new cluster, with further options for `tagline up`.
+    pub fn start_cluster(&self, tagline: &Path, more: &[&str]) -> Result<LocalCluster> {
+        // A process that dies in a benchmark should show, and not be replaced.
+        let mut line =
+            format!("--no-restart --log-nodes {} --racks {}", self.log_nodes, self.racks);
+        line.extend(self.shards.map(|count| format!(" --shards {count}")));
+        line.extend(self.workers.map(|count| format!(" --workers {count}")));
+        let workers = self.workers.unwrap_or(MOST_DEFAULT_WORKERS);
+        let port = free_ports(Layout { workers, ..self.layout() }.ports())?;
+        LocalCluster::start_with(tagline, port, line.split(' ').chain(more.iter().copied()))
     }
 
     /// A new cluster that is secured, with a user who may do anything.
     pub fn secured(&self, tagline: &Path) -> Result<(Cli, LocalCluster, Login)> {
-        let layout = Layout { restart: false, arguments: vec!["--secure".into()], ..self.layout() };
-        let cluster = LocalCluster::start(tagline, &layout)?;
+        let cluster = self.start_cluster(tagline, &["--secure"])?;
         let tls = cluster.home().join("cluster/tls/localhost");
         let (cli, password) = (cluster.cli().as_member(&tls), rand::random::<u128>().to_string());
         let mut add = cli.command();
@@ -80,20 +93,22 @@ impl Setup {
     pub fn small() -> Self {
         Self {
             log_nodes: 3,
-            shards: 2,
-            workers: 3,
+            shards: Some(2),
+            workers: Some(3),
             racks: 3,
             tasks: 12,
             partitions: None,
             standbys: 0,
             params: Vec::new(),
-            input_retention: Duration::from_secs(120),
+            input_retention: Some(Duration::from_secs(120)),
         }
     }
 
+    /// For a caller that must know the cluster's shape before it starts.
     pub fn layout(&self) -> Layout {
-        let Self { log_nodes, shards, workers, racks, .. } = *self;
-        Layout { log_nodes, shards, workers, racks, ..Layout::default() }
+        let (Self { log_nodes, shards, workers, racks, .. }, usual) = (self, Layout::default());
+        let (shards, workers) = (shards.unwrap_or(usual.shards), workers.unwrap_or(usual.workers));
+        Layout { log_nodes: *log_nodes, shards, workers, racks: *racks, ..usual }
     }
 
     /// Starts the billing job, and returns once its tasks run.
@@ -104,9 +119,10 @@ impl Setup {
 
     /// The same for any kind of job.
     pub fn start(&self, cli: &Cli, kind: &str, params: &[String]) -> Result<()> {
-        let (Self { tasks, standbys, .. }, retention) = (self, self.input_retention.as_millis());
-        let mut line = format!(
-            "job start {kind} --tasks {tasks} --standbys {standbys} --input-retention {retention}ms"
+        let Self { tasks, standbys, input_retention, .. } = self;
+        let mut line = format!("job start {kind} --tasks {tasks} --standbys {standbys}");
+        line.extend(
+            input_retention.map(|time| format!(" --input-retention {}ms", time.as_millis())),
         );
         line.extend(params.iter().map(|param| format!(" --param {param}")));
         line.extend(self.partitions.map(|count| format!(" --partitions {count}")));

@@ -1,8 +1,8 @@
 //! An idempotent, `acks=all`, lz4 producer that never blocks, for one topic.
 //!
-//! A batch is resent until it is acknowledged. The producer must be the only writer of its
-//! partitions, which start empty, so it knows the offset that each batch is owed: an
-//! acknowledgement with another one proves a lost or doubled record.
+//! A batch is resent until it is acknowledged. A producer that is the only writer of its
+//! partitions, which start empty, knows the offset that each batch is owed: an acknowledgement
+//! with another one proves a lost or doubled record. One of a fleet knows only that offsets rise.
 
 use std::collections::VecDeque;
 use std::thread::{self, JoinHandle};
@@ -40,6 +40,7 @@ pub(crate) struct Producer {
     routed: u64,
     identity: tagline_batch::Producer,
     linger: Duration,
+    is_only_writer: bool,
     partitions: Vec<Partition>,
     links: Vec<Link>,
     queued_bytes: usize,
@@ -51,8 +52,10 @@ struct Partition {
     open: BatchBuilder,
     /// When the oldest record in `open` was due.
     opened_at: Instant,
-    /// The offset owed to the first record of `open`.
+    /// The offset owed to the first record of `open`, if there is no other writer.
     offset: i64,
+    /// How many records of other writers are known to precede the next batch.
+    others: i64,
     /// Unacknowledged batches, of which the first `in_flight` have been sent.
     sealed: VecDeque<Sealed>,
     in_flight: usize,
@@ -108,12 +111,18 @@ impl Producer {
             routed: 0,
             identity: identity.context("asking for a producer id")?,
             linger,
+            is_only_writer: true,
             partitions: (0..count).map(|_| Partition::new(Instant::now())).collect(),
             links: Vec::new(),
             queued_bytes: 0,
             acknowledged: 0,
             last_trouble: anyhow!("it has no leader"),
         })
+    }
+
+    /// Lets other producers write to the same partitions.
+    pub fn in_a_fleet(self) -> Self {
+        Self { is_only_writer: false, ..self }
     }
 
     /// Whether more may be pushed. If not, the cluster is far behind.
@@ -261,8 +270,11 @@ impl Producer {
                     self.queued_bytes -= batch.bytes.len();
                     self.acknowledged += u64::from(batch.count);
                     let (topic, owed, given) = (self.topic, batch.offset, answer.base_offset);
+                    if outcome.is_ok() && !self.is_only_writer {
+                        partition.others = partition.others.max(given - owed);
+                    }
                     ensure!(
-                        outcome.is_err() || given == owed,
+                        outcome.is_err() || given == owed + partition.others,
                         "record {owed} of {topic}/{index} was acknowledged at offset {given}"
                     );
                 }
@@ -287,6 +299,7 @@ impl Partition {
             open: BatchBuilder::new(Compression::Lz4),
             opened_at: now,
             offset: 0,
+            others: 0,
             sealed: VecDeque::new(),
             in_flight: 0,
             attempt: 0,

@@ -68,6 +68,8 @@ pub(crate) struct Script {
     load: Load,
     start_ms: i64,
     partitions: [u32; 4],
+    /// How many producers take turns to send a beat's bids.
+    producers: u64,
     advertisers: Arc<Advertisers>,
     beats_per_second: f64,
     last_beat: u64,
@@ -91,6 +93,7 @@ impl Script {
         Self {
             start_ms,
             partitions,
+            producers: 1,
             advertisers: Arc::new(Advertisers::new(draw(load.seed, Purpose::Names, 0) as u32)),
             beats_per_second,
             last_beat: (load.duration.as_secs_f64() * beats_per_second) as u64,
@@ -99,6 +102,22 @@ impl Script {
             accounts: vec![(0, 0); Advertisers::COUNT],
             load,
         }
+    }
+
+    /// Has a fleet send the events. Each of its producers keeps its bids to a partition of its own.
+    pub fn with_producers(self, producers: u32) -> Self {
+        Self { producers: producers.into(), ..self }
+    }
+
+    /// Which of the fleet sends an event. The clicks of one impression share a producer, so that
+    /// they keep their order.
+    pub fn producer_of(&self, beat: u64, event: &Event) -> u32 {
+        let turn = match event {
+            Event::Impression(impression) => impression.id.0,
+            Event::Click(click) => click.impression_id.0,
+            _ => beat,
+        };
+        (turn % self.producers) as u32
     }
 
     pub fn load(&self) -> &Load {
@@ -176,7 +195,9 @@ impl Script {
     }
 
     fn bids(&self, beat: u64, emit: &mut impl FnMut(u32, &Event)) {
-        let partition = (beat / STICKY_BEATS % u64::from(self.partitions(Stream::Bids))) as u32;
+        let partitions = u64::from(self.partitions(Stream::Bids));
+        let first = beat % self.producers * partitions / self.producers;
+        let partition = ((first + beat / self.producers / STICKY_BEATS) % partitions) as u32;
         let (now, has_late) = (self.ts(beat), self.kind(beat) == ClickKind::Late);
         let mut dice = self.dice(Purpose::Bids, beat);
         for index in 0..BIDS_PER_BEAT {

@@ -21,8 +21,11 @@ use crate::oracle::{Latencies, Summary};
 
 /// The space of tags that the catalog leaves to benchmarks.
 const SPACE: u32 = 63;
-/// How long the cluster may take to settle what is outstanding when a run ends.
+/// How long the cluster may go without settling anything that is outstanding when a run ends.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A rate is held if this much of it was both saved and read after the warm-up.
+const LEAST_SHARE_OF_RATE: f64 = 0.99;
 
 /// What to write.
 #[derive(Clone, Debug)]
@@ -38,6 +41,8 @@ pub(crate) struct Traffic {
     /// Whether readers trim what they have read, as a job's tasks do.
     pub trim: bool,
     pub duration: Duration,
+    /// Whole seconds at the start that are checked, but left out of the figures.
+    pub warmup: Duration,
     /// For writers, and as many again for readers.
     pub threads: usize,
 }
@@ -45,8 +50,12 @@ pub(crate) struct Traffic {
 /// How a run went.
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct Outcome {
-    /// Records saved a second.
+    /// Records a second that were both saved and read.
     pub per_second: f64,
+    /// Whether that is the rate that was asked for, if any was.
+    pub held: bool,
+    /// Records saved a second. It is higher when readers fall behind.
+    pub saved_per_second: f64,
     /// From when a record was due until a reader has its slice.
     #[serde(flatten)]
     pub latency: Summary,
@@ -70,7 +79,8 @@ struct Run<'a> {
     /// Passed when all writers and readers are connected.
     ready: Barrier,
     started: OnceLock<Instant>,
-    saved_in_time: AtomicU64,
+    /// Records saved.
+    saved: AtomicU64,
     /// Slices written and read. Once all writers have finished, they must become equal.
     written: AtomicU64,
     read: AtomicU64,
@@ -96,9 +106,9 @@ impl Target {
             target: self,
             traffic,
             tags: self.fresh_tags(traffic.tags, traffic.shared.is_some()),
-            ready: Barrier::new(2 * traffic.threads),
+            ready: Barrier::new(2 * traffic.threads + 1),
             started: OnceLock::new(),
-            saved_in_time: AtomicU64::new(0),
+            saved: AtomicU64::new(0),
             written: AtomicU64::new(0),
             read: AtomicU64::new(0),
             is_over: AtomicBool::new(false),
@@ -142,33 +152,57 @@ impl Target {
 
 impl Run<'_> {
     fn play(&self) -> Result<Outcome> {
-        thread::scope(|scope| {
+        let [saved_per_second, per_second] = thread::scope(|scope| {
             let threads = 0..self.traffic.threads;
             for nth in threads.clone() {
                 scope.spawn(move || block_on(readers::run(self, nth)));
             }
             let writers: Vec<_> =
                 threads.map(|nth| scope.spawn(move || writers::run(self, nth))).collect();
+            let rates = self.measure_rates();
             let results: Vec<_> =
                 writers.into_iter().map(|it| it.join().expect("writers do not panic")).collect();
-            let deadline = Instant::now() + PATIENCE;
-            while self.read.load(Relaxed) < self.written.load(Relaxed) && Instant::now() < deadline
-            {
-                thread::sleep(Duration::from_millis(10));
-            }
+            self.wait_for_readers();
             self.is_over.store(true, Relaxed);
-            results.into_iter().collect::<Result<()>>()
+            results.into_iter().collect::<Result<()>>().map(|()| rates)
         })?;
         let (latencies, seconds) = (self.latencies.lock(), self.traffic.duration.as_secs().max(1));
-        let each_p99 = (0..seconds).map(|second| latencies.summary(second..second + 1).p99_ms);
+        let warmup = self.traffic.warmup.as_secs();
+        let each_p99 = (warmup..seconds).map(|second| latencies.summary(second..second + 1).p99_ms);
         Ok(Outcome {
-            per_second: self.saved_in_time.load(Relaxed) as f64
-                / self.traffic.duration.as_secs_f64(),
-            latency: latencies.summary(0..seconds + 1),
+            per_second,
+            saved_per_second,
+            held: self.traffic.rate.is_none_or(|rate| per_second >= LEAST_SHARE_OF_RATE * rate),
+            latency: latencies.summary(warmup..seconds + 1),
             worst_second_p99_ms: each_p99.fold(0.0, f64::max),
             wrong: self.wrong.load(Relaxed)
                 + self.read.load(Relaxed).abs_diff(self.written.load(Relaxed)),
         })
+    }
+
+    /// Records a second after the warm-up: those saved, and those both saved and read.
+    fn measure_rates(&self) -> [f64; 2] {
+        let started = self.start();
+        let sample = |time: Duration| {
+            thread::sleep(time.saturating_sub(started.elapsed()));
+            let read = self.read.load(Relaxed) / self.traffic.tags_per_record as u64;
+            let saved = self.saved.load(Relaxed);
+            (started.elapsed(), [saved, saved.min(read)])
+        };
+        let [(from, before), (to, after)] =
+            [self.traffic.warmup, self.traffic.duration].map(sample);
+        [0, 1].map(|nth| (after[nth] - before[nth]) as f64 / (to - from).as_secs_f64())
+    }
+
+    /// Readers that are far behind are waited for as long as they advance.
+    fn wait_for_readers(&self) {
+        let (mut read, mut advanced_at) = (0, Instant::now());
+        while read < self.written.load(Relaxed) && advanced_at.elapsed() < PATIENCE {
+            thread::sleep(Duration::from_millis(10));
+            if std::mem::replace(&mut read, self.read.load(Relaxed)) < read {
+                advanced_at = Instant::now();
+            }
+        }
     }
 
     /// Waits for the other threads, and starts the clock.

@@ -17,6 +17,11 @@ use super::{Label, PATIENCE, Run, block_on};
 const PACE: Duration = Duration::from_micros(250);
 /// How much a thread keeps unsaved when it writes as fast as it can.
 const FLAT_OUT_BYTES: usize = 2 << 20;
+/// How much of its schedule an open-loop thread keeps unsaved. Further records wait their turn,
+/// which counts towards their latency, and those still waiting when the run ends are not written.
+const MOST_UNSAVED: Duration = Duration::from_secs(1);
+/// The same, at rates so high that a second's records would crowd the memory.
+const MOST_UNSAVED_RECORDS: u64 = 100_000;
 
 struct Writer {
     id: u32,
@@ -97,8 +102,11 @@ impl<'a> Crew<'a> {
         while now < traffic.duration && !self.writers.is_empty() {
             match schedule {
                 Some((first, gap)) => {
+                    let most_unsaved =
+                        MOST_UNSAVED_RECORDS.min(MOST_UNSAVED.div_duration_f64(gap) as u64);
                     while let due = first + gap.mul_f64(self.appended as f64)
                         && due <= now
+                        && self.appended <= self.saved + most_unsaved
                     {
                         self.append(due)?;
                     }
@@ -116,7 +124,6 @@ impl<'a> Crew<'a> {
             }
             now = started.elapsed();
         }
-        self.run.saved_in_time.fetch_add(self.saved, Relaxed);
         self.run.written.fetch_add(self.appended * traffic.tags_per_record as u64, Relaxed);
         self.settle(|crew| crew.saved == crew.appended).await
     }
@@ -140,16 +147,29 @@ impl<'a> Crew<'a> {
     }
 
     async fn settle(&mut self, is_settled: impl Fn(&Self) -> bool) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let mut advanced_at = Instant::now();
         while !is_settled(self) {
-            ensure!(Instant::now() < deadline, "the cluster did not answer within {PATIENCE:?}");
+            let before = (self.opened, self.saved);
+            ensure!(
+                advanced_at.elapsed() < PATIENCE,
+                "the cluster has answered nothing for {PATIENCE:?}: {} of a thread's {} writers \
+                 are open, and {} of its {} records are saved",
+                self.opened,
+                self.writers.len(),
+                self.saved,
+                self.appended,
+            );
             self.transport.exchange(&mut self.session).await;
             self.handle_events()?;
+            if (self.opened, self.saved) != before {
+                advanced_at = Instant::now();
+            }
         }
         Ok(())
     }
 
     fn handle_events(&mut self) -> Result<()> {
+        let saved_before = self.saved;
         while let Some(event) = self.session.poll_event() {
             match event {
                 Event::Opened { .. } => self.opened += 1,
@@ -158,6 +178,7 @@ impl<'a> Crew<'a> {
                 _ => {}
             }
         }
+        self.run.saved.fetch_add(self.saved - saved_before, Relaxed);
         Ok(())
     }
 }

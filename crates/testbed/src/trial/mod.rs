@@ -41,6 +41,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct Plan {
     pub load: Load,
     pub lingers: Lingers,
+    /// How many producers of each stream of events write to every partition. With none, each
+    /// partition has one producer.
+    pub producers: Option<u32>,
     /// How to get in, if the cluster is secured.
     pub login: Option<Login>,
     /// Left out of the latency figures, though not out of the verdict.
@@ -60,6 +63,7 @@ impl Plan {
         Self {
             load,
             lingers: Lingers::default(),
+            producers: None,
             login: None,
             warmup: Duration::ZERO,
             spread: None,
@@ -145,7 +149,8 @@ impl Trial {
         let wait = (UNIX_EPOCH + Duration::from_millis(start_ms)).duration_since(SystemTime::now());
         let start = Instant::now() + wait.context("the time to start at has passed")?;
         let script =
-            Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64);
+            Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64)
+                .with_producers(plan.producers.unwrap_or(1));
         let shared = Arc::new(Shared {
             oracle: Mutex::new(Oracle::new(&script)),
             history: Mutex::default(),

@@ -86,7 +86,14 @@ impl BenchCrowd {
         let shards = (u32::from(workers) * SHARDS_PER_THOUSAND_WORKERS).div_ceil(1000) as u16;
         let log_nodes = (shards / SHARDS_PER_NODE).max(3);
         let tasks = workers.into();
-        let setup = Setup { log_nodes, shards, workers, racks: RACKS, tasks, ..Setup::small() };
+        let setup = Setup {
+            log_nodes,
+            shards: Some(shards),
+            workers: Some(workers),
+            racks: RACKS,
+            tasks,
+            ..Setup::small()
+        };
         let crash_at = RUN_IN + Duration::from_secs(self.seconds);
         let load = Load {
             rate: self.rate_each * u64::from(workers),
