@@ -69,4 +69,5 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second
+- [fleet-load.md](fleet-load.md): measuring with the clients and settings that a user has
 - [audit.md](audit.md): every promise, checked from outside

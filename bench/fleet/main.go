@@ -20,7 +20,7 @@ const (
 )
 
 type options struct {
-	brokers                                 string
+	brokers, sender                         string
 	rate, producers                         int64
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
@@ -38,6 +38,7 @@ func (o *options) ownProducers() int64 { return (o.producers - o.share + o.share
 func parseOptions() *options {
 	o := &options{shares: 1}
 	flag.StringVar(&o.brokers, "brokers", "127.0.0.1:9092", "host:port, or several with commas between")
+	flag.StringVar(&o.sender, "sender", "", "a `command` that sends the events in place of franz-go: see clients/build")
 	flag.Int64Var(&o.rate, "rate", 2_000_000, "events a second, in all")
 	flag.Int64Var(&o.producers, "producers", 6, "producers, each of which writes to every partition")
 	flag.IntVar(&o.seconds, "seconds", 150, "length of the load, with its warm-up")
@@ -93,7 +94,11 @@ func main() {
 	debug.SetGCPercent(200)
 
 	t := &trial{options: o, recipe: newRecipe(o)}
-	t.fleet = newFranzFleet(o, t.recipe)
+	if o.sender == "" {
+		t.fleet = newFranzFleet(o, t.recipe)
+	} else {
+		t.fleet = newExternalFleet(o, t.recipe)
+	}
 	if o.share == 0 {
 		t.judge = newJudge(o, t.recipe)
 	}

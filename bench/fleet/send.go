@@ -67,6 +67,24 @@ func roles(o *options) []role {
 	return all
 }
 
+// A group is the producers that one thread drives. They have one role, so that blocked bids never hold up separate clicks.
+type group struct {
+	role
+	indexes []int64
+}
+
+func groups(o *options) (all []group) {
+	for _, kind := range roles(o) {
+		ofKind := make([]group, min(mostSenders, o.ownProducers()))
+		for nth := range o.ownProducers() {
+			g := &ofKind[nth%int64(len(ofKind))]
+			g.role, g.indexes = kind, append(g.indexes, o.share+nth*o.shares)
+		}
+		all = append(all, ofKind...)
+	}
+	return all
+}
+
 // A producer is one client. Of each of its streams, producer p of N sends events p, p+N, p+2N and so on.
 type producer struct {
 	client  *kgo.Client
@@ -114,19 +132,17 @@ func (p *producer) OnBrokerWrite(_ kgo.BrokerMetadata, key int16, written int, _
 type franzFleet struct {
 	options *options
 	recipe  *recipe
-	// The producers of each sending goroutine. They have one role, so that blocked bids never hold up separate clicks.
-	groups [][]*producer
+	groups  [][]*producer
 }
 
 func newFranzFleet(o *options, r *recipe) *franzFleet {
 	f := &franzFleet{options: o, recipe: r}
-	for _, kind := range roles(o) {
-		groups := make([][]*producer, min(mostSenders, o.ownProducers()))
-		for nth := range o.ownProducers() {
-			group := &groups[nth%int64(len(groups))]
-			*group = append(*group, newProducer(o, kind, o.share+nth*o.shares))
+	for _, g := range groups(o) {
+		var producers []*producer
+		for _, index := range g.indexes {
+			producers = append(producers, newProducer(o, g.role, index))
 		}
-		f.groups = append(f.groups, groups...)
+		f.groups = append(f.groups, producers)
 	}
 	return f
 }
