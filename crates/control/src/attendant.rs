@@ -274,7 +274,8 @@ impl Attendant {
     }
 
     /// Duties from a replaced controller may be old, or may leave out a plan that has been dropped
-    /// since the beat was sent. Either are ignored: the next beat fetches them properly.
+    /// since the beat was sent. Either are ignored: the next beat fetches them properly. Those of
+    /// the same version are taken, since a restored catalog may have come to it by another way.
     fn accept(&mut self, version: u64, mut duties: Duties) {
         for task in duties.tasks.keys() {
             match self.duties.jobs.get(&task.job) {
@@ -283,7 +284,7 @@ impl Attendant {
                 None => return,
             }
         }
-        if version > self.version {
+        if version >= self.version {
             self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
             self.has_news |= duties != self.duties;
             (self.version, self.duties) = (version, duties);

@@ -71,6 +71,8 @@ pub struct TaskReport {
     pub watermark_ms: Option<i64>,
     /// The input partition that holds its watermark back, unless a shuffle does.
     pub held_by: Option<String>,
+    /// If the log refused its fence, the claim that outranked it.
+    pub higher_claim: Option<u64>,
     /// Its last failure.
     pub error: Option<String>,
 }

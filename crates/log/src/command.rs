@@ -132,6 +132,9 @@ pub struct Append<B> {
     pub writer: WriterId,
     /// Taken only from the writer's current instance.
     pub instance: u64,
+    /// The token of that instance's fence. A shard that is restored from a backup gives out the
+    /// same instance numbers again, and this tells their holders apart.
+    pub token: u64,
     /// The first record's number: 1 after a fence, and taken only if it is the next.
     pub first: u64,
     /// The highest stamp that the writer has seen. The records are stamped above it.
@@ -339,6 +342,9 @@ pub enum Refusal {
     /// The shard cannot tell at what time to log an [`Item`]. It may be sent again later.
     #[error("{0}")]
     ClockSkew(ClockSkew),
+    /// A fence came with a lower claim than this one, which the shard has seen for the writer.
+    #[error("the writer has been claimed with {0}, which is higher")]
+    StaleClaim(u64),
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

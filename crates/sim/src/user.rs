@@ -197,7 +197,7 @@ impl User {
                     self.settle(record, Fate::Saved(Position { stamp, ..first }));
                 }
             }
-            Event::Ended { writer, refusal, unknown } => {
+            Event::Ended { writer, refusal, unknown, .. } => {
                 let id = self.writers.remove(&writer).expect("a writer ends once");
                 self.history.borrow_mut().instances[id.0].ended = Some(refusal);
                 let records = self.history.borrow()[id].records.clone();

@@ -57,6 +57,9 @@ pub enum Change {
     MoveBegun(Arc<Move>),
     /// Ends the move with this number, which was made or else given up.
     MoveEnded(u64, bool),
+    /// Makes the version higher than this one, which was in use before the log was restored from a
+    /// backup.
+    SkipVersion(u64),
 }
 
 impl Catalog {
@@ -64,6 +67,7 @@ impl Catalog {
     pub fn apply(&mut self, change: &Change) {
         self.version += 1;
         match change.clone() {
+            Change::SkipVersion(version) => self.version = self.version.max(version + 1),
             Change::Settings(settings) => self.settings = settings,
             Change::Node(id, node) => {
                 let old = self.nodes.insert(id, node.clone());

@@ -11,6 +11,9 @@ use crate::{Assignment, Catalog, Duties, Duty, JobId, TaskId, WorkerId};
 struct Sheet {
     /// The catalog version at which it last changed.
     version: u64,
+    /// The version that this controller last sent to the worker. Any other says nothing of what
+    /// the worker has: it may be from before the log was restored from a backup.
+    sent: Option<u64>,
     tasks: BTreeMap<TaskId, Duty>,
 }
 
@@ -18,14 +21,12 @@ struct Sheet {
 pub(crate) struct DutyRoll {
     /// Nobody is told of a catalog that a crash could take back.
     saved: Catalog,
-    /// A worker whose duties are older than this may have missed an earlier controller's news.
-    first_version: u64,
     sheets: BTreeMap<WorkerId, Sheet>,
 }
 
 impl DutyRoll {
     pub fn new(saved: Catalog) -> Self {
-        let mut roll = Self { first_version: saved.version, ..Self::default() };
+        let mut roll = Self::default();
         roll.advance(saved);
         roll
     }
@@ -78,13 +79,20 @@ impl DutyRoll {
         self.sheets.remove(&worker);
     }
 
-    /// The worker's duties, if they changed after version `have`, without the jobs that it has.
-    pub fn news(&self, worker: WorkerId, have: u64, has_jobs: &[(JobId, u32)]) -> Option<Duties> {
-        let sheet = self.sheets.get(&worker);
-        if have >= sheet.map_or(self.first_version, |sheet| sheet.version) {
+    /// The worker's duties, unless those of version `have` are the same, without the jobs that it
+    /// has. A worker takes none that are older than its own.
+    pub fn news(
+        &mut self,
+        worker: WorkerId,
+        have: u64,
+        has_jobs: &[(JobId, u32)],
+    ) -> Option<Duties> {
+        let sheet = self.sheets.entry(worker).or_default();
+        if have > self.saved.version || sheet.sent == Some(have) && have >= sheet.version {
             return None;
         }
-        let mut tasks = sheet.map(|sheet| sheet.tasks.clone()).unwrap_or_default();
+        sheet.sent = Some(self.saved.version);
+        let mut tasks = sheet.tasks.clone();
         tasks.retain(|_, duty| match *duty {
             Duty::Run { claim } => self.saved.is_current(worker, claim),
             Duty::Standby => true,

@@ -11,6 +11,7 @@ mod moves;
 mod patience;
 mod placement;
 mod pool;
+mod restore;
 mod scribe;
 mod word;
 
@@ -160,6 +161,9 @@ impl Controller {
             self.stir(now);
         }
         self.words.insert(id, Word::of(beat));
+        if !self.scribe.is_backlogged() {
+            self.scribe.stage(restore::catch_up(self.scribe.ahead(), beat));
+        }
         self.answer(id, Reply::Noted);
         if beat.leaving {
             self.place_at.get_or_insert(now);
@@ -342,11 +346,12 @@ impl Controller {
     fn send_news(&mut self, id: WorkerId) {
         let Some(held) = self.held.get(&id) else { return };
         let saved = self.roll.saved();
+        let version = saved.version;
         // Until its arrival is saved, what the roll says is meant for an earlier incarnation.
         if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
             && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
         {
-            self.answer(id, Reply::Duties { version: saved.version, duties });
+            self.answer(id, Reply::Duties { version, duties });
         }
     }
 

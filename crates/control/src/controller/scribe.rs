@@ -36,6 +36,8 @@ pub(crate) struct Scribe {
     /// With every change made so far, saved or not.
     ahead: Catalog,
     staged: Vec<Change>,
+    /// The version that the staged changes apply to.
+    base: u64,
     /// Replies that depend on everything staged so far.
     waiting: Vec<(Asker, Reply)>,
     /// For each unsaved entry, the catalog after it and the replies that it releases.
@@ -53,6 +55,7 @@ impl Scribe {
     pub fn new(catalog: Catalog) -> Self {
         Self {
             snapshot_bytes: encoded_len(&catalog),
+            base: catalog.version,
             ahead: catalog,
             staged: Vec::new(),
             waiting: Vec::new(),
@@ -99,6 +102,7 @@ impl Scribe {
 
     pub fn poll_draft(&mut self) -> Option<Draft> {
         let changes = std::mem::take(&mut self.staged);
+        let base = std::mem::replace(&mut self.base, self.ahead.version);
         let run_bytes = self.run_bytes + std::mem::take(&mut self.staged_bytes);
         let is_snapshot =
             !self.has_snapshot || run_bytes > MIN_RUN_BYTES.max(self.snapshot_bytes / 2);
@@ -109,7 +113,6 @@ impl Scribe {
         } else if changes.is_empty() && self.waiting.is_empty() {
             return None;
         } else {
-            let base = self.ahead.version - changes.len() as u64;
             let data = encode(&Entry::Changes { base, changes });
             self.run_bytes += data.len();
             data

@@ -2,6 +2,7 @@
 
 mod attending;
 mod edits;
+mod restores;
 mod rollouts;
 mod shards;
 mod size;

@@ -21,6 +21,8 @@ pub struct Process {
     pub broken: Option<u32>,
     /// The job as it was when each task was given to it to run.
     pub started: BTreeMap<(TaskId, u64), Arc<Job>>,
+    /// The claim that the log has seen for each of its tasks, if that is not from this catalog.
+    pub claim_in_log: u64,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -139,6 +141,12 @@ impl World {
         self.workers.iter_mut().for_each(|it| it.waiting = None);
     }
 
+    /// Has the control shard go back to an earlier catalog.
+    pub fn restore(&mut self, backup: &Catalog) {
+        self.catalog = backup.clone();
+        self.replace_controller();
+    }
+
     pub fn start(&mut self, plan: Plan) -> Result<u64, Rejection> {
         self.edit(Edit::StartJob {
             plan,
@@ -214,7 +222,18 @@ impl World {
             }
             let is_broken = process.broken == Some(job.plan.release.code.version);
             let error = (is_broken && phase == Phase::Running).then(|| "panicked".into());
-            (task, TaskReport { phase, revision: job.revision, error, ..TaskReport::default() })
+            let is_refused = matches!(*duty, Duty::Run { claim } if claim < process.claim_in_log);
+            let higher_claim = is_refused.then_some(process.claim_in_log);
+            (
+                task,
+                TaskReport {
+                    phase,
+                    revision: job.revision,
+                    error,
+                    higher_claim,
+                    ..TaskReport::default()
+                },
+            )
         };
         let reports = process.duties.tasks.iter().map(report).collect();
         let (worker, version, leaving) = (process.worker.clone(), process.version, process.leaving);

@@ -239,7 +239,7 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
         Failure::Refused(Refusal::Retired(_)) => UnknownTopicOrPartition,
         Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,
-        Failure::Refused(Refusal::Replaced) => InvalidProducerEpoch,
+        Failure::Refused(Refusal::Replaced | Refusal::StaleClaim(_)) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
         Failure::Refused(
             Refusal::NoRoom(_) | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,

@@ -20,10 +20,19 @@ pub(super) struct Call {
 /// Who waits for a call.
 pub(super) enum Purpose {
     User,
+    /// See [`Session::call_while_connected`].
+    WhileConnected,
     Fence(WriterKey),
-    Survey { tags: Vec<Tag> },
-    Admit { guest: ShardId, tags: Vec<Tag> },
-    Join { tags: Vec<Tag> },
+    Survey {
+        tags: Vec<Tag>,
+    },
+    Admit {
+        guest: ShardId,
+        tags: Vec<Tag>,
+    },
+    Join {
+        tags: Vec<Tag>,
+    },
     Nudge,
     Move,
     Withdrawal(Refusal),
@@ -37,6 +46,21 @@ impl Session {
         let operation = operation.into();
         self.refuse_invalid(&operation)
             .unwrap_or_else(|| self.start_call(shard, operation, Purpose::User))
+    }
+
+    /// The same, but it ends as [unknown](Failure::Unknown) as soon as any [connection is
+    /// lost](Session::connections_lost). For what would do harm to a log that has been restored
+    /// from a backup meanwhile.
+    pub fn call_while_connected(&mut self, shard: ShardId, operation: Operation) -> CallId {
+        self.refuse_invalid(&operation)
+            .unwrap_or_else(|| self.start_call(shard, operation, Purpose::WhileConnected))
+    }
+
+    pub(super) fn end_calls_while_connected(&mut self) {
+        let is_bound = |_: &_, call: &mut Call| matches!(call.purpose, Purpose::WhileConnected);
+        for (call, _) in self.calls.extract_if(.., is_bound) {
+            self.events.push_back(Event::Answered { call, result: Err(Failure::Unknown) });
+        }
     }
 
     /// Takes a move through its three steps, however far an earlier attempt came. Until one has
@@ -162,7 +186,7 @@ impl Session {
         }
         let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
         match purpose {
-            Purpose::User | Purpose::Move => {
+            Purpose::User | Purpose::WhileConnected | Purpose::Move => {
                 let result = result.map_err(|it| if doubtful { Failure::Unknown } else { it });
                 self.events.push_back(Event::Answered { call: id, result });
             }

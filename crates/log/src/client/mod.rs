@@ -77,10 +77,13 @@ pub enum Event {
     Ended {
         /// The writer.
         writer: WriterKey,
-        /// Why.
+        /// Why. [`Refusal::OutOfOrder`] means that the shard has lost records that it had saved, as
+        /// when it is restored from a backup.
         refusal: Refusal,
         /// Records that may have been saved just before the end.
         unknown: Range<u64>,
+        /// If its fence was refused for its claim, the higher one that the shard has seen.
+        higher_claim: Option<u64>,
     },
     /// [`Session::take`] has something for this read. Told again only after a take.
     Readable(ReadKey),

@@ -33,6 +33,8 @@ pub struct WriterSpec {
 
 pub(super) struct Pipeline {
     pub spec: WriterSpec,
+    /// That of its fence.
+    token: u64,
     /// Known once the fence is committed.
     pub instance: Option<u64>,
     /// Sealed runs, oldest first. Those with an attempt are always a prefix.
@@ -70,10 +72,11 @@ pub(super) struct Setback {
 }
 
 impl Pipeline {
-    pub fn new(spec: WriterSpec) -> Self {
+    pub fn new(spec: WriterSpec, token: u64) -> Self {
         let open = Draft { numbers: 1..1, ..Draft::default() };
         Self {
             spec,
+            token,
             instance: None,
             runs: VecDeque::new(),
             open,
@@ -125,8 +128,8 @@ impl Pipeline {
             if !run.unjoined.is_empty() {
                 return;
             }
-            let (first, packed) = (run.numbers.start, run.packed.clone());
-            let append = Append { writer, instance, first, after, reserved, run: packed };
+            let (token, first, packed) = (self.token, run.numbers.start, run.packed.clone());
+            let append = Append { writer, instance, token, first, after, reserved, run: packed };
             run.attempt = Some(send(append));
         }
     }
@@ -174,9 +177,9 @@ impl Pipeline {
 
     fn is_final(&self, refusal: Refusal) -> bool {
         match refusal {
-            Refusal::NotLeader(_) | Refusal::Busy | Refusal::OutOfOrder | Refusal::Moved(_) => {
-                false
-            }
+            Refusal::NotLeader(_) | Refusal::Busy | Refusal::Moved(_) => false,
+            // Every run before the oldest was saved, so the shard has been rolled back.
+            Refusal::OutOfOrder => true,
             // Only the shard's state can say what became of a doubtful run, so wait for room.
             Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,
             Refusal::Replaced
@@ -188,6 +191,7 @@ impl Pipeline {
             | Refusal::GivenUp
             | Refusal::AlreadyStored
             | Refusal::ClockSkew(_)
+            | Refusal::StaleClaim(_)
             | Refusal::Forbidden => true,
         }
     }

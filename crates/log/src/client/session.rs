@@ -187,7 +187,11 @@ impl Session {
 
     /// Notes that the connection to `node` broke or could not be made.
     pub fn handle_disconnect(&mut self, node: NodeId) {
+        let lost_before = self.connections_lost();
         self.router.lost(node);
+        if self.connections_lost() != lost_before {
+            self.end_calls_while_connected();
+        }
         let broken = self.attempts.iter().filter(|(_, (to, _))| *to == node);
         let broken: BTreeSet<_> = broken.map(|(&id, _)| id).collect();
         for id in broken {

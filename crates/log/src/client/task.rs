@@ -103,7 +103,7 @@ impl Task {
                     tell(Some(receipt.outcome), Ok(position));
                 }
             }
-            Event::Ended { writer, refusal, unknown } => {
+            Event::Ended { writer, refusal, unknown, .. } => {
                 if let Some(opener) = self.opening.remove(&writer) {
                     return tell(Some(opener), Err(refusal));
                 }

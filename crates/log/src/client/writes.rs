@@ -20,8 +20,9 @@ impl Session {
     /// or [`Event::Ended`]. Records can be appended at once; they wait for the fence.
     pub fn open_writer(&mut self, spec: WriterSpec) -> WriterKey {
         let key = WriterKey(self.next_key());
-        let fence = Command::Fence { writer: spec.id, claim: spec.claim, token: self.rng.random() };
-        self.writers.insert(key, Pipeline::new(spec));
+        let token = self.rng.random();
+        let fence = Command::Fence { writer: spec.id, claim: spec.claim, token };
+        self.writers.insert(key, Pipeline::new(spec, token));
         self.start_call(spec.home, fence.into(), Purpose::Fence(key));
         key
     }
@@ -74,6 +75,14 @@ impl Session {
         if !tags.is_empty() {
             self.start_call(home, Query::Describe(tags.clone()).into(), Purpose::Survey { tags });
         }
+    }
+
+    /// A shard that was restored from a backup may have forgotten the tags that it had joined.
+    fn join_again(&mut self, home: ShardId) {
+        let joined = self.joins.extract_if(|&(shard, _), &mut is_over| shard == home && is_over);
+        let mut tags = Vec::from_iter(joined.map(|((_, tag), _)| tag));
+        tags.sort_unstable();
+        self.join(home, tags);
     }
 
     /// Those of `tags` that `home` must join, and that this session had not yet seen to.
@@ -150,6 +159,10 @@ impl Session {
                 writer,
                 refusal: if is_forbidden { Refusal::Forbidden } else { Refusal::Replaced },
                 unknown: 1..1,
+                higher_claim: match result {
+                    Err(Failure::Refused(Refusal::StaleClaim(claim))) => Some(claim),
+                    _ => None,
+                },
             });
         }
     }
@@ -209,7 +222,11 @@ impl Session {
         }
         if let Some((refusal, unknown)) = end {
             self.close_writer(writer);
-            return self.events.push_back(Event::Ended { writer, refusal, unknown });
+            if matches!(refusal, Refusal::ForeignTag(tag) if tag.is_shared()) {
+                self.join_again(home);
+            }
+            let ended = Event::Ended { writer, refusal, unknown, higher_claim: None };
+            return self.events.push_back(ended);
         }
         let at_once = match failure {
             Failure::Refused(Refusal::NotLeader(hint)) => self.router.redirect(home, node, hint),

@@ -36,6 +36,7 @@ impl Shard {
         }
     }
 
+    /// As the holder of a fence whose token was the number of its instance.
     fn append(&mut self, instance: u64, first: u64, tags: &[Tag]) -> Result<Stamp, Refusal> {
         let mut record = tags.iter().fold(Record::new(), |record, &tag| record.with(tag, "x"));
         let mut run = Vec::new();
@@ -45,6 +46,7 @@ impl Shard {
         match self.run(Command::Append(Append {
             writer,
             instance,
+            token: instance,
             first,
             after,
             reserved: false,
@@ -98,12 +100,19 @@ fn a_retry_gets_its_first_stamp_and_a_gap_is_refused() {
 }
 
 #[test]
+fn an_instance_of_the_same_number_from_another_fence_is_refused() {
+    let mut shard = Shard::new();
+    assert_eq!(shard.fence(0, 7).unwrap().instance, 1);
+    assert_eq!(shard.append(1, 1, &[LOCAL]), Err(Refusal::Replaced));
+}
+
+#[test]
 fn a_repeated_fence_changes_nothing_and_a_lower_claim_is_refused() {
     let mut shard = Shard::new();
     let fence = shard.fence(5, 1);
     shard.append(1, 1, &[LOCAL]).unwrap();
     assert_eq!(shard.fence(5, 1), fence);
-    assert_eq!(shard.fence(4, 2), Err(Refusal::Replaced));
+    assert_eq!(shard.fence(4, 2), Err(Refusal::StaleClaim(5)));
     shard.append(1, 2, &[LOCAL]).unwrap();
 }
 
@@ -236,7 +245,7 @@ fn a_shard_that_can_remember_no_more_deletions_says_so_and_takes_those_that_merg
 #[test]
 fn a_retired_tag_reads_as_trimmed_and_takes_no_more() {
     let mut shard = Shard::new();
-    shard.fence(0, 0).unwrap();
+    shard.fence(0, 1).unwrap();
     let saved = shard.append(1, 1, &[LOCAL]).unwrap();
     shard.run(retire(100..101)).unwrap();
     assert!(shard.state.tags.trimmed(LOCAL) >= saved);

@@ -81,7 +81,7 @@ impl Writers {
         let (instance, last) = match self.writers.get(&id) {
             Some(old) if claim < old.claim => {
                 counters.zombies_refused += 1;
-                return Err(Refusal::Replaced);
+                return Err(Refusal::StaleClaim(old.claim));
             }
             Some(old) if (claim, token) == (old.claim, old.token) => return Ok(old.fence),
             Some(old) => (old.fence.instance + 1, old.last),
@@ -101,9 +101,8 @@ impl Writers {
         counters: &mut Counters,
     ) -> Result<Option<Stamp>, Refusal> {
         let is_here = self.stays.get(run.writer).map_or(Ok(()), Stay::check);
-        let Some(writer) =
-            self.writers.get(&run.writer).filter(|it| it.fence.instance == run.instance)
-        else {
+        let is_current = |it: &&Writer| (it.fence.instance, it.token) == (run.instance, run.token);
+        let Some(writer) = self.writers.get(&run.writer).filter(is_current) else {
             is_here?;
             counters.zombies_refused += 1;
             return Err(Refusal::Replaced);

@@ -23,7 +23,15 @@ fn commands(number: u64) -> Vec<Command> {
     let serial = Some(Serial { source: 1, epoch: number as u16, first: 0 });
     vec![
         Command::Fence { writer, claim: 0, token: number },
-        Command::Append(Append { writer, instance, first: 1, after, reserved: false, run }),
+        Command::Append(Append {
+            writer,
+            instance,
+            token: number,
+            first: 1,
+            after,
+            reserved: false,
+            run,
+        }),
         Command::Publish(vec![Item {
             tag: TAG,
             count: 1,

@@ -1,5 +1,5 @@
 //! Nodes that are restored from backups. A task whose input is no longer the one that it read
-//! stops and says so.
+//! stops and says so. One whose own state is merely ahead of the log restores it, and goes on.
 
 use tagline_control::{Phase, TaskId, TaskReport};
 use tagline_log::NodeId;
@@ -35,6 +35,16 @@ impl Scene {
         scene.pay_rounds(1);
         scene.backup = scene.job.back_up(&mut scene.world);
         scene
+    }
+
+    /// The same with accounts so large that changelogs are trimmed all the time.
+    fn with_ballast() -> Self {
+        Self::new(|world, setup| Deployment::new(world, Setup { ballast_bytes: 20_000, ..setup }))
+    }
+
+    #[track_caller]
+    fn finish(mut self) {
+        assert_eq!(self.job.finish(&mut self.world), []);
     }
 
     fn hand_all_to(&mut self, worker: WorkerId) {
@@ -159,5 +169,105 @@ fn a_stopped_task_goes_on_once_every_node_is_restored_from_one_backup() {
     assert_eq!(scene.report(OTHER_READER).phase, Phase::Failed);
     scene.restore(&ALL_NODES);
     scene.pay_rounds(3);
-    assert_eq!(scene.job.finish(&mut scene.world), []);
+    scene.finish();
+}
+
+#[test]
+fn running_tasks_drop_state_that_is_ahead_of_a_restored_log() {
+    // Long enough in some cases for trims to be on their way when the nodes stop.
+    for (lost_rounds, pause_ms) in [(1, 0), (2, 300), (6, 0), (6, 300), (6, 600), (6, 3000)] {
+        let mut scene = Scene::with_ballast();
+        scene.pay_rounds(lost_rounds);
+        ALL_NODES.into_iter().for_each(|node| scene.world.pause(node));
+        scene.world.run_for(ms(pause_ms));
+        scene.restore(&ALL_NODES);
+        scene.pay_rounds(8);
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_trim_that_is_on_its_way_does_not_reach_the_restored_log() {
+    // Workers send their holds just after each whole second, and then their trims.
+    for delay_ms in 0..16 {
+        let mut scene = Scene::with_ballast();
+        scene.pay_rounds(6);
+        scene.world.run_for(ms(5000 + delay_ms) - scene.world.now());
+        scene.restore(&ALL_NODES);
+        scene.pay_rounds(2);
+        scene.finish();
+    }
+}
+
+#[test]
+fn an_idle_task_commits_again_what_a_restore_has_undone() {
+    let mut scene = Scene::new(Deployment::new);
+    scene.world.pause(scene.worker);
+    scene.pay_rounds(1);
+    scene.backup = scene.job.back_up(&mut scene.world);
+    scene.world.resume(scene.worker);
+    scene.world.run_for(ms(5000));
+    scene.restore(&ALL_NODES);
+    scene.world.run_for(ms(10_000));
+    assert_eq!(scene.job.progress(&mut scene.world).0, 2 * 2 * ACCOUNTS as usize);
+    scene.finish();
+}
+
+#[test]
+fn a_frozen_worker_adds_nothing_when_the_restored_log_has_reached_its_instance_and_record_again() {
+    let mut scene = Scene::new(Deployment::new);
+    scene.job.kill(&mut scene.world, scene.worker);
+    scene.start_new_worker();
+    scene.world.run_for(ms(100));
+    let (frozen, task, lost) = (scene.worker, scene.task(OTHER_READER), scene.report(OTHER_READER));
+    // These payments wait in its socket, and the restore then loses them.
+    scene.world.pause(frozen);
+    scene.job.pay(&mut scene.world, 1, 0);
+    scene.world.run_for(ms(20));
+    scene.restore(&ALL_NODES);
+    scene.start_new_worker();
+    while scene.report(OTHER_READER).markers < lost.markers.max(1) {
+        scene.world.step();
+    }
+    let heir = scene.report(OTHER_READER);
+    assert_eq!((heir.instance, heir.markers), (lost.instance, lost.markers));
+
+    scene.world.resume(frozen);
+    scene.world.run_for(ms(1500));
+    assert_eq!(scene.job.report(&mut scene.world, frozen, task).unwrap().markers, lost.markers);
+    scene.pay_rounds(2);
+    scene.finish();
+}
+
+#[test]
+fn a_standby_drops_state_that_is_ahead_of_a_restored_log() {
+    let mut scene = Scene::new(Deployment::new);
+    let standby = scene.job.hire(&mut scene.world);
+    scene.job.tasks().into_iter().for_each(|task| scene.job.stand_by(task, standby));
+    scene.job.brief(&mut scene.world, standby);
+    scene.pay_rounds(3);
+    scene.restore(&ALL_NODES);
+    // These move every cursor, and leave most accounts as the standby has them.
+    for (partition, account) in [0, 1].into_iter().flat_map(|it| [(it, 0), (it, 4)]) {
+        scene.job.pay(&mut scene.world, partition, account);
+    }
+    scene.world.run_for(ms(3000));
+    scene.job.kill(&mut scene.world, scene.worker);
+    scene.hand_all_to(standby);
+    scene.pay_rounds(2);
+    scene.finish();
+}
+
+#[test]
+fn the_first_marker_since_a_backup_is_not_sent_to_the_restored_log() {
+    let mut scene = Scene::new(Deployment::with_remote_input);
+    scene.world.run_for(ms(3000));
+    scene.backup = scene.job.back_up(&mut scene.world);
+    // The reader of partition 1 gets its payment, and cannot reach its home.
+    scene.world.pause(NodeId(3));
+    scene.job.pay(&mut scene.world, 1, 0);
+    scene.world.run_for(ms(50));
+    scene.restore(&ALL_NODES);
+    scene.pay_rounds(2);
+    scene.finish();
 }

@@ -28,6 +28,8 @@ pub(super) struct Cadence {
     pub is_opening: bool,
     /// The task does nothing more until it has committed.
     pub is_forced: bool,
+    /// A commit is due even if nothing has changed.
+    pub is_wanted: bool,
 }
 
 impl Cadence {
@@ -40,6 +42,7 @@ impl Cadence {
             changed_at: None,
             is_opening: false,
             is_forced: false,
+            is_wanted: false,
         }
     }
 }
@@ -47,7 +50,7 @@ impl Cadence {
 impl Task {
     /// The next record to append, if one is due. Call it after every turn, until it gives none.
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
-        if self.has_changes() {
+        if self.has_changes() || self.cadence.is_wanted {
             self.cadence.changed_at.get_or_insert(now);
         }
         if self.cadence.is_opening && self.announcers.iter().any(|it| it.has_news()) {
@@ -102,7 +105,7 @@ impl Task {
             cadence.next_commit =
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
-        (cadence.changed_at, cadence.is_forced) = (None, false);
+        (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
         self.markers.commit(&mut self.changelog, outputs);
         self.meter.note_commit(self.markers.end());
         self.note_commit();

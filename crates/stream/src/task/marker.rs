@@ -129,6 +129,11 @@ impl Markers {
         self.in_flight.len() < MAX_IN_FLIGHT
     }
 
+    /// Whether a slice of the changelog follows those that have been replayed, if any have.
+    pub fn is_next(&self, slice: &Slice) -> bool {
+        self.replayed_from.is_none() || slice.mark.bytes_before == self.saved_to
+    }
+
     /// Takes in the changelog's next slice.
     pub fn replay(&mut self, slice: &Slice, changelog: &mut Changelog) -> Result<(), Misfit> {
         let place = slice.mark.bytes_before;

@@ -13,6 +13,7 @@ use super::Task;
 
 #[derive(Default)]
 pub(super) struct Meter {
+    slices: u64,
     records: u64,
     markers: u64,
     latencies: Latencies,
@@ -23,6 +24,10 @@ pub(super) struct Meter {
 }
 
 impl Meter {
+    pub fn note_slice(&mut self) {
+        self.slices += 1;
+    }
+
     pub fn note_records(&mut self, records: u64) {
         self.records += records;
     }
@@ -44,6 +49,11 @@ impl Meter {
 }
 
 impl Task {
+    /// How many slices it has taken anything from.
+    pub fn slices_consumed(&self) -> u64 {
+        self.meter.slices
+    }
+
     /// Brings the report's counters up to date.
     pub fn count(&self, now: Duration, report: &mut TaskReport) {
         let Meter { records, markers, latencies, .. } = self.meter;

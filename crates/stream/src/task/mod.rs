@@ -228,6 +228,9 @@ impl Task {
 
     /// Applies the next slice of the task's changelog.
     pub fn replay(&mut self, slice: &Slice) -> Result<(), Fault> {
+        if !self.markers.is_next(slice) {
+            return Err(self.diverged(slice.tag, slice.shard));
+        }
         Ok(self.markers.replay(slice, &mut self.changelog)?)
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Pinning {
     prepared: Option<(u64, Pins)>,
     /// The place at which pins were last prepared.
     prepared_at: Option<u64>,
+    /// No pins are given out until markers are saved up to this place.
+    withheld_until: u64,
     /// Pins are to be prepared at the next commit.
     is_wanted: bool,
     /// The offset up to which each tag of watermarks has been pinned, on each shard.
@@ -77,6 +79,9 @@ impl Pinning {
 impl Task {
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
     pub fn sweep(&mut self) -> Option<Pins> {
+        if !self.markers.is_saved_to(self.pinning.withheld_until) {
+            return None;
+        }
         let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
         let has_moved = self.pinning.prepared_at != Some(self.markers.end());
         self.pinning.is_wanted = has_moved && self.pinning.prepared.is_none();
@@ -86,6 +91,14 @@ impl Task {
         let Some((_, pins)) = ready else { return self.pinning.repeat() };
         self.pinning.idle_sweeps = 0;
         Some(pins)
+    }
+
+    /// Has it commit soon, whether or not anything has changed, and give out no pins until that is
+    /// saved. Those that it has given out are taken to be lost.
+    pub fn confirm_with_marker(&mut self) {
+        self.cadence.is_wanted = true;
+        self.pinning.withheld_until = self.markers.end() + 1;
+        self.pinning.watermarks.clear();
     }
 
     /// Called when all that the task has done is in markers.

@@ -145,6 +145,7 @@ impl Task {
                 offset += 1;
             }
         }
+        self.meter.note_slice();
         if !matches!(input, Input::Watermarks { .. }) {
             self.meter.note_records(offset - start);
         }

@@ -3,6 +3,9 @@
 //! Each shard gets one round at a time: holds, then trims, then a question about where the tasks'
 //! inputs end. What arises meanwhile is merged, so a shard that is down causes no backlog.
 //!
+//! Holds and trims follow from markers, and would delete what a log that is restored from a backup
+//! still needs. So all chores are dropped when a connection breaks, and tasks hand them in afresh.
+//!
 //! A shuffle's receiver has a few slices on every shard. Were all those shards visited in every
 //! sweep, chores would outnumber events in a large cluster, so they take turns.
 
@@ -62,6 +65,11 @@ pub(super) struct Seen {
 }
 
 impl Janitor {
+    /// Forgets every chore, and ignores the answers to those that are under way.
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
     pub fn pin(&mut self, pins: Pins) {
         for (shard, holder, tag, stamp) in pins.holds {
             let held = self.chores(tag, shard).holds.entry((holder, tag)).or_default();
@@ -148,7 +156,7 @@ impl Janitor {
         } else {
             return;
         };
-        self.rounds.insert(session.call(round.shard, operation), round);
+        self.rounds.insert(session.call_while_connected(round.shard, operation), round);
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Worker {
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
     janitor: Janitor,
     next_sweep: Duration,
+    /// [`Session::connections_lost`], when it was last looked at.
+    connections_lost: u64,
     /// The last report that was queued for each task.
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
@@ -71,6 +73,7 @@ impl Worker {
             alarms: BinaryHeap::new(),
             janitor: Janitor::default(),
             next_sweep: Duration::ZERO,
+            connections_lost: 0,
             reported: BTreeMap::new(),
             reports: BTreeMap::new(),
             unpacker: Unpacker::new(),
@@ -117,6 +120,7 @@ impl Worker {
 
     /// Takes an event of the session. It ignores those that are not its own.
     pub fn handle_event(&mut self, now: Duration, session: &mut Session, event: &Event) {
+        self.notice_lost_connections(session);
         if let Some(task) = self.owners.of(event) {
             let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
             runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
@@ -137,6 +141,7 @@ impl Worker {
 
     /// Gives some tasks a turn, and says whether there is more to do at once.
     pub fn work(&mut self, now: Duration, session: &mut Session) -> bool {
+        self.notice_lost_connections(session);
         while let Some(&Reverse((at, task))) = self.alarms.peek().filter(|it| it.0.0 <= now) {
             self.alarms.pop();
             if self
@@ -164,6 +169,19 @@ impl Worker {
             }
         }
         !(self.ready.is_empty() && self.building.is_empty())
+    }
+
+    /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
+    /// taken to be in the log once a connection has broken.
+    fn notice_lost_connections(&mut self, session: &Session) {
+        let lost = session.connections_lost();
+        if std::mem::replace(&mut self.connections_lost, lost) != lost {
+            self.janitor.clear();
+            for task in Vec::from_iter(self.runners.keys().copied()) {
+                self.runners.get_mut(&task).expect("just listed").handle_lost_connection();
+                self.wake(task);
+            }
+        }
     }
 
     fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId) {
@@ -215,10 +233,7 @@ impl Worker {
         self.next_sweep = now + SWEEP_PERIOD;
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
-            let link = &mut Link { session, owners: &mut self.owners, task };
-            if runner.sweep(now, link, &mut self.janitor) {
-                self.wake(task);
-            }
+            runner.sweep(now, task, &mut self.janitor);
             self.review(task);
         }
         self.janitor.start(session);

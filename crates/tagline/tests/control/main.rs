@@ -10,6 +10,7 @@ mod monitoring;
 mod nodes;
 mod races;
 mod raw_log;
+mod restores;
 mod retention;
 mod rig;
 mod shards;

@@ -9,6 +9,7 @@
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
 //! so nothing that an earlier instance does can be missed or come later.
 
+mod rollback;
 mod sweep;
 
 use std::any::Any;
@@ -31,6 +32,7 @@ use super::replay::Replay;
 use crate::Definition;
 use crate::plan::Wiring;
 use crate::task::{Fault, Origin, Task};
+use rollback::UnsavedWork;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -81,10 +83,9 @@ pub(super) struct Runner {
     has_met_gap: bool,
     /// When the task was last made afresh.
     started_at: Duration,
-    /// [`Session::connections_lost`](tagline_log::Session::connections_lost) at that time.
-    connections_lost_at_start: u64,
-    /// The same at the last sweep.
-    connections_lost_at_sweep: u64,
+    /// Whether a connection has broken since then.
+    has_lost_connection: bool,
+    unsaved: UnsavedWork,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -105,8 +106,8 @@ impl Runner {
             suspect: None,
             has_met_gap: false,
             started_at: Duration::ZERO,
-            connections_lost_at_start: 0,
-            connections_lost_at_sweep: 0,
+            has_lost_connection: false,
+            unsaved: UnsavedWork::default(),
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -185,6 +186,7 @@ impl Runner {
                 let task = self.task.as_mut().expect("a running task is in memory");
                 let stamps = (0..numbers.end - numbers.start).map(|it| first.stamp.plus(it));
                 stamps.for_each(|stamp| task.saved(Position { stamp, ..*first }));
+                self.unsaved.note_saved(now);
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
                     task.count(now, &mut self.report);
@@ -196,13 +198,16 @@ impl Runner {
                 let source = replay.applied().map_or(Source::Follower, |_| Source::Leader);
                 replay.read(link, Some(fence.last.unwrap_or_default().stamp), source);
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
+                self.report.higher_claim = None;
                 self.state = State::Restoring(replay, fence.last);
             }
-            (Event::Ended { refusal: Refusal::Replaced, .. }, _) => {
+            (Event::Ended { refusal: Refusal::Replaced, higher_claim, .. }, _) => {
                 tracing::info!(task = ?link.task, "replaced by a later instance");
-                self.stop(link);
-                (self.state, self.report.phase) =
-                    (State::Waiting(now + REPLACED_PAUSE), Phase::Restoring);
+                self.restart(now + REPLACED_PAUSE, link);
+                self.report.higher_claim = *higher_claim;
+            }
+            (Event::Ended { refusal: Refusal::OutOfOrder, .. }, _) => {
+                self.handle_rollback(now, link);
             }
             (Event::Ended { refusal, .. }, _) => {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
@@ -297,11 +302,15 @@ impl Runner {
                 if self.report.instance > 1 || task.is_pioneer() {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }
-                self.state = State::Running(live, now);
+                (self.state, self.unsaved) = (State::Running(live, now), UnsavedWork::new(now));
                 self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
+                if self.unsaved.note_turn(now, task.slices_consumed()) {
+                    tracing::info!(task = ?link.task, "reading unsaved input again");
+                    self.restart(now, link);
+                }
             }
             State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }
@@ -319,7 +328,7 @@ impl Runner {
         self.stop(link);
         let (tag, mut replay) = (task.changelog(), Replay::new(task.changelog()));
         (self.task, self.started_at) = (Some(task), now);
-        self.connections_lost_at_start = link.session.connections_lost();
+        self.has_lost_connection = false;
         self.ends.clear();
         // One that keeps failing shows as failed, and not as restoring again and again.
         if self.report.error.is_none() {

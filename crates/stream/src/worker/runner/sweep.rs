@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use tagline_control::Phase;
+use tagline_control::TaskId;
 
 use super::{FIRST_BACKOFF, Runner, State};
 use crate::Time;
-use crate::task::Fault;
 use crate::worker::janitor::{End, Janitor, Seen};
 use crate::worker::link::Link;
 
@@ -14,31 +13,20 @@ use crate::worker::link::Link;
 const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 
 impl Runner {
-    /// Gives the janitor this task's chores, and says whether the task needs a turn. One that has
-    /// done nothing has none, unless a connection has broken: the log may have been restored.
-    pub fn sweep(&mut self, now: Duration, link: &mut Link<'_>, janitor: &mut Janitor) -> bool {
-        let lost = link.session.connections_lost();
-        if let State::Stopped(until) = self.state
-            && lost != self.connections_lost_at_start
-        {
-            self.state = State::Waiting(until);
-            return true;
-        }
-        let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else {
-            return false;
-        };
-        let has_reconnected = std::mem::replace(&mut self.connections_lost_at_sweep, lost) != lost;
+    /// Gives the janitor this task's chores. One that has done nothing has none.
+    pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
+        let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
         if now >= *since + RECOVERED_AFTER {
             (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
         }
         task.count(now, &mut self.report);
         let pins = task.sweep();
-        if pins.is_some() || self.report.lag > 0 || task.has_backlog() || has_reconnected {
+        if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
             let is_behind = self.report.lag > 0 && task.has_backlog();
             let last_read = task.last_read();
             for (input, _) in task.record_offsets() {
                 let stamp = last_read.get(&input).copied().unwrap_or_default();
-                janitor.measure(link.task, input, Seen { stamp, at: now }, is_behind);
+                janitor.measure(id, input, Seen { stamp, at: now }, is_behind);
             }
             let watermark = task.watermark();
             self.report.watermark_ms =
@@ -46,7 +34,6 @@ impl Runner {
             self.report.held_by = watermark.and_then(|it| it.1);
         }
         pins.into_iter().for_each(|pins| janitor.pin(pins));
-        false
     }
 
     /// Takes word of where some of the task's tags end, and says whether the task needs a turn.
@@ -61,20 +48,5 @@ impl Runner {
         let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
         self.report.lag = task.record_offsets().filter_map(behind).sum();
         false
-    }
-
-    /// The log lacks something that the task has had. If the log may have been restored since the
-    /// task was read from it, perhaps only the copy in memory is ahead, and it is read again.
-    /// Otherwise the log disagrees with itself, and the task stops.
-    pub(super) fn handle_divergence(&mut self, now: Duration, link: &mut Link<'_>, fault: &Fault) {
-        if link.session.connections_lost() == self.connections_lost_at_start {
-            let until = now + self.backoff;
-            self.fail(now, link, fault.to_string());
-            self.state = State::Stopped(until);
-        } else {
-            tracing::warn!(task = ?link.task, "the log has been rolled back; restoring state again");
-            self.stop(link);
-            (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
-        }
     }
 }

@@ -1,0 +1,133 @@
+//! Log nodes that are restored from copies of their folders, under the billing job.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::{Value, json};
+use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
+
+use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, status_when};
+
+struct Billing {
+    cluster: LocalCluster,
+}
+
+impl Billing {
+    fn start(log_nodes: u16, options: &str) -> Self {
+        let layout = Layout { log_nodes, shards: 4, restart: false, ..Layout::default() };
+        let billing = Self { cluster: LocalCluster::start(TAGLINE, &layout).unwrap() };
+        billing.run(&format!("job start billing --partitions 4 --tasks 8 {options}"));
+        billing
+    }
+
+    fn run(&self, line: &str) -> String {
+        self.cluster.cli().run(&Vec::from_iter(line.split_whitespace())).unwrap()
+    }
+
+    /// Sends 50 clicks, each after its impression, and gives their ids.
+    fn click(&self, prefix: &str) -> BTreeSet<String> {
+        let ts = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let ids = BTreeSet::from_iter((0..50).map(|number| format!("{prefix}{number}")));
+        let write = |stream: &str, event: &dyn Fn(&str) -> Value| {
+            let records = String::from_iter(ids.iter().map(|id| format!(" {id}={}", event(id))));
+            self.run(&format!("stream write {stream} -K ={records}"));
+        };
+        write(
+            "impressions",
+            &|id| json!({"impression_id": id, "advertiser": format!("of-{id}"), "cpc": 5, "ts": ts}),
+        );
+        write("clicks", &|id| json!({"click_id": id, "impression_id": id, "ts": ts}));
+        ids
+    }
+
+    /// Waits until these clicks are charged, and checks that no other is, and none twice.
+    async fn expect_charged(&self, rounds: &[&BTreeSet<String>]) {
+        let mut due = Vec::from_iter(rounds.iter().copied().flatten().cloned());
+        let mut charged = eventually("the clicks are charged", async || {
+            let charges = self.run("stream read charges");
+            let rows = charges.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+            let ids = Vec::from_iter(rows.map(|row| row["click_id"].as_str().unwrap().to_string()));
+            (ids.len() >= due.len()).then_some(ids)
+        })
+        .await;
+        charged.sort();
+        due.sort();
+        assert_eq!(charged, due);
+    }
+
+    /// Stops every log node, does something to each, and starts them again.
+    async fn with_nodes_stopped(&mut self, act: impl Fn(&Node)) {
+        let nodes =
+            Vec::from_iter(self.cluster.cli().status().unwrap().nodes_of(Role::Log).cloned());
+        let mut commands = Vec::new();
+        for node in &nodes {
+            commands.push(kill(node.process()).await);
+        }
+        nodes.iter().for_each(act);
+        for command in commands {
+            self.cluster.spawn(&command).unwrap();
+        }
+        self.cluster
+            .cli()
+            .wait_until("the log is whole", PATIENCE, |it| it.is_log_whole())
+            .unwrap();
+    }
+}
+
+fn backup_of(node: &Node, name: &str) -> PathBuf {
+    node.dir.with_extension(name)
+}
+
+fn copy(from: &Path, to: &Path) {
+    let _ = std::fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn workers_that_keep_running_go_on_from_a_backup_of_all_nodes() {
+    let mut job = Billing::start(3, "--standbys 1");
+    let kept = job.click("kept");
+    job.expect_charged(&[&kept]).await;
+    job.with_nodes_stopped(|node| copy(&node.dir, &backup_of(node, "backup"))).await;
+    // The workers get claims and a version of the catalog that the backup has not reached.
+    job.run("job stop billing");
+    job.run("job start billing");
+    job.expect_charged(&[&kept, &job.click("lost")]).await;
+
+    job.with_nodes_stopped(|node| copy(&backup_of(node, "backup"), &node.dir)).await;
+    let after = job.click("after");
+    job.expect_charged(&[&kept, &after]).await;
+
+    let status = job.cluster.cli().status().unwrap();
+    kill(status.nodes_of(Role::Worker).next().unwrap().process()).await;
+    job.expect_charged(&[&kept, &after, &job.click("last")]).await;
+}
+
+#[tokio::test]
+async fn tasks_stop_and_say_why_when_one_node_is_restored_from_a_later_backup_than_the_others() {
+    let mut job = Billing::start(4, "");
+    let first = job.click("first");
+    job.expect_charged(&[&first]).await;
+    job.with_nodes_stopped(|node| copy(&node.dir, &backup_of(node, "early"))).await;
+    job.expect_charged(&[&first, &job.click("second")]).await;
+
+    // Shard 1 goes back. The fourth node's later log wins in the shards that it holds.
+    let status = job.cluster.cli().status().unwrap();
+    let older = status.shard(1).unwrap().replicas.clone();
+    job.with_nodes_stopped(|node| {
+        if older.contains(&node.id) {
+            copy(&backup_of(node, "early"), &node.dir);
+        }
+    })
+    .await;
+    ["third", "fourth", "fifth"].into_iter().for_each(|prefix| drop(job.click(prefix)));
+
+    let says_why = |error: &String| error.contains("is not the input that this task read");
+    status_when(&connect(&job.cluster).await, "a task has stopped", |status| {
+        status.tasks.iter().any(|task| task.report.error.as_ref().is_some_and(says_why))
+    })
+    .await;
+    assert!(job.run("status").contains("restore every node from backups of one moment"));
+}
