@@ -18,7 +18,7 @@ mod spend;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tagline_stream::{Definition, Job, Sink, Source, millis};
+use tagline_stream::{Definition, Job, Priority, Sink, Source, millis};
 
 use events::{Bid, Budget, Click, Impression};
 use join::{Join, Unbilled};
@@ -40,7 +40,9 @@ fn billing(job: &mut Job) {
 
     // Rules 6 and 7: event time, and bad input.
     let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness));
-    let impressions = job.read(Source::new("impressions", Impression::decode).lateness(lateness));
+    // Nobody waits for an impression, but its click will need it soon.
+    let impressions = Source::new("impressions", Impression::decode).priority(Priority::Normal);
+    let impressions = job.read(impressions.lateness(lateness));
     let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness));
     let budgets = job.read(Source::new("budgets", Budget::decode));
     job.rejects().write(Sink::json("rejects"));

@@ -34,6 +34,7 @@ pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Written};
 pub use state::{Expiring, Queues, Table};
+pub use tagline_control::Priority;
 pub use time::{Time, millis};
 pub use worker::Worker;
 

@@ -89,6 +89,21 @@ pub struct StreamUse {
     pub access: Access,
     /// Each partition's first shard: see [`Catalog::spread`](crate::Catalog::spread).
     pub homes: Vec<ShardId>,
+    /// How soon the job needs an input's records. An output has the default.
+    pub priority: Priority,
+}
+
+/// How soon a stream's records are needed. It affects only when things happen, so it may change
+/// from one release of a job to the next. The more pressing sorts first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// Somebody is waiting for what each record causes.
+    Urgent,
+    /// A record may wait a few milliseconds for others to share its costs.
+    #[default]
+    Normal,
+    /// Records are needed only when a window closes. They are the first to wait under overload.
+    Bulk,
 }
 
 /// What a job does with a stream.

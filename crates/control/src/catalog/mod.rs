@@ -137,6 +137,15 @@ impl Catalog {
         })
     }
 
+    /// The priority of a stream for the job that needs it soonest, or the default if none reads it.
+    pub fn priority(&self, stream: &Stream) -> Priority {
+        let uses =
+            self.jobs.values().flat_map(|job| job.plan.streams.iter().zip(&job.stream_spaces));
+        let reads =
+            uses.filter(|&(used, &space)| space == stream.space && used.access == Access::Read);
+        reads.map(|(used, _)| used.priority).min().unwrap_or_default()
+    }
+
     /// Whether this space belonged to a stream or job that is gone. An old catalog may miss a
     /// death, but never takes a newer space for dead.
     pub fn is_dead_space(&self, space: u32) -> bool {

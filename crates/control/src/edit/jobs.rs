@@ -180,7 +180,12 @@ fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
             plan.name
         ));
     }
-    if job.plan != (Plan { standbys: job.plan.standbys, ..plan.clone() }) {
+    // Standbys and priorities have no bearing on what was committed.
+    let mut comparable = Plan { standbys: job.plan.standbys, ..plan.clone() };
+    for (used, earlier) in comparable.streams.iter_mut().zip(&job.plan.streams) {
+        used.priority = earlier.priority;
+    }
+    if job.plan != comparable {
         return Err(format!(
             "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it",
             job.plan.tasks.len()

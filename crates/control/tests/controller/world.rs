@@ -58,8 +58,12 @@ pub fn plan(tasks: u32, standbys: u32) -> Plan {
         weight: 1,
         partitions: vec![],
     };
-    let stream =
-        |name: &str, access| StreamUse { name: name.into(), access, homes: vec![ShardId(1)] };
+    let stream = |name: &str, access| StreamUse {
+        name: name.into(),
+        access,
+        homes: vec![ShardId(1)],
+        priority: Priority::Normal,
+    };
     Plan {
         name: "count".into(),
         release: release(1),

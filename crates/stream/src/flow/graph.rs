@@ -16,7 +16,7 @@ use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
 use crate::task::Outbox;
 use crate::time::Clock;
-use crate::{Data, Message, Params, Time};
+use crate::{Data, Message, Params, Priority, Time};
 
 /// What operators share while a task runs them.
 pub(crate) struct Step {
@@ -118,6 +118,17 @@ pub(crate) struct Inlet {
     pub lateness: Time,
     pub push: Intake,
     pub peek: Peek,
+    /// What the job said with [`Source::priority`](crate::Source::priority).
+    pub stated_priority: Option<Priority>,
+    /// Whether its events can reach a sink without passing through a window.
+    pub is_awaited: bool,
+}
+
+impl Inlet {
+    pub fn priority(&self) -> Priority {
+        let derived = if self.is_awaited { Priority::Urgent } else { Priority::Bulk };
+        self.stated_priority.unwrap_or(derived)
+    }
 }
 
 /// What a record means for event time.

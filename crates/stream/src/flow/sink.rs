@@ -49,6 +49,9 @@ impl<T: 'static> Stream<T> {
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
         self.graph.borrow_mut().outputs.push(Output { stage: self.stage, stream: sink.stream });
+        for &inlet in &self.origins {
+            self.graph.borrow_mut().inlets[inlet].is_awaited = true;
+        }
         let (mut key, mut value) = (Vec::new(), Vec::new());
         self.outlet.attach(move |step, event| {
             value.clear();

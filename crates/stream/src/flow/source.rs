@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::graph::{Feed, Inlet, Outlet, Step, Timing};
 use crate::time::Clock;
-use crate::{Time, millis};
+use crate::{Priority, Time, millis};
 
 /// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
 const MAX_ERROR_BYTES: usize = 1024;
@@ -74,6 +74,7 @@ pub struct Source<T> {
     decode: Decoder<T>,
     lateness: Time,
     feed: Feed,
+    priority: Option<Priority>,
 }
 
 impl<T: 'static> Source<T> {
@@ -82,7 +83,13 @@ impl<T: 'static> Source<T> {
         stream: &str,
         decode: impl FnMut(&Message<'_>) -> Result<Decoded<T>, String> + 'static,
     ) -> Self {
-        Self { stream: stream.into(), decode: Box::new(decode), lateness: 0, feed: Feed::Ordered }
+        Self {
+            stream: stream.into(),
+            decode: Box::new(decode),
+            lateness: 0,
+            feed: Feed::Ordered,
+            priority: None,
+        }
     }
 
     /// A stream of JSON values. Each happened when it was logged, unless [`Source::timed_by`].
@@ -120,13 +127,19 @@ impl<T: 'static> Source<T> {
         Self { feed: Feed::Ahead, ..self }
     }
 
+    /// Says how soon its records are needed. By default that is [`Priority::Bulk`] if its events
+    /// reach sinks only through windows, and otherwise [`Priority::Urgent`].
+    pub fn priority(self, priority: Priority) -> Self {
+        Self { priority: Some(priority), ..self }
+    }
+
     pub(super) fn into_inlet(
         self,
         clock: Clock,
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, decode, lateness, feed } = self;
+        let Self { stream, decode, lateness, feed, priority } = self;
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
         let peek = move |message: &Message<'_>| {
@@ -153,6 +166,15 @@ impl<T: 'static> Source<T> {
                 );
             }
         };
-        Inlet { stream, feed, clock, lateness, push: Box::new(push), peek: Box::new(peek) }
+        Inlet {
+            stream,
+            feed,
+            clock,
+            lateness,
+            push: Box::new(push),
+            peek: Box::new(peek),
+            stated_priority: priority,
+            is_awaited: false,
+        }
     }
 }

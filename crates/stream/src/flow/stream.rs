@@ -31,17 +31,26 @@ pub struct Stream<T> {
     pub(super) stage: usize,
     /// The inlets whose partitioning it still has.
     pub(super) inlets: Vec<usize>,
+    /// The inlets whose events come here without passing through a window.
+    pub(super) origins: Vec<usize>,
 }
 
 impl<T: 'static> Stream<T> {
     pub(super) fn new(graph: Rc<RefCell<Graph>>, clock: Clock, inlets: Vec<usize>) -> Self {
-        Self { graph, outlet: Outlet::new(), clock, stage: 0, inlets }
+        Self { graph, outlet: Outlet::new(), clock, stage: 0, origins: inlets.clone(), inlets }
     }
 
     /// An empty stream in the same place, with the same watermark.
     pub(super) fn sibling<U>(&self) -> Stream<U> {
         let (graph, clock, inlets) = (self.graph.clone(), self.clock.clone(), self.inlets.clone());
-        Stream { graph, outlet: Outlet::new(), clock, stage: self.stage, inlets }
+        Stream {
+            graph,
+            outlet: Outlet::new(),
+            clock,
+            stage: self.stage,
+            inlets,
+            origins: self.origins.clone(),
+        }
     }
 
     pub(super) fn then<U: 'static>(
@@ -118,7 +127,8 @@ impl<T: 'static> Stream<T> {
     pub(super) fn merge_here(self, other: Self) -> Self {
         let clock = Clock::least(vec![self.clock.clone(), other.clock.clone()]);
         let inlets = [&self.inlets[..], &other.inlets[..]].concat();
-        let merged = Stream { clock, inlets, ..self.sibling() };
+        let origins = [&self.origins[..], &other.origins[..]].concat();
+        let merged = Stream { clock, inlets, origins, ..self.sibling() };
         for part in [self, other] {
             let outlet = merged.outlet.clone();
             part.outlet.attach(move |step, event| outlet.push(step, event));

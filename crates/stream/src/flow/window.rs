@@ -125,7 +125,7 @@ impl<T: 'static> Stream<T> {
         let (input, agenda) = (self.clock.clone(), Rc::new(RefCell::new(Agenda::new())));
         input.demand(width);
         let output = Clock::behind(vec![input.clone()]);
-        let next = Stream { clock: output.clone(), ..self.sibling() };
+        let next = Stream { clock: output.clone(), origins: Vec::new(), ..self.sibling() };
         let closer =
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();

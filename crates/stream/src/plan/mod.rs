@@ -145,7 +145,9 @@ impl Definition {
             let moved = catalog.stream(name).filter(|it| is_fixed && catalog.has_moved(it));
             let homes =
                 moved.map(|it| &it.homes).or(known.as_ref()).cloned().unwrap_or_else(beside_tasks);
-            StreamUse { name: name.into(), access: *access, homes }
+            let inlet = graph.inlets.iter().find(|inlet| inlet.stream == name);
+            let priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
+            StreamUse { name: name.into(), access: *access, homes, priority }
         };
         Ok(Plan {
             name: name.into(),

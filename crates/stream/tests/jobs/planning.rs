@@ -1,8 +1,10 @@
 //! Any numbers of tasks and partitions either give a sound plan or are refused with the reason.
 
+use std::time::Duration;
+
 use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Settings};
 use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
-use tagline_stream::{Definition, Job, JobSpec, PlanError, Sink, Source, Worker};
+use tagline_stream::{Definition, Job, JobSpec, PlanError, Priority, Sink, Source, Worker};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -269,4 +271,37 @@ fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_
     worker.work(Default::default(), &mut session);
     let (_, report) = worker.poll_report().unwrap();
     assert!(report.error.is_some() && report.revision != job.revision, "{report:?}");
+}
+
+fn mixed(job: &mut Job) {
+    let is_relaxed = job.param("relaxed", false);
+    job.adjustable("relaxed");
+    let counted = job.read(Source::<u32>::json("counted"));
+    let source = Source::<u32>::json("passed");
+    let passed = job.read(if is_relaxed { source.priority(Priority::Normal) } else { source });
+    job.rejects().write(Sink::json("rejects"));
+    let (passed, copies) = passed.branch(u32::clone);
+    passed.key_by(u32::clone).shuffled().write(Sink::json("copies"));
+    let windows = counted.merge(copies).key_by(u32::clone).tumbling(Duration::from_secs(1));
+    windows.count("counts").write(Sink::json("counts"));
+}
+
+#[test]
+fn an_input_that_only_feeds_windows_is_bulk_and_any_other_is_urgent_unless_the_job_says_otherwise()
+{
+    let definition = Definition::new("mixed", mixed);
+    let start = |relaxed: bool| {
+        let mut catalog = cluster(1, &[]);
+        let params = [("relaxed".into(), relaxed.to_string())].into();
+        let plan = definition.plan(&JobSpec { params, ..JobSpec::default() }, &catalog).unwrap();
+        let release = plan.release.clone();
+        let (input_retention, keeps_standbys, reprocess) = (None, false, false);
+        edit(&mut catalog, Edit::StartJob { plan, input_retention, keeps_standbys, reprocess });
+        let streams = ["counted", "passed", "counts"];
+        (streams.map(|name| catalog.priority(catalog.stream(name).unwrap())), release)
+    };
+    let ((derived, first), (stated, second)) = (start(false), start(true));
+    assert_eq!(derived, [Priority::Bulk, Priority::Urgent, Priority::Normal]);
+    assert_eq!(stated, [Priority::Bulk, Priority::Normal, Priority::Normal]);
+    assert_eq!(first.check_successor(&second), Ok(()));
 }

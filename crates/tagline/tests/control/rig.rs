@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tagline_control::status::Status;
-use tagline_control::{Access, Admin, Code, Plan, Release, StreamUse, TaskPlan};
+use tagline_control::{Access, Admin, Code, Plan, Priority, Release, StreamUse, TaskPlan};
 use tagline_log::{Client, Item, ShardId, Tag};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
 
@@ -65,6 +65,7 @@ pub fn plan(tasks: u32) -> Plan {
             name: "in".into(),
             access: Access::Read,
             homes: vec![ShardId(1)],
+            priority: Priority::Normal,
         }],
         spaces: 1,
         tasks: (0..tasks).map(task).collect(),
