@@ -23,9 +23,11 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
 - [state.md](state.md): why there is no snapshot
+- [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [pacing-and-late-events.md](pacing-and-late-events.md): a bill does not depend on how much memory was in use
+- [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked
 - [job-versions.md](job-versions.md): whether new code may inherit old state
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
 - [running-input-again.md](running-input-again.md): a removed job's outputs are not written again unasked

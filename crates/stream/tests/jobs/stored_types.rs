@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
-use std::marker::PhantomData;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -29,7 +28,9 @@ trait Stored: Data + Clone + From<u32> {}
 impl<T: Data + Clone + From<u32>> Stored for T {}
 
 /// Hands each number to a closure that stores it, and emits it.
-struct Keeper<K>(Box<dyn FnMut(&K, u32)>, PhantomData<K>);
+struct Keeper<K>(Keep<K>);
+
+type Keep<K> = Box<dyn FnMut(&K, u32)>;
 
 impl<T: Stored> Process for Keeper<Made<T>> {
     type Key = Made<T>;
@@ -56,7 +57,7 @@ fn copy<T: Stored>(job: &mut Job) {
     }
     let keyed = numbers.key_by(|&number| Made(T::from(number))).already_partitioned();
     let copies = keyed.process(|state| {
-        let keep: Box<dyn FnMut(&Made<T>, u32)> = match place.as_str() {
+        let keep: Keep<Made<T>> = match place.as_str() {
             "table key" => {
                 let mut table = state.table("kept");
                 Box::new(move |made, number| table.insert(made, number))
@@ -82,7 +83,7 @@ fn copy<T: Stored>(job: &mut Job) {
                 Box::new(move |made, _| timers.set(made, Time::MAX))
             }
         };
-        Keeper(keep, PhantomData)
+        Keeper(keep)
     });
     copies.write(Sink::json("out"));
 }

@@ -1,0 +1,14 @@
+# Producers cannot choose keys that collide
+
+The state index hashes with foldhash, under seeds that each process draws. The Kafka door's tables that are keyed by topic names are seeded too.
+
+The index used FxHash, which has no seed. All keys of 16 bytes that start with one of its constants have the same hash, so a producer could
+make every lookup walk all of them. A test in `state/index.rs` makes a thousand such keys.
+
+We did not try the standard library's SipHash, which is stronger but does several times the work, twice for each impression. Foldhash does not
+claim to resist someone who can time single lookups, and a producer sees only whole commits. The cost is in the table in
+[unreadable-state.md](unreadable-state.md).
+
+No output depends on the seeds, because entries are listed by slot or by chunk and never by the index. So the simulator still replays from
+its seed. Producer ids are in ordered maps. The log's tables that are keyed by tags, writers and request numbers are still unseeded: a Kafka
+client cannot choose those, and some are listed in an order that the simulator's replay depends on.
