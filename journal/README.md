@@ -69,6 +69,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [restored-logs.md](restored-logs.md): a task notices that the log has lost what it read
 - [halting.md](halting.md): a replica that cannot decode an entry, or whose state differs, stops and is mended
 - [workers-ahead-of-the-log.md](workers-ahead-of-the-log.md): running workers go on from a backup of all nodes
+- [power-cuts.md](power-cuts.md): a test on real processes that fails without fsync
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second

@@ -1,4 +1,7 @@
 //! `kill -9` under load, of each log node and then of all at once, loses nothing acknowledged.
+//!
+//! The kernel keeps what a killed process wrote, so this would pass without any sync. Syncs are
+//! tested in [`power_cuts`](super::power_cuts).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
