@@ -39,7 +39,7 @@ export function jobPage(history, job) {
   return [
     html("div", { class: "tiles" },
       tile("Records in", rate(flow("reads")(now)), `${rate(flow("writes")(now))} out`),
-      tile("Lag", count(job.lag), "records yet to be processed"),
+      lagTile(job),
       taskTile(job),
       timeTile(now, job)),
     card(job.name, params, outline.stages.length > 0 && graph(history, job, outline)),
@@ -54,6 +54,14 @@ export function jobPage(history, job) {
 function tile(label, value, note, mood = "") {
   return html("div", { class: `card tile ${mood}` },
     html("span", {}, label), html("strong", {}, value), html("span", {}, note));
+}
+
+function lagTile({ lag, paced, tasks_stalled, waiting_ms }) {
+  if (tasks_stalled > 0) {
+    return tile("Lag", count(lag), `stalled: no commit for ${duration(waiting_ms)}`, "warn");
+  }
+  const note = paced > 0 ? `${count(paced)} held back by pacing` : "records yet to be processed";
+  return tile("Lag", count(lag), note);
 }
 
 function taskTile(job) {

@@ -7,18 +7,21 @@ import { stageOf } from "./history.js";
 /** How long a task that was taken over stands out. */
 const MOVED_MS = 15_000;
 const MAX_ROWS = 500;
-const MOODS = { running: "good", failed: "bad" };
+const MOODS = { running: "good", failed: "bad", stalled: "bad" };
+
+const phaseOf = (task) => (task.stalled ? "stalled" : task.phase);
 
 export function racks(now, job) {
   const tasks = now.tasks.filter((task) => task.job === job?.name);
   const stages = [...new Set(tasks.map(stageOf))];
   const square = (task) => {
     const settled = now.at_ms - task.moved_ms < MOVED_MS ? "moved" : "";
-    const look = task.phase === "running" ? settled : task.phase === "failed" ? "failed" : "starting";
+    const isStuck = task.stalled || task.phase === "failed";
+    const look = isStuck ? "failed" : task.phase === "running" ? settled : "starting";
     return html("a", {
       class: `task colour-${(stages.indexOf(stageOf(task)) + 2) % 6} ${look}`,
       href: route("tasks", { job: task.job, find: task.name }),
-      title: `${task.name}: ${task.phase}, instance ${task.instance}`,
+      title: `${task.name}: ${phaseOf(task)}, instance ${task.instance}`,
     });
   };
   const owned = Map.groupBy(tasks, (task) => task.worker);
@@ -41,7 +44,7 @@ export function racks(now, job) {
       html("div", {}, html("h3", {}, rack), members.map(worker)))),
     html("ul", { class: "key" },
       stages.map((name, at) => key(`colour-${(at + 2) % 6}`, name)),
-      key("moved", "just taken over"), key("starting", "restoring"), key("failed", "failed")),
+      key("moved", "just taken over"), key("starting", "restoring"), key("failed", "failed or stalled")),
   ];
 }
 
@@ -57,15 +60,15 @@ export function tasksPage({ now }, job, options) {
   const { find = "", order } = options;
   const rack = new Map(now.nodes.map((node) => [node.id, node.rack]));
   const all = now.tasks.filter((task) => task.job === job?.name);
-  const words = (task) => `${task.name} ${task.worker} ${rack.get(task.worker)} ${task.phase}`;
+  const words = (task) => `${task.name} ${task.worker} ${rack.get(task.worker)} ${phaseOf(task)}`;
   const found = all.filter((task) => words(task).includes(find));
   const byOrder = Object.hasOwn(ORDERS, order) ? ORDERS[order] : ORDERS.task;
-  found.sort((a, b) => (a.phase === "running") - (b.phase === "running") || byOrder(a, b));
+  found.sort((a, b) => (phaseOf(a) === "running") - (phaseOf(b) === "running") || byOrder(a, b));
   const sorter = (by) => html("a", { href: route("tasks", { ...options, order: by }) }, by,
     order === by && " ▾");
   const columns = [
     [sorter("task"), (it) => it.name],
-    ["phase", (it) => badge(MOODS[it.phase] ?? "warn", it.phase)],
+    ["phase", (it) => badge(MOODS[phaseOf(it)] ?? "warn", phaseOf(it))],
     ["worker", (it) => it.worker ?? "–"],
     ["rack", (it) => rack.get(it.worker) ?? "–"],
     ["standbys", (it) => it.standbys.join(", ") || "–"],

@@ -82,6 +82,15 @@ fn cluster(page: &mut Metrics, status: &Status) {
     let running = jobs(|it| Some(it.tasks_running as f64));
     page.gauge("job_tasks_running", "Those that are processing input", running);
     page.gauge("job_lag_records", "Input yet to be processed", jobs(|it| Some(it.lag as f64)));
+    page.gauge("job_paced_records", "Lag that pacing holds back", jobs(|it| Some(it.paced as f64)));
+    let stalled = jobs(|it| Some(it.tasks_stalled as f64));
+    page.gauge("job_tasks_stalled", "Tasks with input waiting and no commit for 5 s", stalled);
+    let waiting = jobs(|it| Some(it.waiting_ms as f64 / 1e3));
+    page.gauge(
+        "job_waiting_seconds",
+        "The longest that input has waited without a commit",
+        waiting,
+    );
     // A job that waits for a partition's first event is as far behind as can be.
     let watermark =
         jobs(|it| it.held_by.as_ref().map(|_| it.watermark_ms.unwrap_or(0) as f64 / 1e3));

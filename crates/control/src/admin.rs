@@ -101,7 +101,7 @@ impl Admin {
     ) -> Result<(), NotRunning> {
         let started = Instant::now();
         loop {
-            let status = self.status().await;
+            let status = self.brief_status().await;
             let job = status.jobs.iter().find(|job| job.name == name);
             progress(job.map_or(0, |job| job.tasks_running));
             if job.is_some_and(|job| job.tasks_running == job.tasks) {

@@ -13,6 +13,7 @@ mod edit;
 mod entry;
 mod founding;
 mod growth;
+pub mod lag;
 pub mod protocol;
 mod report;
 mod restart;

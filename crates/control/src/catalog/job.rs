@@ -128,6 +128,8 @@ pub struct TaskPlan {
     pub partitions: Vec<u32>,
     /// Those streams, by their places in [`Plan::streams`].
     pub streams: Vec<u32>,
+    /// The shuffles that it receives: for each, which of the job's own spaces, and its index there.
+    pub shuffles: Vec<(u32, u32)>,
 }
 
 /// An accepted [`Plan`].
@@ -172,6 +174,12 @@ impl Job {
     pub fn partitions(&self, task: TaskId, access: Access) -> impl Iterator<Item = Tag> {
         let used = self.plan.partitions(&self.plan.tasks[task.index as usize], access);
         used.filter_map(|(stream, partition)| self.tag(stream, partition))
+    }
+
+    /// The tags in which one of its tasks receives shuffled events.
+    pub fn shuffles(&self, task: TaskId) -> impl Iterator<Item = Tag> {
+        let TaskPlan { home, shuffles, .. } = &self.plan.tasks[task.index as usize];
+        shuffles.iter().map(|&(space, index)| Tag::shared(*home, self.first_space + space, index))
     }
 
     /// Its tasks, in order.

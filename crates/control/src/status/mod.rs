@@ -1,6 +1,7 @@
 //! A cluster's state now, as `tagline status --json` prints it.
 
 mod halts;
+mod stalls;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tagline_log::{ClockSkew, NodeId, ShardId};
 
-use crate::{TaskReport, WorkerId};
+use crate::{TaskId, TaskReport, WorkerId};
 
 /// The whole picture.
 #[derive(Clone, Debug, Serialize)]
@@ -126,8 +127,14 @@ pub struct JobStatus {
     pub tasks_current: usize,
     /// How many standbys each should have.
     pub standbys: u32,
-    /// The sum of its tasks' lags.
+    /// The sum of its tasks' lags, also while it is stopped.
     pub lag: u64,
+    /// How much of that is held back by pacing.
+    pub paced: u64,
+    /// How many of its tasks are [stalled](TaskStatus::stalled).
+    pub tasks_stalled: usize,
+    /// The longest that any of its tasks has had input [waiting](TaskStatus::waiting_ms).
+    pub waiting_ms: u64,
     /// The least watermark of its input partitions, if they all have one.
     pub watermark_ms: Option<i64>,
     /// What its windows wait for: that partition, or a task that is not running.
@@ -137,6 +144,9 @@ pub struct JobStatus {
 /// One task.
 #[derive(Clone, Debug, Serialize)]
 pub struct TaskStatus {
+    /// Its id.
+    #[serde(skip)]
+    pub id: TaskId,
     /// Its job's name.
     pub job: String,
     /// Its name.
@@ -147,9 +157,15 @@ pub struct TaskStatus {
     pub partitions: Vec<u32>,
     /// The worker that should run it.
     pub worker: Option<WorkerId>,
-    /// What that worker says. All zeros, and `waiting`, if it has said nothing lately.
+    /// What that worker says. All zeros, and `waiting`, if it has said nothing lately. The lag is
+    /// the log's own figure, unless the task is committing or the log did not answer.
     #[serde(flatten)]
     pub report: TaskReport,
+    /// For how long the log has had input for it that is not paced, and no commit.
+    /// Zero while it commits.
+    pub waiting_ms: u64,
+    /// Whether that has been five seconds or more.
+    pub stalled: bool,
     /// The workers that should follow its state.
     pub standbys: Vec<WorkerId>,
     /// Those of them that have caught up.

@@ -22,6 +22,9 @@ use crate::{
 const STRAGGLER_FACTOR: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_millis(350);
 const PATIENCE: Duration = Duration::from_millis(1700);
+/// How long a shard has to say where its tags end, and when a status is given in any case.
+const LOG_PATIENCE: Duration = Duration::from_millis(400);
+const STATUS_LIMIT: Duration = Duration::from_millis(1900);
 
 /// What the nodes said.
 struct Survey {
@@ -38,6 +41,20 @@ struct Survey {
 impl Admin {
     /// The state of the cluster. It takes under two seconds, whatever is down.
     pub async fn status(&self) -> Status {
+        let deadline = Instant::now() + STATUS_LIMIT;
+        let (mut status, catalog) = self.survey().await;
+        let client = self.client().with_patience(LOG_PATIENCE);
+        // If the time runs out, the tasks' own word stands.
+        let _ = timeout_at(deadline, status.judge_by_log(&client, &catalog)).await;
+        status
+    }
+
+    /// The same, with only the tasks' own word on their lag. For callers that poll for other things.
+    pub async fn brief_status(&self) -> Status {
+        self.survey().await.0
+    }
+
+    async fn survey(&self) -> (Status, Catalog) {
         let admin = Self::new(self.client().with_patience(PATIENCE).lingering());
         let topology = admin.client().topology().await;
         let (nodes, sightings) = admin.call_roll(&topology).await;
@@ -45,7 +62,10 @@ impl Admin {
         let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
         let catalog =
             catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
-        Survey::new(catalog, nodes, sightings).into_status(self.client().cluster())
+        (
+            Survey::new(catalog.clone(), nodes, sightings).into_status(self.client().cluster()),
+            catalog,
+        )
     }
 
     /// What each node says of itself and of the workers, if it is not much slower than most.
@@ -113,6 +133,9 @@ impl Survey {
                 tasks_current: running.filter(|it| it.report.revision == job.revision).count(),
                 standbys: job.plan.standbys,
                 lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
+                paced: 0,
+                tasks_stalled: 0,
+                waiting_ms: 0,
                 watermark_ms,
                 held_by,
             });
@@ -215,6 +238,9 @@ impl Survey {
                 |&it: &_| self.report(it, task).is_some_and(|it| it.phase == Phase::Following);
             let waiting = TaskReport { phase: Phase::Waiting, ..TaskReport::default() };
             TaskStatus {
+                id: task,
+                waiting_ms: 0,
+                stalled: false,
                 job: job.plan.name.clone(),
                 name: plan.name.clone(),
                 shard: self.catalog.home(job.changelog(task.index)),

@@ -62,6 +62,11 @@ impl Stage {
     }
 }
 
+/// Which of a job's own spaces has the events of a shuffle.
+pub(super) fn events_space(shuffle: usize) -> u32 {
+    1 + 2 * shuffle as u32
+}
+
 /// A job and its layout, shared by its tasks on one thread.
 pub(crate) struct Wiring {
     pub job: Arc<Job>,
@@ -99,7 +104,7 @@ impl Wiring {
     /// Where `task` of stage `to` gets the events of a shuffle.
     pub fn events(&self, shuffle: usize, to: usize, task: u32) -> Tag {
         let anchor = self.changelog(self.layout.stages[to].first_task + task).anchor();
-        Tag::shared(anchor, self.job.first_space + 1 + 2 * shuffle as u32, task)
+        Tag::shared(anchor, self.job.first_space + events_space(shuffle), task)
     }
 
     /// Sorts after the shuffle's events, so within a marker too a watermark follows what it covers.

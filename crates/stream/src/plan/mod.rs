@@ -12,8 +12,8 @@ mod planner;
 
 use tagline_control::{Access, Catalog, Plan, StreamUse, TaskPlan};
 
-use layout::Stage;
 pub(crate) use layout::{Layout, Wiring};
+use layout::{Stage, events_space};
 use planner::{Planner, Use, deal};
 
 use crate::encoding::put;
@@ -123,6 +123,8 @@ impl Definition {
             let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
             let name = &outline.stages[number].name;
             let streams = planner.streams_of(|stage| is_lone || stage == number);
+            let shuffles = || graph.shuffles.iter().enumerate();
+            let received = || shuffles().filter(|(_, shuffle)| is_lone || shuffle.to == number);
             tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
                 let partitions = stage.partitions_of(task);
                 let home = homes[partitions[0] as usize];
@@ -132,6 +134,7 @@ impl Definition {
                     weight: 1,
                     partitions,
                     streams: streams.clone(),
+                    shuffles: received().map(|(at, _)| (events_space(at), task)).collect(),
                 }
             }));
             stages.push(stage);

@@ -126,7 +126,7 @@ async fn metrics(State(board): State<Board>) -> Metrics {
     page.counter("task_records", "Records and shuffled events processed", each(|it| it.records));
     page.counter("task_markers", "Markers saved", each(|it| it.markers));
     page.gauge("task_instance", "Rises with each takeover", level(|it| it.instance));
-    page.gauge("task_lag_records", "Input that is yet to be processed", level(|it| it.lag));
+    page.gauge("task_lag_records", "Input left, by the task's own word", level(|it| it.lag));
     page.gauge("task_state_bytes", "Live state, as encoded", level(|it| it.state_bytes));
     let watermark = |it: &Row| Some((it.labels(), it.report.watermark_ms? as f64 / 1e3));
     page.gauge("task_watermark_seconds", "Event time", running().filter_map(watermark));

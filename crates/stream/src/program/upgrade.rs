@@ -123,7 +123,7 @@ impl RolloutArgs {
         let (tasks, deadline) = (job.plan.tasks.len(), Instant::now() + **wait);
         let bar = ProgressBar::new(tasks as u64);
         loop {
-            let status = admin.status().await;
+            let status = admin.brief_status().await;
             let now = status.jobs.iter().find(|it| it.name == *name && it.revision >= job.revision);
             let is_kept = |it: &JobStatus| {
                 it.version == code.version

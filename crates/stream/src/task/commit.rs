@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tagline_control::lag::Progress;
 use tagline_log::Position;
 
 use super::Task;
@@ -106,7 +107,8 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
-        self.markers.commit(&mut self.changelog, outputs);
+        let progress = Progress { consumed: self.inputs.consumed, paced: self.paced_records() };
+        self.markers.commit(&mut self.changelog, outputs, progress);
         self.meter.note_commit(self.markers.end());
         self.note_commit();
     }

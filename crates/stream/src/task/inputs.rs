@@ -51,6 +51,8 @@ pub(super) struct Inputs {
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<Feed, VecDeque<Slice>>,
     pub reached: Table<(Tag, ShardId), Reached>,
+    /// See [`Progress::consumed`](tagline_control::lag::Progress::consumed).
+    pub consumed: u64,
     /// Whether the feeds have changed, and the driver has not heard.
     pub is_regrouped: bool,
 }
@@ -58,7 +60,7 @@ pub(super) struct Inputs {
 impl Inputs {
     pub fn new() -> Self {
         let (roles, queues) = Default::default();
-        Self { roles, queues, reached: Table::new(), is_regrouped: false }
+        Self { roles, queues, reached: Table::new(), consumed: 0, is_regrouped: false }
     }
 
     pub fn add(&mut self, tag: Tag, feed: Feed, input: Input) {

@@ -10,12 +10,13 @@
 //! pieces, joined  = commit, outputs
 //! ```
 //!
-//! The kind shares its number with the instance that wrote the marker: see [`Header`].
+//! The kind is part of a [`Header`].
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tagline_control::lag::Progress;
 use tagline_log::{Position, Slice, Tag};
 
 use super::Fault;
@@ -35,9 +36,15 @@ const MAX_IN_FLIGHT: usize = 2;
 /// The changelog can be trimmed in steps of about this size.
 const CHECKPOINT_BYTES: u64 = 16 << 10;
 
-/// What a changelog slice starts with: `instance * 8 + kind`, in one byte until instance 16.
+/// What a changelog slice starts with.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Header(u64);
+pub(super) struct Header {
+    /// That of the last commit that is complete with this slice. It comes first, for readers that
+    /// know nothing else of markers.
+    progress: Progress,
+    /// `instance * 8 + kind`, in one byte until instance 16.
+    code: u64,
+}
 
 impl Header {
     pub fn of(slice: &Slice) -> Result<Self, Misfit> {
@@ -45,11 +52,11 @@ impl Header {
     }
 
     fn kind(self) -> u8 {
-        (self.0 % 8) as u8
+        (self.code % 8) as u8
     }
 
     pub fn instance(self) -> u64 {
-        self.0 / 8
+        self.code / 8
     }
 
     pub fn ends_staging(self) -> bool {
@@ -76,6 +83,8 @@ pub(crate) type Marker = Vec<Part>;
 pub(super) struct Markers {
     tag: Tag,
     instance: u64,
+    /// That of the last commit.
+    progress: Progress,
     /// The place of the first slice that was replayed.
     replayed_from: Option<u64>,
     /// The place and pieces of a staged commit whose last piece has not been replayed.
@@ -98,6 +107,7 @@ impl Markers {
         Self {
             tag,
             instance: 0,
+            progress: Progress::default(),
             replayed_from: None,
             staged: None,
             undelivered: VecDeque::new(),
@@ -111,6 +121,10 @@ impl Markers {
 
     pub fn tag(&self) -> Tag {
         self.tag
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
     }
 
     pub fn end(&self) -> u64 {
@@ -138,7 +152,9 @@ impl Markers {
     pub fn replay(&mut self, slice: &Slice, changelog: &mut Changelog) -> Result<(), Misfit> {
         let place = slice.mark.bytes_before;
         let mut body = &slice.data[..];
-        let kind = take::<Header>(&mut body)?.kind();
+        let header = take::<Header>(&mut body)?;
+        let kind = header.kind();
+        self.progress = header.progress;
         self.replayed_from.get_or_insert(place);
         self.saved_to = place;
         self.note_saved(kind, slice.data.len() as u64, slice.position());
@@ -181,7 +197,8 @@ impl Markers {
     }
 
     /// Queues the markers that commit `outputs` together with all changes to state.
-    pub fn commit(&mut self, changelog: &mut Changelog, outputs: Vec<Part>) {
+    pub fn commit(&mut self, changelog: &mut Changelog, outputs: Vec<Part>, progress: Progress) {
+        let before = std::mem::replace(&mut self.progress, progress);
         let mut commit = Vec::with_capacity(changelog.pending_bytes() + 64);
         put(&mut commit, &self.header(WHOLE));
         let start = commit.len();
@@ -195,15 +212,17 @@ impl Markers {
         put(&mut commit, &outputs);
         // The last byte goes alone, so that there are always a first piece and a last.
         let (most, last) = commit[start..].split_at(commit.len() - start - 1);
+        self.progress = before;
         for (number, piece) in most.chunks(PIECE_BYTES).enumerate() {
             self.queue(self.begin(if number == 0 { FIRST } else { MIDDLE }, piece), []);
         }
+        self.progress = progress;
         self.queue(self.begin(LAST, last), []);
         outputs.into_iter().for_each(|output| self.queue(self.begin(DELIVERED, &[]), [output]));
     }
 
     fn header(&self, kind: u8) -> Header {
-        Header(self.instance * 8 + u64::from(kind))
+        Header { progress: self.progress, code: self.instance * 8 + u64::from(kind) }
     }
 
     fn begin(&self, kind: u8, body: &[u8]) -> Vec<u8> {

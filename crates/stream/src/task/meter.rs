@@ -58,6 +58,7 @@ impl Task {
     pub fn count(&self, now: Duration, report: &mut TaskReport) {
         let Meter { records, markers, latencies, .. } = self.meter;
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
+        report.paced = self.markers.progress().paced;
         report.state_bytes = self.changelog.live_bytes();
         report.counted_at_ms = now.as_millis() as u64;
     }

@@ -238,6 +238,7 @@ impl Task {
     pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), Fault> {
         self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
+        self.inputs.consumed = self.markers.progress().consumed;
         self.gatherers.values_mut().for_each(Gatherer::resume);
         self.inputs.reached.for_each(|(tag, _), reached| {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =

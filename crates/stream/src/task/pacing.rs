@@ -154,9 +154,7 @@ impl Task {
         let mut admission = PASSED;
         self.pacing.backlogs.for_each(|tag, backlog| {
             if tag == slice.tag && slice.mark.end_offset() > backlog.offsets.start {
-                let is_due = self.pacing.blocked.values().any(|&awaited| awaited == tag)
-                    || !self.paced(tag).is_some_and(|paced| self.must_wait(paced));
-                let may_go = is_due && !backlog.offsets.is_empty();
+                let may_go = self.is_due(tag) && !backlog.offsets.is_empty();
                 admission = if may_go { WHOLE } else { Admission::Blocked };
             }
         });
@@ -262,6 +260,23 @@ impl Task {
     fn must_wait(&self, paced: Paced) -> bool {
         self.excess_lead(paced, self.inlet(paced.reversed()).clock.get()) > 0
             && self.lane_bytes(paced) > paced.state_bytes
+    }
+
+    /// How many records are in backlogs whose turn has not come.
+    pub(super) fn paced_records(&self) -> u64 {
+        let mut records = 0;
+        self.pacing.backlogs.for_each(|tag, backlog| {
+            if !self.is_due(tag) {
+                records += backlog.offsets.end.saturating_sub(backlog.offsets.start);
+            }
+        });
+        records
+    }
+
+    /// Whether more of this partition's backlog is to be processed now.
+    fn is_due(&self, tag: Tag) -> bool {
+        self.pacing.blocked.values().any(|&awaited| awaited == tag)
+            || !self.paced(tag).is_some_and(|paced| self.must_wait(paced))
     }
 
     /// Whether it was offered anything that it may process now.

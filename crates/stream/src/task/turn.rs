@@ -103,7 +103,10 @@ impl Task {
         let mut end = mark.end_offset().min(start + most as u64).min(limit);
         // Stop before the record that the last instance failed at, so that all up to it commits.
         let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
-        if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start) {
+        // If nothing comes before it there is no marker, which would pass for a sign of life.
+        if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start)
+            && (suspect.offset > start || self.changelog.pending_bytes() > 0)
+        {
             (end, self.cadence.is_forced) = (suspect.offset, true);
         }
 
@@ -148,6 +151,7 @@ impl Task {
         self.meter.note_slice();
         if !matches!(input, Input::Watermarks { .. }) {
             self.meter.note_records(offset - start);
+            self.inputs.consumed += offset - reached.map_or(0, |reached| reached.offset);
         }
         if !had_output && !step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);

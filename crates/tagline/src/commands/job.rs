@@ -68,16 +68,24 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             job.version.to_string(),
             match job.tasks_running - job.tasks_current {
                 _ if !job.running => "stopped".into(),
+                _ if job.tasks_stalled > 0 => format!("STALLED ({} tasks)", job.tasks_stalled),
                 0 => "running".into(),
                 left => format!("upgrading ({left} left)"),
             },
             format!("{}/{}", job.tasks_running, job.tasks),
             job.standbys.to_string(),
-            job.lag.to_string(),
+            lag(job.lag, job.paced),
             list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
         ]
     });
     table(["JOB", "VERSION", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
+}
+
+fn lag(records: u64, paced: u64) -> String {
+    match paced {
+        0 => records.to_string(),
+        _ => format!("{records} ({paced} held back by pacing)"),
+    }
 }
 
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
@@ -95,10 +103,15 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
             task.name.clone(),
             list(task.worker),
             list(&task.standbys),
-            format!("{:?}", task.report.phase).to_lowercase(),
+            match format!("{:?}", task.report.phase).to_lowercase() {
+                phase if task.stalled => {
+                    format!("{phase}, STALLED for {} s", task.waiting_ms / 1000)
+                }
+                phase => phase,
+            },
             task.report.revision.to_string(),
             task.report.instance.to_string(),
-            task.report.lag.to_string(),
+            lag(task.report.lag, task.report.paced),
             list(task.report.watermark_ms.map(time)),
             task.report.error.clone().unwrap_or_default(),
         ]

@@ -21,7 +21,7 @@ pub struct Args {
 
 pub async fn run(Args { cluster, id }: Args) -> anyhow::Result<()> {
     let (admin, start) = (cluster.connect().await?, Instant::now());
-    while admin.status().await.nodes.iter().any(|node| node.id == id && node.up) {
+    while admin.brief_status().await.nodes.iter().any(|node| node.id == id && node.up) {
         ensure!(start.elapsed() < AFTERGLOW, "{id} is running; drain it and stop it first");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

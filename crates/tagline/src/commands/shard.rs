@@ -112,7 +112,8 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
 
 /// Returns once each new shard has a leader.
 async fn add(admin: &Admin, mut catalog: Catalog, count: u16) -> anyhow::Result<Catalog> {
-    let nodes = admin.status().await.nodes.into_iter().filter(|it| it.role == Role::Log && it.up);
+    let nodes =
+        admin.brief_status().await.nodes.into_iter().filter(|it| it.role == Role::Log && it.up);
     let nodes: Vec<_> = nodes.map(|node| NodeId(node.id)).collect();
     let bar = ProgressBar::new(count.into());
     for _ in 0..count {

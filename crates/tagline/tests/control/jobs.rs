@@ -16,7 +16,7 @@ use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
 
 const KEYS: usize = 40;
 
-fn tagline(cluster: &LocalCluster, line: &str) -> String {
+pub fn tagline(cluster: &LocalCluster, line: &str) -> String {
     cluster.cli().run(&line.split(' ').collect::<Vec<_>>()).unwrap()
 }
 
@@ -177,9 +177,9 @@ fn fragile(job: &mut Job) {
 }
 
 #[derive(Parser)]
-struct Line<A: clap::Args> {
+pub struct Line<A: clap::Args> {
     #[command(flatten)]
-    args: A,
+    pub args: A,
 }
 
 #[tokio::test(flavor = "multi_thread")]

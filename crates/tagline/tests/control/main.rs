@@ -14,6 +14,7 @@ mod restores;
 mod retention;
 mod rig;
 mod shards;
+mod stalls;
 mod stuck_output;
 mod up;
 mod workers;

@@ -18,12 +18,12 @@ fn get_as(host: &str, address: &str, path: &str) -> (u16, String) {
     (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
 }
 
-fn get(address: &str, path: &str) -> (u16, String) {
+pub fn get(address: &str, path: &str) -> (u16, String) {
     get_as(address, address, path)
 }
 
 /// The sum of a metric over all its series in all the pages.
-fn total(pages: &str, metric: &str) -> f64 {
+pub fn total(pages: &str, metric: &str) -> f64 {
     let series = pages.lines().filter(|line| line.split(['{', ' ']).next() == Some(metric));
     series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }

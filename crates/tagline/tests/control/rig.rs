@@ -55,6 +55,7 @@ pub fn plan(tasks: u32) -> Plan {
         name: format!("task-{index}"),
         home: ShardId(1),
         streams: Vec::new(),
+        shuffles: Vec::new(),
         weight: 1,
         partitions: vec![],
     };

@@ -117,7 +117,8 @@ async fn start_and_tend(
     })
     .await?;
     // A folder that was last used days ago must not seem ready for producers.
-    if let Some(skew) = admin.status().await.shards.iter().find_map(|shard| shard.clock_skew) {
+    if let Some(skew) = admin.brief_status().await.shards.iter().find_map(|shard| shard.clock_skew)
+    {
         print_to_stderr(format_args!("warning: {skew}"));
     }
     drop(admin);

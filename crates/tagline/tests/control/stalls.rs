@@ -1,0 +1,126 @@
+//! A job that has input waiting and commits nothing shows as stalled, whatever its tasks say.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use clap::Parser;
+use serde_json::{Value, json};
+use tagline_control::status::Status;
+use tagline_control::{Admin, Phase};
+use tagline_stream::program::{StartArgs, WorkerArgs};
+use tagline_stream::{Definition, Job, Out, Sink, Source};
+use tagline_testbed::cluster::{Layout, LocalCluster, Role};
+
+use crate::jobs::{Line, tagline};
+use crate::monitoring::{get, total};
+use crate::rig::{TAGLINE, cluster, connect, kill, status_when};
+
+/// Longer than a stall takes to show.
+const A_WHILE: Duration = Duration::from_secs(7);
+const PANICS: u32 = 13;
+const HANGS: u32 = 99;
+const JOBS: &[Definition] = &[Definition::new("picky", picky)];
+static IS_RELEASED: AtomicBool = AtomicBool::new(false);
+
+/// Its first stage fails at one number. Its second, behind a shuffle, hangs at another.
+fn picky(job: &mut Job) {
+    let checked = |number: u32| {
+        assert!(number != PANICS, "unlucky");
+        number
+    };
+    let pass = |_: &mut u32, number: u32, out: &mut Out<'_, u32>| {
+        while number == HANGS && !IS_RELEASED.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        out.emit(number);
+    };
+    let numbers = job.read(Source::json("numbers")).map(checked);
+    numbers.key_by(|_| 0_u32).scan("nothing", pass).write(Sink::json("passed"));
+}
+
+/// The job with a task for each stage, each on a thread of its own in this process.
+async fn start_picky() -> (LocalCluster, Admin) {
+    let cluster = cluster(1, &[]);
+    let (admin, address) = (connect(&cluster).await, cluster.address().to_owned());
+    let worker = Line::<WorkerArgs>::parse_from(["", "--threads", "2"]).args;
+    tokio::spawn(async move { worker.serve(&address, None, JOBS).await });
+    let start = ["", "picky", "--partitions", "1", "--tasks", "2"];
+    Line::<StartArgs>::parse_from(start).args.start(&admin, JOBS).await.unwrap();
+    (cluster, admin)
+}
+
+async fn await_stall(admin: &Admin) -> Status {
+    status_when(admin, "the job is stalled", |status| status.jobs[0].tasks_stalled > 0).await
+}
+
+fn lags_and_stalls(status: &Status) -> Vec<(u64, bool)> {
+    status.tasks.iter().map(|task| (task.report.lag, task.stalled)).collect()
+}
+
+#[tokio::test]
+async fn a_task_that_keeps_failing_in_its_last_batch_shows_everywhere() {
+    let (cluster, admin) = start_picky().await;
+    tagline(&cluster, &format!("stream write numbers 11 12 {PANICS} 14"));
+    let status = await_stall(&admin).await;
+    assert_eq!(lags_and_stalls(&status), [(2, true), (0, false)]);
+
+    assert!(tagline(&cluster, "status").contains("job picky is stalled in 1 of its 2 tasks"));
+    assert!(tagline(&cluster, "job show picky").contains("STALLED for"));
+    let printed: Value = serde_json::from_str(&tagline(&cluster, "status --json")).unwrap();
+    let shown: Value = serde_json::from_str(&get(cluster.address(), "/api/overview").1).unwrap();
+    for task in [&printed["tasks"][0], &shown["tasks"][0]] {
+        assert_eq!((&task["lag"], &task["stalled"]), (&json!(2), &json!(true)));
+    }
+    let metrics = get(cluster.address(), "/metrics").1;
+    assert_eq!(total(&metrics, "tagline_job_tasks_stalled"), 1.0);
+    assert_eq!(total(&metrics, "tagline_job_lag_records"), 2.0);
+    assert!(total(&metrics, "tagline_job_waiting_seconds") >= 5.0);
+}
+
+#[tokio::test]
+async fn a_task_that_hangs_behind_a_shuffle_is_stalled_although_it_says_that_it_runs() {
+    let (cluster, admin) = start_picky().await;
+    tagline(&cluster, &format!("stream write numbers {HANGS} 1 2"));
+    let status = await_stall(&admin).await;
+    assert_eq!(lags_and_stalls(&status), [(0, false), (3, true)]);
+    assert_eq!(status.tasks[1].report.phase, Phase::Running);
+
+    IS_RELEASED.store(true, Ordering::Relaxed);
+    let is_well = |status: &Status| status.jobs[0].lag == 0 && status.warnings.is_empty();
+    status_when(&admin, "the job has caught up", is_well).await;
+}
+
+#[tokio::test]
+async fn an_idle_job_is_not_stalled_without_a_worker_until_input_comes() {
+    let layout = Layout { workers: 1, restart: false, ..Layout::default() };
+    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let admin = connect(&cluster).await;
+    tagline(&cluster, "job start tally --partitions 2");
+    tagline(&cluster, "stream write touches -K : a: b: c:");
+    tokio::time::sleep(A_WHILE).await;
+    kill(cluster.cli().status().unwrap().nodes_of(Role::Worker).next().unwrap().process()).await;
+    assert_eq!(lags_and_stalls(&admin.status().await), [(0, false); 2]);
+
+    tagline(&cluster, "stream write touches -K : a: a:");
+    assert_eq!(await_stall(&admin).await.jobs[0].lag, 2);
+    tagline(&cluster, "job stop tally");
+    let status = admin.status().await;
+    assert_eq!((status.jobs[0].lag, status.jobs[0].tasks_stalled), (2, 0));
+}
+
+#[tokio::test]
+async fn input_that_pacing_holds_back_is_called_so_and_is_no_stall() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    tagline(&cluster, "job start billing --partitions 1 --param pace-above=0");
+    tagline(&cluster, &format!("stream write clicks {}", json!({"heartbeat": true, "ts": 0})));
+    for ts in [0, 600_000, 600_001, 600_002] {
+        let event = json!({"impression_id": ts.to_string(), "advertiser": "a", "cpc": 1, "ts": ts});
+        tagline(&cluster, &format!("stream write impressions {event}"));
+    }
+    tokio::time::sleep(A_WHILE).await;
+    let admin = connect(&cluster).await;
+    let status = status_when(&admin, "input is paced", |status| status.jobs[0].paced > 0).await;
+    let job = &status.jobs[0];
+    assert_eq!((job.lag, job.paced, job.waiting_ms, status.warnings.len()), (2, 2, 0, 0));
+    assert!(tagline(&cluster, "job list").contains("2 held back by pacing"));
+}
