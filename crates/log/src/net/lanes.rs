@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use crate::store::{Done, Job, Lane};
 
+const VALUE_THREADS: usize = 2;
 const READ_THREADS: usize = 4;
 
 /// The queues need no limit of their own: the store limits the jobs that it has out.
@@ -20,6 +21,7 @@ impl Lanes {
         let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
         let crews = [
             (Lane::Log, "log-write", 1),
+            (Lane::Values, "log-values", VALUE_THREADS),
             (Lane::Read, "log-read", READ_THREADS),
             (Lane::Background, "log-upkeep", 1),
         ];

@@ -12,6 +12,9 @@ pub struct Tuning {
     pub proposal_slack_bytes: usize,
     /// An entry takes no more operations once it is this large.
     pub proposal_bytes: usize,
+    /// A publish of this much to one space gets an entry of its own, in a value log. Below it, the
+    /// extra sync costs more than copying the bytes later might.
+    pub value_log_bytes: usize,
     /// A heartbeat that is answered this quickly shows that the followers are near. Then none is
     /// kept waiting.
     pub near_round_trip: Duration,
@@ -32,6 +35,7 @@ impl Default for Tuning {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
             proposal_bytes: 2 << 20,
+            value_log_bytes: 24 << 10,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
@@ -48,6 +52,7 @@ impl Tuning {
             proposals_in_flight: 2,
             proposal_slack_bytes: 1 << 10,
             proposal_bytes: 2 << 10,
+            value_log_bytes: 100,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 32 << 10,
             page_bytes: 4 << 10,

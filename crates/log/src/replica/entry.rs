@@ -22,6 +22,25 @@ pub(super) enum Payload<B> {
     Compare,
     /// An operator has given up the entry at this index: see [`halt`](super::halt).
     Skip(u64),
+    /// A proposal that only publishes to this space, and is large enough for a value log.
+    Values(u32, Proposal<B>),
+}
+
+/// The start of a [`Payload`], with the same kinds in the same order.
+#[derive(Deserialize)]
+enum Prefix {
+    Proposal,
+    Compare,
+    Skip,
+    Values(u32),
+}
+
+/// The key under which an entry belongs in a value log, if it does. That affects only its place.
+pub(super) fn value_log_key(entry: &Entry) -> Option<u32> {
+    match (entry.entry_type, postcard::from_bytes(&entry.data)) {
+        (EntryType::EntryNormal, Ok(Prefix::Values(space))) => Some(space),
+        _ => None,
+    }
 }
 
 /// A decoded entry.

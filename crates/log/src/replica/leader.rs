@@ -42,6 +42,7 @@ struct InFlight {
     index: u64,
     floor: Stamp,
     bytes: usize,
+    is_in_value_log: bool,
     /// One for each command.
     askers: Vec<Asker>,
     queries: Vec<(Asker, Query)>,
@@ -67,11 +68,24 @@ impl Leadership {
         self.in_flight.is_empty()
     }
 
+    /// Entries for value logs have a limit of their own, so that markers never wait for their room.
     fn has_room(&self, tuning: &Tuning) -> bool {
-        let (count, bytes) = (self.in_flight.len(), self.in_flight.iter().map(|it| it.bytes).sum());
+        let is_for_value_log = self.next_value_log_key(tuning).is_some();
+        let alike = self.in_flight.iter().filter(|entry| entry.is_in_value_log == is_for_value_log);
+        let (count, bytes) = (alike.clone().count(), alike.map(|entry| entry.bytes).sum());
         let is_worthwhile =
             self.queued_bytes + tuning.proposal_slack_bytes >= tuning.proposal_bytes.min(bytes);
-        count < tuning.proposals_in_flight && (count < 2 || is_worthwhile)
+        count < tuning.proposals_in_flight && (count < 2 || is_worthwhile || is_for_value_log)
+    }
+
+    /// The space that the next operation publishes to, if it is large and has only that one.
+    fn next_value_log_key(&self, tuning: &Tuning) -> Option<u32> {
+        let (_, Operation::Command(Command::Publish(items))) = self.queue.front()? else {
+            return None;
+        };
+        let (space, bytes) = (items.first()?.tag.space(), items.iter().map(|item| item.data.len()));
+        let is_large = bytes.sum::<usize>() >= tuning.value_log_bytes;
+        (is_large && items.iter().all(|item| item.tag.space() == space)).then_some(space)
     }
 
     fn has_work(&self) -> bool {
@@ -107,8 +121,9 @@ impl Replica {
             && self.raft.raft.lead_transferee.is_none()
         {
             let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
-            let mut bytes = 0;
+            let (mut bytes, key) = (0, leadership.next_value_log_key(&cx.tuning));
             while bytes < cx.tuning.proposal_bytes
+                && leadership.next_value_log_key(&cx.tuning) == key
                 && let Some((asker, operation)) = leadership.queue.pop_front()
             {
                 bytes += weight(&operation, &cx.tuning);
@@ -127,10 +142,21 @@ impl Replica {
             leadership.proposed_ceiling = leadership.wanted_ceiling;
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
             let proposal = Proposal { floor, ceiling, clock, commands };
-            let data = entry::encode(&Payload::Proposal(proposal), bytes);
+            let payload = match key {
+                Some(space) => Payload::Values(space, proposal),
+                None => Payload::Proposal(proposal),
+            };
+            let (data, is_in_value_log) = (entry::encode(&payload, bytes), key.is_some());
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
-            leadership.in_flight.push_back(InFlight { index, floor, bytes, askers, queries });
+            leadership.in_flight.push_back(InFlight {
+                index,
+                floor,
+                bytes,
+                is_in_value_log,
+                askers,
+                queries,
+            });
         }
     }
 

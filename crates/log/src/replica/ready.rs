@@ -40,7 +40,12 @@ impl Replica {
         let entries = ready.take_entries();
         let bytes = entries.iter().map(tail::weight).sum();
         if !entries.is_empty() {
-            cx.store.append(self.shard, entries.iter().map(to_stored).collect());
+            for entry in &entries {
+                match entry::value_log_key(entry) {
+                    Some(key) => cx.store.append_to_value_log(self.shard, to_stored(entry), key),
+                    None => cx.store.append(self.shard, vec![to_stored(entry)]),
+                }
+            }
             self.raft.mut_store().append(entries);
         }
         if ready.must_sync() {
@@ -100,7 +105,9 @@ impl Replica {
         match decoded {
             Decoded::Empty => {}
             Decoded::Change(step) => self.apply_change(&step),
-            Decoded::Payload(Payload::Proposal(it)) => self.apply_proposal(it, entry, cx),
+            Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
+                self.apply_proposal(proposal, entry, cx)
+            }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
             Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
             Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),

@@ -33,6 +33,8 @@ pub struct StoreConfig {
     pub table_bytes: u64,
     /// Slices younger than this are not moved, since many will be trimmed soon anyway.
     pub settle_time: Duration,
+    /// The same while the store could grow to twice its size, and so can afford to wait and see.
+    pub roomy_settle_time: Duration,
     /// The most that background work writes between two syncs, or scrubs in one go.
     pub step_bytes: u64,
     /// The rate of rewriting while the stream is busy. It is up to three times this otherwise.
@@ -53,13 +55,14 @@ impl Default for StoreConfig {
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
-            cut_bytes: 64 * MIB,
-            cut_slices: 1_000_000,
+            cut_bytes: 256 * MIB,
+            cut_slices: 4_000_000,
             cut_interval: Duration::from_secs(10),
             lot_slices: 32_768,
             block_slices: 256,
             table_bytes: 64 * MIB,
             settle_time: Duration::from_secs(15),
+            roomy_settle_time: Duration::from_secs(120),
             step_bytes: MIB,
             rewrite_bytes_per_second: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,
@@ -85,6 +88,7 @@ impl StoreConfig {
             block_slices: 4,
             table_bytes: 8 * KIB,
             settle_time: Duration::from_millis(300),
+            roomy_settle_time: Duration::from_millis(300),
             step_bytes: 2 * KIB,
             rewrite_bytes_per_second: MIB,
             scrub_bytes_per_second: 128 * KIB,

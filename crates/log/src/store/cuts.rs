@@ -4,6 +4,7 @@
 //! table once the stream is synced up to it; and saved. Between cuts, the last one is saved again
 //! whenever the tables have changed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,15 @@ use super::job::{Chore, Setback};
 use super::manifest::{Cut, Manifest};
 use super::rewrite::Rewrite;
 use super::table::Table;
+use super::value_log::LogId;
 use super::{Event, FileName, Identity, Space, Store, WriteMark};
 
 /// The stream waits for a cut once it is this many cuts' worth ahead of the last one saved.
 const MAX_CUTS_BEHIND: u64 = 8;
 /// While there is room, changes to the shelf wait this many rounds for a cut to save them.
 const SAVE_ROUNDS: u32 = 4;
+/// They wait longer if the manifest is large: a round for each this much of it.
+const SAVED_BYTES_PER_ROUND: u64 = 128 << 10;
 
 /// How much had been queued and indexed at some moment.
 #[derive(Clone, Copy, Default)]
@@ -32,9 +36,10 @@ struct Cutting {
     cut: Arc<Cut>,
     /// What must be synced before it is saved.
     mark: WriteMark,
-    /// The making of its table, between steps.
-    filing: Option<Box<Rewrite>>,
-    table: Option<Arc<Table>>,
+    /// The making of its tables, between steps. Each log gets its own, which dies with that log's
+    /// segments and keeps no others.
+    filings: Vec<Box<Rewrite>>,
+    tables: Vec<Arc<Table>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,15 +110,18 @@ impl Cuts {
         self.has_unsaved_changes = true;
     }
 
-    /// Takes back a step of filing that is to be tried again.
-    pub fn retry_filing(&mut self, filing: Box<Rewrite>) {
-        self.cutting.as_mut().expect("only a cut is filed").filing = Some(filing);
+    /// Takes back a filing that has steps to go.
+    pub fn resume_filing(&mut self, filing: Box<Rewrite>) {
+        self.cutting.as_mut().expect("only a cut is filed").filings.push(filing);
     }
 }
 
 impl Store {
     fn progress(&self) -> Progress {
-        Progress { bytes: self.stream.queued_bytes, items: self.shards.items }
+        Progress {
+            bytes: self.logs.all().map(|log| log.queued_bytes).sum(),
+            items: self.shards.items,
+        }
     }
 
     /// How many cuts' worth has been written since `then`.
@@ -177,44 +185,52 @@ impl Store {
 
     fn begin_cut(&mut self) {
         self.shards.settle();
-        let cut = Arc::new(Cut::of(&self.shards, self.cuts.next_cut(), self.stream.close()));
-        let mut runs = Vec::new();
+        let (at, values_at) =
+            (self.logs.wal.close(), self.logs.close_values(self.cuts.last_cut_at));
+        let cut = Arc::new(Cut::of(&self.shards, self.cuts.next_cut(), at, values_at));
+        let mut runs = BTreeMap::<LogId, Vec<_>>::new();
         for shard in self.shards.present.values_mut() {
             for (&tag, tail) in &mut shard.tails {
-                runs.extend(tail.begin_cut().iter().map(|it| (shard.tenancy, tag, it.clone())));
+                for run in tail.begin_cut() {
+                    runs.entry(run.log()).or_default().push((shard.tenancy, tag, run.clone()));
+                }
             }
         }
-        let filing = (!runs.is_empty()).then(|| {
+        let filings = runs.into_values().map(|runs| {
             let (number, trims) = (self.next_table(), self.shards.trims());
             Box::new(Rewrite::new(number, Vec::new(), runs, trims, &self.config))
         });
-        self.cuts.cutting = Some(Cutting { cut, mark: self.stream.written, filing, table: None });
-        self.cuts.cut_need = CutNeed::None;
+        let (filings, mark) = (filings.collect(), self.logs.wal.written);
+        self.cuts.cutting = Some(Cutting { cut, mark, filings, tables: Vec::new() });
+        let may_free_values = self.logs.has_open_values();
+        self.cuts.cut_need = if may_free_values { CutNeed::Eventually } else { CutNeed::None };
         (self.cuts.last_cut_at, self.cuts.last_cut_progress) = (self.now, self.progress());
     }
 
     /// Once a round. A manifest can be megabytes, and a busy node saves one with each cut anyway.
     pub(super) fn consider_saving(&mut self) {
-        let due_at = self.cuts.saved_at + SAVE_ROUNDS * self.config.round_interval;
+        let len = self.folder.len_of(FileName::Manifest(0)).unwrap_or(0);
+        let rounds = SAVE_ROUNDS.max((len / SAVED_BYTES_PER_ROUND) as u32);
+        let due_at = self.cuts.saved_at + rounds * self.config.round_interval;
         self.cuts.is_save_due = self.now >= due_at || self.space() > Space::Plenty;
     }
 
     pub(super) fn next_cut_chore(&mut self) -> Option<Chore> {
         if !self.upkeep.is_resting
             && let Some(cutting) = &mut self.cuts.cutting
-            && cutting.mark <= self.stream.synced
+            && cutting.mark <= self.logs.wal.synced
         {
-            let (cut, table) = (cutting.cut.clone(), cutting.table.clone());
-            return Some(cutting.filing.take().map_or_else(|| self.save(cut, table), Chore::File));
+            let (cut, tables) = (cutting.cut.clone(), cutting.tables.clone());
+            return Some(cutting.filings.pop().map_or_else(|| self.save(cut, tables), Chore::File));
         }
         // A full disk can hold up a cut, but not this, which is what makes room.
         if std::mem::take(&mut self.cuts.is_save_due) && self.cuts.has_unsaved_changes {
-            return Some(self.save(self.cuts.saved_cut.clone(), None));
+            return Some(self.save(self.cuts.saved_cut.clone(), Vec::new()));
         }
         None
     }
 
-    fn save(&mut self, cut: Arc<Cut>, new_table: Option<Arc<Table>>) -> Chore {
+    fn save(&mut self, cut: Arc<Cut>, new_tables: Vec<Arc<Table>>) -> Chore {
         let mut gaps = Vec::new();
         for shard in self.shards.all() {
             let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
@@ -222,15 +238,16 @@ impl Store {
         }
         let is_new_cut = cut.number > self.cuts.saved_cut.number;
         self.cuts.generation += 1;
+        let extent = |(&segment, &pages)| Some((segment, cut.extent_of(segment, pages)?));
         let manifest = Box::new(Manifest {
             generation: self.cuts.generation,
             identity: self.cuts.identity.clone(),
             page_bytes: self.pages.page_bytes,
             salt: self.pages.salt,
-            extents: self.stream.extents_before(cut.at),
+            extents: self.folder.extents.iter().filter_map(extent).collect(),
             witness: if is_new_cut { Witness::default() } else { self.cuts.witness.clone() },
             cut,
-            tables: self.shelf.tables().iter().cloned().chain(new_table).collect(),
+            tables: self.shelf.tables().iter().cloned().chain(new_tables).collect(),
             last_table: self.upkeep.last_table,
             trims: self.shards.trims(),
             gaps,
@@ -240,12 +257,11 @@ impl Store {
 
     pub(super) fn handle_filing(&mut self, mut filing: Box<Rewrite>) {
         self.note_step(&mut filing);
-        let (filing, table) = match filing.is_finished {
-            true => (None, self.finish_table(filing)),
-            false => (Some(filing), None),
-        };
-        let cutting = self.cuts.cutting.as_mut().expect("only a cut is filed");
-        (cutting.filing, cutting.table) = (filing, table);
+        if !filing.is_finished {
+            return self.cuts.resume_filing(filing);
+        }
+        let table = self.finish_table(filing);
+        self.cuts.cutting.as_mut().expect("only a cut is filed").tables.extend(table);
     }
 
     pub(super) fn handle_saved(&mut self, manifest: &Manifest, len: u64) {
@@ -262,20 +278,20 @@ impl Store {
                 shard.mended.retain(|&(filled_by, _)| filled_by > cut.number);
             }
         }
-        self.shelf.replace(self.now, &[], cutting.and_then(|cutting| cutting.table));
+        self.shelf.replace(self.now, &[], cutting.into_iter().flat_map(|cutting| cutting.tables));
         (cuts.has_unsaved_changes, cuts.saved_at) = (false, self.now);
 
         let mut needed = manifest.files();
-        let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filing);
+        let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filings);
         needed.extend(filing.chain(&self.upkeep.rewrite).map(|rewrite| rewrite.file()));
-        needed.extend(cuts.cutting.iter().flat_map(|it| &it.table).map(|table| table.file()));
+        needed.extend(cuts.cutting.iter().flat_map(|it| &it.tables).map(|table| table.file()));
         let is_needed = |file| match file {
             FileName::LossNote | FileName::Aside(..) | FileName::Manifest(_) => true,
-            FileName::Segment(number) if number >= cut.at.segment => true,
+            FileName::Segment(number) if number >= cut.boundary_in(number).segment => true,
             file => needed.contains(&file),
         };
         self.folder.release(is_needed, &self.config);
-        self.stream.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
+        self.folder.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
         self.upkeep.suspects.retain(|&file| is_needed(file));
         [0, 1].into_iter().for_each(|copy| self.folder.grow(FileName::Manifest(copy), len));
     }

@@ -19,8 +19,8 @@ use super::remains::Track;
 use super::replay::{self, Opened};
 use super::shard::{Gap, Shards};
 use super::shelf::Shelf;
-use super::stream::Stream;
 use super::upkeep::Upkeep;
+use super::value_log::Logs;
 use super::{
     Ballot, Checkpoint, Disk, Done, Entry, Event, FileName, Identity, Job, LogEnd, OpenError,
     Recovered, Space, StoreConfig, Usage, WriteMark,
@@ -55,7 +55,7 @@ pub struct Store {
     pub(super) config: StoreConfig,
     pub(super) pages: Pages,
     pub(super) shards: Shards,
-    pub(super) stream: Stream,
+    pub(super) logs: Logs,
     pub(super) shelf: Shelf,
     pub(super) folder: Folder,
     pub(super) reads: Reads,
@@ -76,8 +76,17 @@ impl Store {
         identity: &Identity,
         config: StoreConfig,
     ) -> Result<(Self, Recovered), OpenError> {
-        let Opened { pages, manifest, weaker_copy, shards, next, files, free_bytes, recovered } =
-            replay::open(disk, identity, &config)?;
+        let Opened {
+            pages,
+            manifest,
+            weaker_copy,
+            shards,
+            next,
+            next_values,
+            files,
+            free_bytes,
+            recovered,
+        } = replay::open(disk, identity, &config)?;
         let config = StoreConfig { page_bytes: pages.page_bytes, ..config.fitted() };
         let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());
         let last_table = on_disk.fold(manifest.last_table, u32::max);
@@ -89,9 +98,9 @@ impl Store {
             track: if files.contains_key(&FileName::LossNote) { Track::Lost } else { Track::Kept },
             cuts: Cuts::new(&manifest, weaker_copy),
             upkeep: Upkeep::new(last_table),
-            stream: Stream::new(pages.clone(), config.segment_bytes, next, manifest.extents),
+            logs: Logs::new(&pages, config.segment_bytes, next, next_values),
             shelf: Shelf::found(manifest.tables),
-            folder: Folder::new(files, free_bytes),
+            folder: Folder::new(files, manifest.extents, free_bytes),
             reads: Reads::default(),
             events: gaps.collect(),
             now: Duration::ZERO,
@@ -108,7 +117,7 @@ impl Store {
     }
 
     fn write(&mut self, head: Head, data: Bytes) {
-        let place = self.stream.push(&head, data.clone(), || self.shards.standings());
+        let place = self.logs.wal.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
         self.cuts.note_change();
     }
@@ -121,6 +130,15 @@ impl Store {
         for Entry { term, index, kind, data } in entries {
             self.write(Head::Entry { shard, end: LogEnd { term, index }, kind }, data);
         }
+    }
+
+    /// As [`Store::append`], for a large entry. Its slices are expected to be trimmed at about the
+    /// same age as those of other entries with this `key`, so it is stored with those alone.
+    pub fn append_to_value_log(&mut self, shard: ShardId, entry: Entry, key: u32) {
+        let Entry { term, index, kind, data } = entry;
+        let (end, place) = (LogEnd { term, index }, self.logs.push_value(self.now, key, data));
+        let (address, len) = (place.address(), place.len);
+        self.write(Head::Pointer { shard, end, kind, address, len }, Bytes::new());
     }
 
     /// Records a shard's term and vote.
@@ -137,12 +155,12 @@ impl Store {
 
     /// Covers every write so far.
     pub fn written(&self) -> WriteMark {
-        self.stream.written
+        self.logs.wal.written
     }
 
     /// Every write at or below this is durable.
     pub fn synced(&self) -> WriteMark {
-        self.stream.synced
+        self.logs.wal.synced
     }
 
     /// Offers a shard's state after an entry of its log, to be saved with the next cut. Every
@@ -181,8 +199,8 @@ impl Store {
         self.write(Head::ForgetLoss(shard), Bytes::new());
     }
 
-    /// Files `entry.data[within]` of a committed entry as a slice of `tag`. A tag's slices must
-    /// come in stamp order. One that was indexed before, or is trimmed, is ignored.
+    /// Files `entry.data[within]` of a synced, committed entry as a slice of `tag`. A tag's slices
+    /// must come in stamp order. One that was indexed before, or is trimmed, is ignored.
     ///
     /// # Panics
     /// If the entry is not in the log after the checkpoint, or is shorter than that.
@@ -264,12 +282,12 @@ impl Store {
 
     /// How much room there is. Refusing writes in good time is up to the owner.
     pub fn space(&self) -> Space {
-        if self.stream.is_refused() { Space::Critical } else { self.folder.space(&self.config) }
+        if self.is_stuck() { Space::Critical } else { self.folder.space(&self.config) }
     }
 
     /// Whether writes are waiting because the disk has refused them. Trims still make room.
     pub fn is_stuck(&self) -> bool {
-        self.stream.is_refused()
+        self.logs.all().any(|log| log.is_refused())
     }
 
     /// Figures for an operator.
@@ -277,11 +295,11 @@ impl Store {
         Usage {
             disk_bytes: self.folder.used_bytes(),
             free_bytes: self.folder.free_bytes(&self.config),
-            written_bytes: self.stream.synced_bytes,
+            written_bytes: self.logs.all().map(|log| log.synced_bytes).sum(),
             rewritten_bytes: self.upkeep.rewritten_bytes,
             scrubbed_bytes: self.upkeep.scrubber.scrubbed_bytes,
-            syncs: self.stream.syncs,
-            segments: self.stream.extents.len() as u64,
+            syncs: self.logs.all().map(|log| log.syncs).sum(),
+            segments: self.folder.extents.len() as u64,
             tables: self.shelf.tables().len() as u64,
             damaged_ranges: self.shards.present.values().map(|it| it.gaps.len() as u64).sum(),
         }
@@ -291,8 +309,8 @@ impl Store {
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
-        self.stream.witness_if_quiet(self.now, || self.shards.standings());
-        self.reads.wake(self.stream.synced);
+        self.logs.wal.witness_if_quiet(self.now, || self.shards.standings());
+        self.reads.wake(self.logs.wal.synced);
         self.tick_upkeep(elapsed);
         self.tick_cuts();
         self.tick_track();
@@ -303,7 +321,11 @@ impl Store {
         if self.has_failed {
             return None;
         }
-        let work = (self.stream.poll(self.stream_limit(), &mut self.folder))
+        let limit = self.stream_limit().into_iter().chain(self.logs.wal_limit()).min();
+        let limits = [limit].into_iter().chain(std::iter::repeat(None));
+        let batch = (self.logs.all_mut().zip(limits))
+            .find_map(|(log, limit)| log.poll(limit, &mut self.folder));
+        let work = batch
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
             .or_else(|| self.shards.poll_sorting(self.config.lot_slices).map(Work::Sort))
@@ -321,10 +343,16 @@ impl Store {
         match done.0 {
             _ if self.has_failed => {}
             Outcome::Written(batch, Ok(())) => {
-                self.stream.handle_synced(self.now, *batch, &mut self.folder);
-                self.reads.wake(self.stream.synced);
+                self.logs.holding(batch.segment()).handle_synced(
+                    self.now,
+                    *batch,
+                    &mut self.folder,
+                );
+                self.reads.wake(self.logs.wal.synced);
             }
-            Outcome::Written(batch, Err(Setback::NoRoom(_))) => self.stream.handle_refused(*batch),
+            Outcome::Written(batch, Err(Setback::NoRoom(_))) => {
+                self.logs.holding(batch.segment()).handle_refused(*batch)
+            }
             Outcome::Written(_, Err(Setback::Fatal(error))) => self.fail(&error),
             Outcome::Queried(query, result) => self.handle_query(*query, result),
             Outcome::Sorted(sorting) => self.shards.handle_sorted(sorting),

@@ -22,6 +22,8 @@ const SURPLUS_DIVISOR: u64 = 32;
 
 pub(super) struct Folder {
     lengths: BTreeMap<FileName, u64>,
+    /// How many pages of each segment in use are synced.
+    pub extents: BTreeMap<u32, u32>,
     /// The sum of `lengths`.
     used_bytes: u64,
     /// What the store used plus what the disk had free, when that was last measured.
@@ -40,7 +42,11 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    pub fn new(lengths: BTreeMap<FileName, u64>, free_bytes: u64) -> Self {
+    pub fn new(
+        lengths: BTreeMap<FileName, u64>,
+        extents: BTreeMap<u32, u32>,
+        free_bytes: u64,
+    ) -> Self {
         let used_bytes: u64 = lengths.values().sum();
         let capacity_bytes = used_bytes.saturating_add(free_bytes);
         let (spares, mut doomed) = (BTreeSet::new(), BTreeSet::new());
@@ -48,6 +54,7 @@ impl Folder {
         let blank = if doomed.is_empty() { Blank::Absent } else { Blank::Busy };
         Self {
             lengths,
+            extents,
             used_bytes,
             capacity_bytes,
             spares,
@@ -78,6 +85,11 @@ impl Folder {
             free if free < config.low_space_bytes => Space::Low,
             _ => Space::Plenty,
         }
+    }
+
+    /// Whether the store could grow to twice its size.
+    pub fn is_roomy(&self, config: &StoreConfig) -> bool {
+        self.free_bytes(config) > self.used_bytes - self.spare_bytes + config.low_space_bytes
     }
 
     pub fn is_filling_fast(&self) -> bool {

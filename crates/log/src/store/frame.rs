@@ -56,6 +56,16 @@ pub(super) enum Head {
     },
     Remove(ShardId),
     ForgetLoss(ShardId),
+    /// As `Entry`, but the entry's data is at this address in a value log.
+    Pointer {
+        shard: ShardId,
+        end: LogEnd,
+        kind: u8,
+        address: u64,
+        len: u32,
+    },
+    /// In a value log. The data is an entry's.
+    Value,
 }
 
 pub(super) type Standings = BTreeMap<ShardId, Standing>;

@@ -88,6 +88,12 @@ pub struct RecoveredShard {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteMark(pub(super) u64);
 
+impl WriteMark {
+    pub(super) fn segment(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
 /// Ties a read or a seek to its [`Event`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub(super) u64);

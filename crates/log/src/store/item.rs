@@ -8,6 +8,7 @@ use bytes::Buf;
 
 use super::FileName;
 use super::page::Place;
+use super::value_log::LogId;
 use crate::{Mark, Stamp};
 
 /// A slice's mark, and where its bytes are.
@@ -128,8 +129,12 @@ fn take_varint(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
-/// Whether reading this run where it lies would mostly read other tags' bytes.
+/// Whether reading this run where it lies would mostly read other tags' bytes. In a value log they
+/// do not count, since they are those of the same stream, which is usually read as a whole.
 pub(super) fn is_scattered(items: &[Item], page_bytes: u32) -> bool {
+    if items.first().is_some_and(|item| LogId::of_address(item.place.address()) != LogId::WAL) {
+        return false;
+    }
     let gap = |pair: &[Item]| pair[1].place.address().wrapping_sub(pair[0].place.end_address());
     let gaps: u64 = items.windows(2).map(|pair| gap(pair).min(page_bytes.into())).sum();
     gaps + u64::from(page_bytes) > 4 * items.iter().map(Item::weight).sum::<u64>()

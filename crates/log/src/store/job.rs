@@ -19,12 +19,15 @@ use super::shard::Trims;
 use super::shelf;
 use super::stream::Batch;
 use super::table::{Table, Weights};
+use super::value_log::LogId;
 
 /// Which thread should run a job, so that slow work never waits in front of urgent work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// Group commits. There is one at a time.
+    /// Group commits of the write-ahead log. There is one at a time.
     Log,
+    /// Those of the value logs, for which the write-ahead log may be waiting. Each has one at a time.
+    Values,
     /// Reads, seeks, sorting, and the warming of a new file. There may be many at a time.
     Read,
     /// Everything else. There is one at a time.
@@ -118,8 +121,9 @@ pub(super) fn synced(result: io::Result<()>) -> Result<(), Setback> {
 impl Job {
     /// The kind of thread that should run it.
     pub fn lane(&self) -> Lane {
-        match self.work {
-            Work::Write(_) => Lane::Log,
+        match &self.work {
+            Work::Write(batch) if LogId::of_segment(batch.segment()) == LogId::WAL => Lane::Log,
+            Work::Write(_) => Lane::Values,
             Work::Query(_) | Work::Sort(_) | Work::Blank(_) => Lane::Read,
             Work::Chore(_) => Lane::Background,
         }

@@ -23,6 +23,7 @@ use super::page::checksum;
 use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
 use super::stream::Boundary;
 use super::table::Table;
+use super::value_log::{LogId, VALUE_LOGS};
 use super::{Disk, FileName, Identity, StoreConfig};
 use crate::{FORMAT, ShardId, Stamp, Tag};
 
@@ -37,6 +38,8 @@ pub(super) struct Cut {
     pub number: u64,
     /// Replay starts here.
     pub at: Boundary,
+    /// Where each value log stood.
+    pub values_at: [Boundary; VALUE_LOGS],
     pub topology: Option<Bytes>,
     pub shards: Vec<ShardAtCut>,
     pub last_tenancy: Tenancy,
@@ -52,7 +55,12 @@ pub(super) struct ShardAtCut {
 }
 
 impl Cut {
-    pub fn of(shards: &Shards, number: u64, at: Boundary) -> Self {
+    pub fn of(
+        shards: &Shards,
+        number: u64,
+        at: Boundary,
+        values_at: [Boundary; VALUE_LOGS],
+    ) -> Self {
         let of_shard = |(&id, shard): (&ShardId, &Shard)| {
             let tags = shard.tails.iter().map(|(&tag, tail)| (tag, tail.passed, tail.held));
             ShardAtCut { id, tenancy: shard.tenancy, log: shard.log.clone(), tags: tags.collect() }
@@ -61,10 +69,24 @@ impl Cut {
         Self {
             number,
             at,
+            values_at,
             topology,
             shards: shards.present.iter().map(of_shard).collect(),
             last_tenancy,
         }
+    }
+
+    /// Where the log that this segment is of stood.
+    pub fn boundary_in(&self, segment: u32) -> Boundary {
+        LogId::of_segment(segment).value_index().map_or(self.at, |index| self.values_at[index])
+    }
+
+    /// How many of a segment's `pages` had been written, unless none had.
+    pub fn extent_of(&self, segment: u32, pages: u32) -> Option<u32> {
+        let at = self.boundary_in(segment);
+        (segment < at.segment)
+            .then_some(pages)
+            .or((segment == at.segment && at.page > 0).then_some(at.page))
     }
 
     pub fn includes(&self, tenancy: Tenancy) -> bool {
@@ -102,8 +124,9 @@ pub(super) enum Copy {
 impl Manifest {
     /// The manifest of a new folder.
     pub fn first(identity: Identity, &StoreConfig { page_bytes, salt, .. }: &StoreConfig) -> Self {
-        let at = Boundary { batch: 1, segment: 1, page: 0 };
-        let cut = Arc::new(Cut::of(&Shards::default(), 0, at));
+        let start = |log: LogId| Boundary::at_start_of(*log.segments().start());
+        let cut =
+            Arc::new(Cut::of(&Shards::default(), 0, start(LogId::WAL), LogId::VALUES.map(start)));
         let (extents, tables, last_table, trims, gaps, witness) = Default::default();
         Self {
             generation: 0,

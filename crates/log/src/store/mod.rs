@@ -9,6 +9,9 @@
 //!                         manifest    the last cut, and the tables: all that `open` starts from
 //! ```
 //!
+//! The stream is a write-ahead log. Large entries go to *value logs* beside it instead, whose
+//! segments hold only what dies together, and so never have to be rewritten.
+//!
 //! The *intake* lists the slices that are indexed, until a job has sorted them by tag.
 //!
 //! A *cut* is a point in the stream. Everything before it is described by the manifest and the
@@ -44,6 +47,7 @@ mod stream;
 mod table;
 mod tail;
 mod upkeep;
+mod value_log;
 
 pub use config::StoreConfig;
 pub use disk::{Disk, DiskSnapshot, FileDisk, FileKind, FileName, MemoryDisk};

@@ -8,6 +8,7 @@ use super::job::Setback;
 use super::page::Pages;
 use super::query::{QueryError, Snapshot};
 use super::shard::{Gap, Shard};
+use super::value_log::LogId;
 use super::{Event, Page, ReadFailure, Store, Ticket, WriteMark};
 use crate::{Mark, Seek, ShardId, Stamp, Tag};
 
@@ -172,7 +173,10 @@ impl Store {
                 snapshot.filed.push((tag, after));
             }
             for run in tail.runs_between(after, through) {
-                needs = needs.max(run.written);
+                // Only synced entries are indexed, but imports are in the write-ahead log at once.
+                if run.log() == LogId::WAL {
+                    needs = needs.max(run.written);
+                }
                 snapshot.runs.push((tag, after, run));
             }
         }
@@ -186,7 +190,7 @@ impl Store {
                 Question::Seek(..) => Reply::Found(None),
             };
             self.answer(query, nothing);
-        } else if needs <= self.stream.synced {
+        } else if needs <= self.logs.wal.synced {
             self.reads.ready.push_back(query);
         } else {
             self.reads.waiting.push((needs, query));

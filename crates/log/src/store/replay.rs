@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::frame::{self, Head, Label, Witness};
@@ -16,6 +17,7 @@ use super::page::{Pages, Place};
 use super::remains;
 use super::shard::{RaftLog, Shards};
 use super::stream::Boundary;
+use super::value_log::{LogId, VALUE_LOGS};
 use super::{Disk, Entry, FileName, Identity, OpenError, Recovered, RecoveredShard, StoreConfig};
 use crate::ShardId;
 
@@ -30,6 +32,8 @@ pub(super) struct Opened {
     pub shards: Shards,
     /// The start of a segment that never existed.
     pub next: Boundary,
+    /// The same for each value log.
+    pub next_values: [Boundary; VALUE_LOGS],
     pub files: BTreeMap<FileName, u64>,
     pub free_bytes: u64,
     pub recovered: Recovered,
@@ -86,8 +90,7 @@ fn recover(
         witness: &mut manifest.witness,
     };
     let mut last_segment = from.segment;
-    for (&file, &len) in files.range(FileName::Segment(from.segment)..=FileName::Segment(u32::MAX))
-    {
+    for (&file, &len) in files.range(segments_from(from.segment)) {
         // What a killed process left in the cache is about to be relied on.
         pages.disk.sync(file)?;
         last_segment = file.number();
@@ -95,6 +98,10 @@ fn recover(
         replay.scan(&pages, file, first, (len / u64::from(pages.page_bytes)) as u32)?;
     }
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
+    let next_values = manifest.cut.values_at.map(|at| {
+        let last = files.range(segments_from(at.segment)).next_back();
+        Boundary::at_start_of(last.map_or(at.segment, |(file, _)| file.number()) + 1)
+    });
     if replay.has_lost_track() {
         remains::leave_note(&*pages.disk)?;
         files.insert(FileName::LossNote, 0);
@@ -105,7 +112,22 @@ fn recover(
     for (&id, shard) in &mut shards.present {
         recovered.shards.insert(id, read_log(&pages, &mut shard.log)?);
     }
-    Ok(Opened { pages, manifest, weaker_copy, shards, next, files, free_bytes, recovered })
+    Ok(Opened {
+        pages,
+        manifest,
+        weaker_copy,
+        shards,
+        next,
+        next_values,
+        files,
+        free_bytes,
+        recovered,
+    })
+}
+
+/// The names of a segment and of all that follow it in its log.
+fn segments_from(first: u32) -> RangeInclusive<FileName> {
+    FileName::Segment(first)..=FileName::Segment(*LogId::of_segment(first).segments().end())
 }
 
 /// The newest valid manifest, and which copy to write first.
@@ -227,6 +249,11 @@ impl Replay<'_> {
         for (head, data) in frame::frames(&batch.payload) {
             let offset = batch.first_page * pages.payload_bytes() + data.start as u32;
             let place = Place { file, offset, len: data.len() as u32 };
+            if let Head::Pointer { address, len, .. } = head {
+                let value = Place::at(FileName::Segment, address, len);
+                let end_page = pages.count_for((value.offset + value.len) as usize);
+                self.extents.insert(value.file.number(), end_page);
+            }
             self.shards.apply(head, &batch.payload[data], place);
         }
         self.extents.insert(file.number(), batch.first_page + pages.count_for(batch.payload.len()));
@@ -239,7 +266,9 @@ impl Replay<'_> {
         let Some((Head::RollCall(mut standings), _)) = frames.next() else { return };
         for (head, data) in frames.filter(|_| is_whole) {
             match head {
-                Head::Entry { shard, end, .. } | Head::Reset { shard, end } => {
+                Head::Entry { shard, end, .. }
+                | Head::Pointer { shard, end, .. }
+                | Head::Reset { shard, end } => {
                     standings.entry(shard).or_default().end = end;
                 }
                 Head::Ballot(shard, ballot) => standings.entry(shard).or_default().ballot = ballot,
@@ -248,7 +277,8 @@ impl Replay<'_> {
                 Head::RollCall(_)
                 | Head::Import { .. }
                 | Head::Indexed { .. }
-                | Head::ForgetLoss(_) => {}
+                | Head::ForgetLoss(_)
+                | Head::Value => {}
             }
         }
         let next_batch = batch.number + u64::from(is_whole);

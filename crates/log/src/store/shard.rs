@@ -234,8 +234,11 @@ impl Shards {
     pub fn apply(&mut self, head: Head, data: &[u8], place: Place) {
         let run_len = self.run_len;
         match head {
-            Head::RollCall(_) => {}
+            Head::RollCall(_) | Head::Value => {}
             Head::Entry { shard, end, kind } => self.admit(shard).log.append(end, kind, place),
+            Head::Pointer { shard, end, kind, address, len } => {
+                self.admit(shard).log.append(end, kind, Place::at(FileName::Segment, address, len));
+            }
             Head::Ballot(shard, ballot) => self.admit(shard).log.ballot = ballot,
             Head::Topology => self.topology = Some(Bytes::copy_from_slice(data)),
             Head::Import { shard, tag, mark } => {

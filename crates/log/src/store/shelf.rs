@@ -25,6 +25,8 @@ struct Shelved {
     /// How old it was then.
     earlier_age: Duration,
     live: Weights,
+    /// When a survey last found less of it live than the one before.
+    shrunk_at: Option<Duration>,
     surveyed_at: Duration,
     /// The version of the trims by which `live` was found.
     surveyed_version: Option<u64>,
@@ -48,10 +50,21 @@ pub(super) struct Shelf {
 pub(super) struct Situation<'a> {
     pub now: Duration,
     pub config: &'a StoreConfig,
+    pub is_roomy: bool,
     pub is_short_of_space: bool,
     pub suspects: &'a BTreeSet<FileName>,
     /// What a segment costs to keep.
     pub segment_bytes: &'a dyn Fn(u32) -> u64,
+}
+
+impl Situation<'_> {
+    fn settle_time(&self) -> Duration {
+        match (self.is_short_of_space, self.is_roomy) {
+            (true, _) => self.config.settle_time / 16,
+            (false, false) => self.config.settle_time,
+            (false, true) => self.config.roomy_settle_time,
+        }
+    }
 }
 
 impl Shelf {
@@ -91,6 +104,7 @@ impl Shelf {
                 shelved_at: now,
                 earlier_age: Duration::ZERO,
                 live,
+                shrunk_at: None,
                 surveyed_at: now,
                 surveyed_version: None,
             };
@@ -125,6 +139,9 @@ impl Shelf {
 
     pub fn note_survey(&mut self, now: Duration, trims_version: u64, number: u32, live: Weights) {
         if let Some(it) = self.shelved.get_mut(&number) {
+            if live.total() < it.live.total() {
+                it.shrunk_at = Some(now);
+            }
             (it.live, it.surveyed_at, it.surveyed_version) = (live, now, Some(trims_version));
         }
     }
@@ -152,10 +169,13 @@ impl Shelf {
         scattered.into_iter().flatten().map(regroup).collect()
     }
 
+    /// The tables that are not likely to die soon. Most slices die young, and where trims have just
+    /// begun to reach into a table, they will go on.
     fn settled(&self, situation: &Situation) -> impl Iterator<Item = &Shelved> {
-        let wait = situation.config.settle_time / if situation.is_short_of_space { 16 } else { 1 };
-        let now = situation.now;
-        self.shelved.values().filter(move |it| it.age(now) >= wait)
+        let (now, wait) = (situation.now, situation.settle_time());
+        let is_shrinking =
+            move |table: &Shelved| table.shrunk_at.is_some_and(|at| now < at + wait / 8);
+        self.shelved.values().filter(move |table| table.age(now) >= wait && !is_shrinking(table))
     }
 
     /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an
@@ -209,7 +229,8 @@ fn group<'a>(mut tables: Vec<&'a Shelved>, situation: &Situation) -> Option<Vec<
         tables.truncate(last + 1);
         return Some(tables);
     }
-    let has_waited = tables.first()?.age(situation.now) >= situation.config.settle_time * 4 / 3;
+    let has_waited = tables.first()?.age(situation.now)
+        >= situation.settle_time() + situation.config.settle_time / 3;
     (has_waited || situation.is_short_of_space).then_some(tables)
 }
 

@@ -1,9 +1,10 @@
-//! The one ordered stream of writes: frames gather into a batch while the one before is syncing.
+//! An ordered stream of writes: frames gather into a batch while the one before is syncing. The
+//! write-ahead log is one, and so is each [value log](super::value_log).
 //!
 //! A frame's place is fixed when it is queued. Its data is neither copied nor checksummed until
 //! the batch's job runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use super::folder::Folder;
 use super::frame::{Head, Label, Standings};
 use super::job::{Setback, synced};
 use super::page::{Pages, Place};
+use super::value_log::LogId;
 use super::{FileName, WriteMark};
 
 /// When the stream has been quiet for this long, an empty batch is written, as proof that the last
@@ -31,6 +33,13 @@ pub(super) struct Boundary {
     pub batch: u64,
     pub segment: u32,
     pub page: u32,
+}
+
+impl Boundary {
+    /// The start of a log's first batch in this segment.
+    pub fn at_start_of(segment: u32) -> Self {
+        Self { batch: 1, segment, page: 0 }
+    }
 }
 
 /// One group commit.
@@ -63,8 +72,6 @@ pub(super) struct Stream {
     /// When the last batch with any content was synced, unless another followed it.
     unwitnessed_since: Option<Duration>,
     buffer: Vec<u8>,
-    /// How many pages of each segment in use are synced.
-    pub extents: BTreeMap<u32, u32>,
     pub written: WriteMark,
     pub synced: WriteMark,
     pub queued_bytes: u64,
@@ -73,12 +80,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(
-        pages: Pages,
-        segment_bytes: u64,
-        next: Boundary,
-        extents: BTreeMap<u32, u32>,
-    ) -> Self {
+    pub fn new(pages: Pages, segment_bytes: u64, next: Boundary) -> Self {
         let start = WriteMark(u64::from(next.segment) << 32);
         Self {
             segment_pages: (segment_bytes.min(1 << 30) / u64::from(pages.page_bytes)) as u32,
@@ -92,7 +94,6 @@ impl Stream {
             is_resting: false,
             unwitnessed_since: None,
             buffer: Vec::new(),
-            extents,
             written: start,
             synced: start,
             queued_bytes: 0,
@@ -136,8 +137,9 @@ impl Stream {
     /// Makes the next batch start a segment.
     pub fn end_segment(&mut self) {
         if self.close().page > 0 {
-            self.next.segment = self.next.segment.checked_add(1).expect("segment numbers last");
-            self.next.page = 0;
+            let numbers = LogId::of_segment(self.next.segment).segments();
+            (self.next.segment, self.next.page) = (self.next.segment + 1, 0);
+            assert!(numbers.contains(&self.next.segment), "segment numbers last");
         }
     }
 
@@ -146,11 +148,8 @@ impl Stream {
         self.next.segment
     }
 
-    /// The extents as they were at a point that is synced.
-    pub fn extents_before(&self, point: Boundary) -> BTreeMap<u32, u32> {
-        let earlier =
-            self.extents.range(..point.segment).map(|(&segment, &pages)| (segment, pages));
-        earlier.chain((point.page > 0).then_some((point.segment, point.page))).collect()
+    pub fn is_in_mid_segment(&self) -> bool {
+        self.next.page > 0 || self.open.is_some()
     }
 
     /// Whether the last write failed for lack of room.
@@ -174,14 +173,15 @@ impl Stream {
 
     /// The next batch to write, unless one is being written or it ends beyond `limit`.
     pub fn poll(&mut self, limit: Option<WriteMark>, folder: &mut Folder) -> Option<Batch> {
-        let end = self.closed.front().or(self.open.as_ref())?.end_mark(&self.pages);
-        if self.is_writing || self.is_resting || limit.is_some_and(|limit| end > limit) {
+        if self.is_writing || self.is_resting {
             return None;
         }
+        // A batch that has to wait takes nothing more, or it could be kept waiting for ever.
         if self.closed.is_empty() {
             self.close();
         }
-        let mut batch = self.closed.pop_front()?;
+        let is_allowed = |end| limit.is_none_or(|limit| end <= limit);
+        let mut batch = self.closed.pop_front_if(|next| is_allowed(next.end_mark(&self.pages)))?;
         if batch.start.page == 0 && folder.len_of(batch.file()).is_none() {
             batch.spare = folder.start_segment(batch.file());
             let reused = folder.len_of(batch.file()).filter(|_| batch.spare != Some(BLANK));
@@ -207,7 +207,7 @@ impl Stream {
         if batch.spare == Some(BLANK) {
             folder.handle_blank_renamed();
         }
-        self.extents.insert(batch.start.segment, end);
+        folder.extents.insert(batch.start.segment, end);
         self.synced_bytes += self.pages.start_of(end - batch.start.page);
         self.syncs += 1;
         self.unwitnessed_since = (batch.frames.len() > 1).then_some(now);
@@ -244,6 +244,10 @@ impl Batch {
         head.encode(data.len(), &mut self.heads);
         self.payload_bytes += self.heads.len() - before + data.len();
         self.frames.push((self.heads.len(), data));
+    }
+
+    pub fn segment(&self) -> u32 {
+        self.start.segment
     }
 
     fn file(&self) -> FileName {

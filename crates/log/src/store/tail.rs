@@ -3,10 +3,11 @@
 use bytes::Bytes;
 
 use super::item::{self, Item, Packer};
+use super::value_log::LogId;
 use super::{FileName, WriteMark};
 use crate::Stamp;
 
-/// Packed items in stamp order; never none. Runs may overlap, since imports may.
+/// Packed items of one log in stamp order; never none. Runs may overlap, since imports may.
 #[derive(Clone)]
 pub(super) struct Run {
     pub packed: Bytes,
@@ -20,6 +21,10 @@ pub(super) struct Run {
 }
 
 impl Run {
+    pub fn log(&self) -> LogId {
+        LogId::of_segment(self.written.segment())
+    }
+
     pub fn items(&self) -> impl Iterator<Item = Item> {
         item::unpack(FileName::Segment, &self.packed)
     }
@@ -42,6 +47,12 @@ impl OpenRun {
         self.packer.push(item, &mut self.packed);
         self.len += 1;
         self.weight += item.weight();
+    }
+
+    /// Whether the last item that was packed is in the same log as this one.
+    #[inline(always)]
+    fn is_in_log_of(&self, item: &Item) -> bool {
+        LogId::of_address(self.packer.last().1) == LogId::of_address(item.place.address())
     }
 
     fn to_run(&self) -> Option<Run> {
@@ -72,7 +83,8 @@ impl Sequel {
     /// Adds an item if it follows the others, and all would fit in one run.
     #[inline]
     pub fn take(&mut self, item: Item, run_len: usize) -> bool {
-        let fits = item.stamp() > self.rest.packer.last().0 && self.len() < run_len;
+        let is_next = item.stamp() > self.rest.packer.last().0 && self.rest.is_in_log_of(&item);
+        let fits = is_next && self.len() < run_len;
         if fits {
             self.rest.push(&item);
         }
@@ -142,7 +154,8 @@ impl Tail {
 
     #[inline(always)]
     fn push(&mut self, item: Item, is_imported: bool, run_len: usize) {
-        if self.open.len as usize >= run_len || self.open.is_imported != is_imported {
+        let is_alike = self.open.is_imported == is_imported && self.open.is_in_log_of(&item);
+        if self.open.len as usize >= run_len || !is_alike {
             self.close();
         }
         let open = &mut self.open;

@@ -60,11 +60,12 @@ impl Store {
         if now >= upkeep.next_round_at {
             upkeep.next_round_at = now + self.config.round_interval;
             (upkeep.is_survey_due, upkeep.is_resting) = (true, false);
-            self.stream.retry();
+            self.logs.all_mut().for_each(|log| log.retry());
         }
         let base = (self.config.rewrite_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
-        let streamed = self.stream.synced_bytes - upkeep.synced_bytes_at_tick;
-        upkeep.synced_bytes_at_tick = self.stream.synced_bytes;
+        let synced_bytes: u64 = self.logs.all().map(|log| log.synced_bytes).sum();
+        let streamed =
+            synced_bytes - std::mem::replace(&mut upkeep.synced_bytes_at_tick, synced_bytes);
         let earned = base.max(base.saturating_mul(3) - streamed as i64);
         let most = 2 * self.config.step_bytes as i64;
         upkeep.allowance_bytes = upkeep.allowance_bytes.saturating_add(earned).min(most);
@@ -80,10 +81,10 @@ impl Store {
         if self.upkeep.suspects.insert(file) {
             tracing::warn!(folder = self.pages.disk.location(), %file, "a file is damaged");
         }
-        if file == FileName::Segment(self.stream.active_segment()) {
-            self.stream.end_segment();
-        }
-        if matches!(file, FileName::Segment(_)) {
+        if let FileName::Segment(segment) = file {
+            if self.logs.is_active(segment) {
+                self.logs.holding(segment).end_segment();
+            }
             self.cuts.hasten_cut();
         }
         self.upkeep.is_choice_due = true;
@@ -126,13 +127,14 @@ impl Store {
     }
 
     fn choose_rewrite(&mut self) -> Option<Box<Rewrite>> {
-        let segment_bytes = |segment| match segment == self.stream.active_segment() {
+        let segment_bytes = |segment| match self.logs.is_active(segment) {
             true => 0,
             false => self.folder.len_of(FileName::Segment(segment)).unwrap_or(0),
         };
         let inputs = self.shelf.choose(&Situation {
             now: self.now,
             config: &self.config,
+            is_roomy: self.folder.is_roomy(&self.config),
             is_short_of_space: self.space() > Space::Plenty,
             suspects: &self.upkeep.suspects,
             segment_bytes: &segment_bytes,
@@ -147,7 +149,7 @@ impl Store {
         if !self.upkeep.scrubber.is_due(self.now) {
             return None;
         }
-        let (tables, extents) = (self.shelf.tables(), &self.stream.extents);
+        let (tables, extents) = (self.shelf.tables(), &self.folder.extents);
         if self.upkeep.scrubber.is_between_passes() {
             let segments =
                 extents.iter().map(|(&number, &pages)| (FileName::Segment(number), pages));
@@ -189,7 +191,7 @@ impl Store {
         let mut abandoned = self.upkeep.rewrite.take();
         match chore {
             Chore::Rewrite(rewrite) => abandoned = Some(rewrite),
-            Chore::File(filing) => self.cuts.retry_filing(filing),
+            Chore::File(filing) => self.cuts.resume_filing(filing),
             _ => {}
         }
         if let Some(rewrite) = abandoned {

@@ -76,7 +76,12 @@ impl Run {
                 history.committed[matched as usize - 1].entry.clone()
             };
             let end = LogEnd { term: entry.term, index: entry.index };
-            self.store.append(shard, vec![entry]);
+            // Keys are few, as a rule, but sometimes more than there are value logs.
+            match self.random.random_range(0..40) {
+                key @ 0..8 => self.store.append_to_value_log(shard, entry, key),
+                key @ 8..20 => self.store.append_to_value_log(shard, entry, key % 2),
+                _ => self.store.append(shard, vec![entry]),
+            }
             self.note_end(shard, end, matched);
         }
     }
