@@ -2,7 +2,7 @@
 
 use crate::compression::Compressor;
 use crate::header::{MAGIC, at};
-use crate::{Compression, HEADER_BYTES, Header, Producer, varint};
+use crate::{Compression, HEADER_BYTES, Header, Producer, Record, varint};
 
 /// Collects records and writes them out as a batch, as often as wanted.
 ///
@@ -51,18 +51,40 @@ impl BatchBuilder {
         value: Option<&[u8]>,
         headers: &[Header<'_>],
     ) {
+        let header_parts = headers.iter().flat_map(|&(name, value)| [Some(name.as_bytes()), value]);
+        let header_bytes = header_parts.clone().map(varint::bytes_size).sum();
+        self.begin_record(timestamp_ms, key, value, (headers.len() as i64, header_bytes));
+        header_parts.for_each(|part| varint::put_bytes(&mut self.records, part));
+    }
+
+    /// Adds a copy of a record of another batch.
+    #[inline]
+    pub fn push_record(&mut self, record: &Record<'_>) {
+        let &Record { timestamp_ms, key, value, header_count, headers, .. } = record;
+        self.begin_record(timestamp_ms, key, value, (header_count.into(), headers.len()));
+        self.records.extend_from_slice(headers);
+    }
+
+    /// Writes all of a record but its headers, of which it is given the number and the size.
+    #[inline]
+    fn begin_record(
+        &mut self,
+        timestamp_ms: i64,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        (header_count, header_bytes): (i64, usize),
+    ) {
         if self.count == 0 {
             (self.base_timestamp_ms, self.max_timestamp_ms) = (timestamp_ms, timestamp_ms);
         }
         self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
         let deltas = [timestamp_ms.wrapping_sub(self.base_timestamp_ms), self.count.into()];
-        let header_parts = headers.iter().flat_map(|&(name, value)| [Some(name.as_bytes()), value]);
         let len = 1
             + deltas.into_iter().map(varint::size).sum::<usize>()
             + varint::bytes_size(key)
             + varint::bytes_size(value)
-            + varint::size(headers.len() as i64)
-            + header_parts.clone().map(varint::bytes_size).sum::<usize>();
+            + varint::size(header_count)
+            + header_bytes;
 
         let out = &mut self.records;
         varint::put(out, len as i64);
@@ -70,8 +92,7 @@ impl BatchBuilder {
         deltas.into_iter().for_each(|delta| varint::put(out, delta));
         varint::put_bytes(out, key);
         varint::put_bytes(out, value);
-        varint::put(out, headers.len() as i64);
-        header_parts.for_each(|part| varint::put_bytes(out, part));
+        varint::put(out, header_count);
         self.count += 1;
     }
 

@@ -126,7 +126,7 @@ impl<'a> Batch<'a> {
     }
 
     /// The timestamp that overrides those of all the records, if there is one.
-    pub(crate) fn common_timestamp_ms(self) -> Option<i64> {
+    pub fn common_timestamp_ms(self) -> Option<i64> {
         (self.attributes() & LOG_APPEND_TIME != 0).then(|| self.max_timestamp_ms())
     }
 

@@ -19,8 +19,8 @@ pub struct Record<'a> {
     pub key: Option<&'a [u8]>,
     /// Its value, unless that is null.
     pub value: Option<&'a [u8]>,
-    header_count: u32,
-    headers: &'a [u8],
+    pub(crate) header_count: u32,
+    pub(crate) headers: &'a [u8],
 }
 
 /// A header's name, and its value unless that is null.

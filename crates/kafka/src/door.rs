@@ -12,6 +12,7 @@ use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
 use tagline_security::{Gatekeeper, Login};
 use tokio::sync::watch;
 
+use crate::accumulator::Accumulator;
 use crate::api::{Caller, log_in};
 use crate::connection::{self, Hangup};
 use crate::groups::Seats;
@@ -42,6 +43,7 @@ pub struct Host {
 /// Serves Kafka clients on one node.
 pub struct Door {
     pub(crate) host: Host,
+    pub(crate) accumulator: Accumulator,
     pub(crate) scout: Scout,
     pub(crate) tails: Tails,
     pub(crate) seats: Seats,
@@ -53,6 +55,7 @@ impl Door {
     pub fn open(mut host: Host) -> Arc<Self> {
         host.client = host.client.with_patience(PATIENCE);
         Arc::new(Self {
+            accumulator: Accumulator::new(host.node, &host.client),
             scout: Scout::new(host.client.clone()),
             tails: Tails::new(host.client.clone()),
             seats: Seats::start(host.clone()),

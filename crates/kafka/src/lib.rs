@@ -5,8 +5,10 @@
 //! client of the log and keeps nothing that matters: offsets, idempotence and fencing are all
 //! judged by the log, so a door that is deposed or cut off can only fail to answer.
 //!
-//! A request goes from `connection` to `api`, which has a file for each kind of request.
+//! A request goes from `connection` to `api`, which has a file for each kind of request. Produced
+//! batches go on to the log through the `accumulator`.
 
+mod accumulator;
 mod api;
 mod connection;
 mod door;

@@ -148,18 +148,36 @@ pub struct Append<B> {
 /// One slice of a [`Command::Publish`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item<B = Bytes> {
-    /// A local tag of this shard, at most once in a command.
+    /// A local tag of this shard. If it comes again in the command, that starts another record.
     pub tag: Tag,
     /// How many offsets the slice takes. At least one.
     pub count: u32,
     /// The time that its source declares for it: see [`Mark::peak_ms`].
     pub time_ms: u64,
-    /// Makes a retry safe.
-    pub serial: Option<Serial>,
+    /// Makes a retry safe, unless it is empty. The counts add up to `count`. An item that was
+    /// merged from several is stored only if all are new: see [`Refusal::SendSingly`].
+    pub parts: Vec<Part>,
     /// Set to ask only whether it was stored before. If not, it is [forbidden](Refusal::Forbidden).
     pub is_repeat: bool,
     /// The bytes.
     pub data: B,
+}
+
+impl<B> Item<B> {
+    /// An item that is not merged from others, and declares no time.
+    pub fn new(tag: Tag, count: u32, serial: Option<Serial>, data: B) -> Self {
+        let parts = Vec::from_iter(serial.map(|serial| Part { serial, count }));
+        Self { tag, count, time_ms: 0, parts, is_repeat: false, data }
+    }
+}
+
+/// What one source sent as one batch, and may send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Its place in the source's numbering.
+    pub serial: Serial,
+    /// How many offsets it takes. At least one.
+    pub count: u32,
 }
 
 /// An item's place in its source's own numbering of one tag.
@@ -342,6 +360,10 @@ pub enum Refusal {
     /// The shard cannot tell at what time to log an [`Item`]. It may be sent again later.
     #[error("{0}")]
     ClockSkew(ClockSkew),
+    /// An item has several parts, and they would not all be stored: one may be a retry. Later items
+    /// of its tag in the command get this too, so that they stay behind it.
+    #[error("the parts of a merged item must be sent one by one")]
+    SendSingly,
     /// A fence came with a lower claim than this one, which the shard has seen for the writer.
     #[error("the writer has been claimed with {0}, which is higher")]
     StaleClaim(u64),

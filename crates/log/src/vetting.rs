@@ -7,7 +7,7 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
-use crate::{Command, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
+use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
 
 /// The most tags that one operation may name.
 pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
@@ -65,6 +65,14 @@ impl Operation {
     }
 }
 
+impl<B> Item<B> {
+    fn is_well_formed(&self) -> bool {
+        let counts = || self.parts.iter().map(|part| u64::from(part.count));
+        let adds_up = self.parts.is_empty() || counts().sum::<u64>() == u64::from(self.count);
+        self.count > 0 && adds_up && counts().all(|count| count > 0)
+    }
+}
+
 impl<B: AsRef<[u8]>> Command<B> {
     /// Gives the highest stamp that it would raise its shard to.
     pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
@@ -76,7 +84,7 @@ impl<B: AsRef<[u8]>> Command<B> {
                 (0, append.after)
             }
             Self::Publish(items) => {
-                require(items.iter().all(|item| item.count > 0), Violation::Malformed)?;
+                require(items.iter().all(Item::is_well_formed), Violation::Malformed)?;
                 (items.len(), Stamp::ZERO)
             }
             Self::Admit { guest, tags } => exists(*guest).map(|()| (tags.len(), Stamp::ZERO))?,

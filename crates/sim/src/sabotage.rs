@@ -108,7 +108,7 @@ impl Saboteur {
     fn tamper_with_command(&mut self, bug: Bug, client: usize, shard: ShardId, it: &mut Command) {
         match (bug, it) {
             (Bug::ForgetsSerials, Command::Publish(items)) => {
-                items.iter_mut().for_each(|item| item.serial = None);
+                items.iter_mut().for_each(|item| item.parts.clear());
             }
             (Bug::WeakFence, Command::Fence { writer, .. }) => writer.0 += (client as u64) << 32,
             (Bug::WeakFence, Command::Append(append)) => append.writer.0 += (client as u64) << 32,

@@ -86,7 +86,7 @@ impl User {
         let draft = |&(slice @ (tag, count, _), serial): &(Outline, _)| {
             let id = self.draft(tag.anchor(), &[slice], Stamp::ZERO);
             let data = self.history.borrow()[id].slices[0].2.clone();
-            (id, Item { tag, count, time_ms: id.0 as u64, serial, is_repeat: false, data })
+            (id, Item { time_ms: id.0 as u64, ..Item::new(tag, count, serial, data) })
         };
         let publish: Publish = items.iter().map(draft).collect();
         let ids = publish.iter().map(|&(id, _)| id).collect();
@@ -222,7 +222,7 @@ impl User {
             match outcome {
                 Ok(at) => self.settle(record, Fate::Published(at)),
                 Err(Failure::Refused(Refusal::Retired(_))) => self.settle(record, Fate::Refused),
-                Err(_) if item.serial.is_some() => self.retries.push((record, item)),
+                Err(_) if !item.parts.is_empty() => self.retries.push((record, item)),
                 Err(Failure::Refused(_)) => self.settle(record, Fate::Refused),
                 Err(Failure::Unknown) => self.settle(record, Fate::Unknown),
             }

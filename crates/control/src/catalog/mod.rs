@@ -137,13 +137,14 @@ impl Catalog {
         })
     }
 
-    /// The priority of a stream for the job that needs it soonest, or the default if none reads it.
+    /// The priority of a stream for the job that needs it soonest. If none reads it, then a consumer
+    /// may be waiting for it, and it is urgent.
     pub fn priority(&self, stream: &Stream) -> Priority {
         let uses =
             self.jobs.values().flat_map(|job| job.plan.streams.iter().zip(&job.stream_spaces));
         let reads =
             uses.filter(|&(used, &space)| space == stream.space && used.access == Access::Read);
-        reads.map(|(used, _)| used.priority).min().unwrap_or_default()
+        reads.map(|(used, _)| used.priority).min().unwrap_or(Priority::Urgent)
     }
 
     /// Whether this space belonged to a stream or job that is gone. An old catalog may miss a

@@ -69,6 +69,10 @@ pub struct Caller<'a> {
     is_librdkafka: AtomicBool,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
+    /// Whether it has produced to a stream that is not bulk.
+    is_mixed: AtomicBool,
+    /// Each of its produce requests holds a clone until it is answered.
+    producing: Arc<()>,
     strays: Mutex<strays::Strays>,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
@@ -81,7 +85,8 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, is_librdkafka: bool) -> Self {
-        let (moves_records, strays, news, fetch_session, widths, setbacks) = Default::default();
+        let (moves_records, is_mixed, producing, strays, news, fetch_session, widths, setbacks) =
+            Default::default();
         let is_librdkafka = is_librdkafka.into();
         Self {
             door,
@@ -89,6 +94,8 @@ impl<'a> Caller<'a> {
             login,
             is_librdkafka,
             moves_records,
+            is_mixed,
+            producing,
             strays,
             news,
             fetch_session,

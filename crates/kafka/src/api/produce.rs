@@ -1,10 +1,11 @@
-//! Produce: the batches of one request that share a shard become one record of the log.
+//! Produce: each batch is validated in full, and handed to the [accumulator](crate::accumulator).
 //!
-//! Each batch is validated in full and then stored as it came. Whatever `acks` says, an answer
-//! means that a majority has synced it. Retries are recognised by the log, not here.
+//! Whatever `acks` says, an answer means that a majority has synced the batch. Retries are
+//! recognised by the log, not here.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -13,23 +14,24 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
-use rustc_hash::FxHashSet;
 use tagline_batch::{Batch, BatchError, Unpacker};
-use tagline_control::Right;
-use tagline_log::{Capacity, Failure, Item, MAX_RECORD_BYTES, Refusal, Serial, ShardId, Tag};
+use tagline_control::{Priority, Right};
+use tagline_log::{Capacity, Failure, Refusal, Serial, ShardId, Tag};
 use tokio::sync::oneshot;
+use tokio::time::timeout_at;
 
 use super::setbacks::Setbacks;
 use super::{Caller, Complaint, millis};
 use crate::FIRST_SOURCE;
+use crate::accumulator::{ProducedBatch, Submission};
 use crate::connection::Hangup;
 use crate::door::{Door, Found, tag_of};
 
 /// The most that one batch may take, as it is sent.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
 
-/// More than the log adds to each item of a record.
-const ITEM_OVERHEAD_BYTES: usize = 64;
+/// An idempotent producer sends nothing more on a connection while this many requests are open.
+const CLIENT_WINDOW: usize = 5;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
@@ -44,13 +46,11 @@ thread_local! {
 /// The indices of a topic in the request, and of a partition in that.
 type Place = (usize, usize);
 
-/// The items for one record.
-#[derive(Default)]
+/// A request's batches for one stream on one shard.
 struct Parcel {
-    items: Vec<Item>,
-    /// Each item's place, and what to say if it turns out not to be a repeat.
+    submission: Submission,
+    /// Each batch's place, and what to say if it turns out not to be a repeat.
     places: Vec<(Place, Option<Complaint>)>,
-    bytes: usize,
 }
 
 /// Queues the request's batches in the log. What it returns waits for their fates.
@@ -60,11 +60,13 @@ pub async fn start(
 ) -> impl Future<Output = Result<Option<ProduceResponse>, Hangup>> + use<> {
     let (door, mut response) = (caller.door, ProduceResponse::default());
     caller.moves_records.store(true, Ordering::Relaxed);
+    let producing = Arc::clone(&caller.producing);
     let parcels = pack(caller, &request, &mut response).await;
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
-    let client = door.host.client.with_patience(patience);
-    let send = |(shard, parcel): (_, Parcel)| {
-        (parcel.places, client.publish(door.host.node, shard, parcel.items))
+    let deadline = tokio::time::Instant::now() + patience;
+    let is_mixed = caller.is_mixed.load(Ordering::Relaxed);
+    let send = |(shard, Parcel { submission, places })| {
+        (places, door.accumulator.submit(shard, Submission { is_mixed, ..submission }))
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let wants_answer = request.acks != 0;
@@ -75,18 +77,18 @@ pub async fn start(
 
     async move {
         for (places, fates) in sent {
-            let fates = fates.await;
+            let fates = timeout_at(deadline, fates).await.unwrap_or(Err(Failure::Unknown));
             for (index, ((topic, partition), objection)) in places.into_iter().enumerate() {
-                let fate = fates.as_ref().map_err(|failure| *failure).and_then(|fates| {
-                    fates.get(index).ok_or(Failure::Unknown)?.map_err(Failure::from)
-                });
-                let result = fate.map(|published| published.offset as i64).map_err(|failure| {
+                let fate =
+                    fates.as_ref().map_or_else(|failure| Err(*failure), |fates| fates[index]);
+                let result = fate.map(|offset| offset as i64).map_err(|failure| {
                     let is_new = failure == Refusal::Forbidden.into();
                     objection.filter(|_| is_new).unwrap_or_else(|| explain(failure))
                 });
                 report(&mut response.responses[topic].partition_responses[partition], result);
             }
         }
+        drop(producing);
         let mut setbacks = match from_last {
             Some(from_last) => from_last.await.unwrap_or_default(),
             None => Setbacks::default(),
@@ -110,25 +112,35 @@ async fn pack(
     request: &ProduceRequest,
     response: &mut ProduceResponse,
 ) -> Vec<(ShardId, Parcel)> {
-    let (mut full, mut open) = (Vec::new(), BTreeMap::<ShardId, Parcel>::new());
-    let mut seen = FxHashSet::default();
-    let mut work_bytes = 0;
+    let (mut parcels, mut work_bytes) = (Vec::new(), 0);
+    let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
+        let priority = stream
+            .as_ref()
+            .map_or(Priority::Urgent, |it| caller.door.host.catalog.borrow().priority(it));
+        caller.is_mixed.fetch_or(priority != Priority::Bulk, Ordering::Relaxed);
+        let (max_batch_bytes, is_mixed) = (max_batch_bytes(&stream), false);
+        let mut by_shard = BTreeMap::new();
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
             match admit(caller.door, request, &stream, partition, &mut work_bytes) {
-                Ok((item, shard, objection)) => {
-                    let bytes = item.data.len() + ITEM_OVERHEAD_BYTES;
-                    let parcel = open.entry(shard).or_default();
-                    // A record has at most one slice for each tag.
-                    if !seen.insert(item.tag) || parcel.bytes + bytes > MAX_RECORD_BYTES / 4 * 3 {
-                        full.push((shard, std::mem::take(parcel)));
-                    }
-                    parcel.items.push(item);
+                Ok((batch, shard, objection)) => {
+                    let parcel = by_shard.entry(shard).or_insert_with(|| {
+                        let batches = Vec::with_capacity(topic.partition_data.len().min(256));
+                        let places = Vec::with_capacity(batches.capacity());
+                        let submission = Submission {
+                            batches,
+                            priority,
+                            max_batch_bytes,
+                            is_blocking,
+                            is_mixed,
+                        };
+                        Parcel { submission, places }
+                    });
+                    parcel.submission.batches.push(batch);
                     parcel.places.push(((topic_index, answers.len()), objection));
-                    parcel.bytes += bytes;
                 }
                 Err(complaint) => {
                     if complaint.0 == NotLeaderOrFollower {
@@ -143,14 +155,15 @@ async fn pack(
                 tokio::task::yield_now().await;
             }
         }
+        parcels.extend(by_shard);
         let topic = TopicProduceResponse::default().with_name(topic.name.clone());
         response.responses.push(topic.with_partition_responses(answers));
     }
-    full.extend(open);
-    full
+    parcels.sort_by_key(|(_, parcel)| parcel.submission.priority);
+    parcels
 }
 
-/// The item for a batch, and its shard. A numbered batch that the topic no longer takes may be the
+/// A batch for the log, and its shard. A numbered batch that the topic no longer takes may be the
 /// retry of one that it did take. Only the log can tell, so the objection waits for its answer.
 fn admit(
     door: &Door,
@@ -158,7 +171,7 @@ fn admit(
     stream: &Found,
     partition: &PartitionProduceData,
     work_bytes: &mut usize,
-) -> Result<(Item, ShardId, Option<Complaint>), Complaint> {
+) -> Result<(ProducedBatch, ShardId, Option<Complaint>), Complaint> {
     let (tag, data) =
         (tag_of(stream, partition.index)?, partition.records.clone().unwrap_or_default());
     let (home, objection) = (door.home(tag), objection(stream, &data));
@@ -174,17 +187,25 @@ fn admit(
     } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        let item = item(tag, data, work_bytes)?;
-        let question = |item| Item { is_repeat: true, data: Bytes::new(), ..item };
-        Ok((if objection.is_some() { question(item) } else { item }, home, objection))
+        let batch = validate(tag, data, work_bytes)?;
+        let question = |batch| ProducedBatch {
+            is_repeat: true,
+            data: Bytes::new(),
+            mergeable_bytes: None,
+            ..batch
+        };
+        Ok((if objection.is_some() { question(batch) } else { batch }, home, objection))
     }
+}
+
+fn max_batch_bytes(stream: &Found) -> usize {
+    let limit = stream.as_ref().ok().and_then(|stream| stream.max_batch_bytes);
+    limit.map_or(MAX_BATCH_BYTES, |limit| MAX_BATCH_BYTES.min(limit as usize))
 }
 
 /// Why the topic does not take this batch now, if it does not.
 fn objection(stream: &Found, batch: &[u8]) -> Option<Complaint> {
-    let stream = stream.as_ref().ok()?;
-    let limit =
-        stream.max_batch_bytes.map_or(MAX_BATCH_BYTES, |it| MAX_BATCH_BYTES.min(it as usize));
+    let (limit, stream) = (max_batch_bytes(stream), stream.as_ref().ok()?);
     if stream.owner.is_some() {
         Some(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
     } else if batch.len() > limit {
@@ -196,17 +217,27 @@ fn objection(stream: &Found, batch: &[u8]) -> Option<Complaint> {
 }
 
 /// Validates a batch, adding what that cost to `work_bytes`.
-fn item(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<Item, Complaint> {
+fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBatch, Complaint> {
     let batch = Batch::parse(&data).map_err(invalid)?;
     let validated = UNPACKER.with_borrow_mut(|unpacker| unpacker.validate(batch));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
-    let time_ms = validated.map_err(invalid)?.max_timestamp_ms.max(0) as u64;
+    let validated = validated.map_err(invalid)?;
     let serial = batch.producer().map(|producer| Serial {
         source: FIRST_SOURCE + producer.id as u64,
         epoch: producer.epoch as u16,
         first: producer.sequence as u32,
     });
-    Ok(Item { tag, count: batch.count(), time_ms, serial, is_repeat: false, data })
+    Ok(ProducedBatch {
+        tag,
+        count: batch.count(),
+        max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
+        serial,
+        is_repeat: false,
+        compression: batch.compression().map_err(invalid)?,
+        // Its records would lose their kind of timestamp.
+        mergeable_bytes: batch.common_timestamp_ms().is_none().then_some(validated.unpacked_bytes),
+        data,
+    })
 }
 
 fn invalid(error: BatchError) -> Complaint {
@@ -232,7 +263,10 @@ fn explain(failure: Failure) -> Complaint {
             NotLeaderOrFollower
         }
         Failure::Refused(
-            Refusal::Busy | Refusal::ClockSkew(_) | Refusal::NoRoom(Capacity::Producers),
+            Refusal::Busy
+            | Refusal::SendSingly
+            | Refusal::ClockSkew(_)
+            | Refusal::NoRoom(Capacity::Producers),
         ) => NotEnoughReplicas,
         // Clients take this for success.
         Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,

@@ -230,7 +230,7 @@ fn common_fate(result: &Result<Answer, Failure>) -> Option<Failure> {
 
 fn is_safe_to_repeat(operation: &Operation) -> bool {
     match operation {
-        Operation::Command(Command::Publish(items)) => items.iter().all(|it| it.serial.is_some()),
+        Operation::Command(Command::Publish(items)) => items.iter().all(|it| !it.parts.is_empty()),
         _ => true,
     }
 }

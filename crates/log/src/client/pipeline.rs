@@ -192,6 +192,7 @@ impl Pipeline {
             | Refusal::AlreadyStored
             | Refusal::ClockSkew(_)
             | Refusal::StaleClaim(_)
+            | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }
     }

@@ -253,7 +253,9 @@ fn weight(operation: &Operation, tuning: &Tuning) -> usize {
     64 + match operation {
         Operation::Command(command) => match command {
             Command::Append(append) => append.run.len(),
-            Command::Publish(items) => items.iter().map(|item| 48 + item.data.len()).sum(),
+            Command::Publish(items) => {
+                items.iter().map(|item| 32 + 24 * item.parts.len() + item.data.len()).sum()
+            }
             Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
             Command::Hold(holds) => 30 * holds.len(),
             Command::Release(holds) => 20 * holds.len(),

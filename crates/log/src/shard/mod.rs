@@ -9,6 +9,7 @@ mod digest;
 mod members;
 mod moves;
 mod producers;
+mod publish;
 mod tags;
 mod writers;
 
@@ -23,15 +24,15 @@ pub(crate) use clock::{Clock, ClockReading};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
-use producers::{Producers, Verdict};
+use producers::Producers;
 pub(crate) use tags::Tags;
 use writers::Writers;
 
 use crate::record::PackedRun;
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
-    Answer, Append, Capacity, Command, Counters, Item, Mark, Moved, NodeId, Position, Published,
-    Refusal, ShardId, Spaces, Stamp, Tag,
+    Answer, Append, Capacity, Command, Counters, Mark, Moved, NodeId, Position, Refusal, ShardId,
+    Spaces, Stamp, Tag,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -256,57 +257,6 @@ impl ShardState {
         let last = Position { stamp: self.last_stamp, shard: self.shard };
         self.writers.record(append.writer, first, last);
         Ok(first)
-    }
-
-    fn publish<'a>(
-        &mut self,
-        items: Vec<Item<&'a [u8]>>,
-        effects: &mut Effects<'a>,
-    ) -> Vec<Result<Published, Refusal>> {
-        let stamp = self.next_stamp();
-        self.counters.records += 1;
-        let mut producers = std::mem::take(&mut self.producers);
-        let publish = |item: Item<&'a [u8]>| match item.serial {
-            _ if item.tag.is_shared() => Err(Refusal::ForeignTag(item.tag)),
-            None => self.publish_item(&item, Ok(Verdict::New), stamp, effects),
-            Some(serial) => {
-                producers.limit_windows(self.tags.retired());
-                producers.judge((item.tag, serial, item.count), self.clock.uptime_ms(), |verdict| {
-                    self.publish_item(&item, verdict, stamp, effects)
-                })
-            }
-        };
-        let fates = items.into_iter().map(publish).collect();
-        self.producers = producers;
-        fates
-    }
-
-    #[inline]
-    fn publish_item<'a>(
-        &mut self,
-        &Item { tag, count, time_ms, is_repeat, data, .. }: &Item<&'a [u8]>,
-        verdict: Result<Verdict, Refusal>,
-        stamp: Stamp,
-        effects: &mut Effects<'a>,
-    ) -> Result<Published, Refusal> {
-        // A repeat is not refused, even if the tag has moved since.
-        if let Ok(Verdict::Repeat(first)) = verdict {
-            self.counters.repeats += 1;
-            return first.ok_or(Refusal::AlreadyStored);
-        }
-        self.tags.check_write(tag, self.shard)?;
-        if is_repeat {
-            return Err(Refusal::Forbidden);
-        } else if let Some(skew) = self.clock.skew() {
-            return Err(Refusal::ClockSkew(skew));
-        } else if let Err(refusal) = verdict {
-            self.counters.producers_refused += u64::from(matches!(refusal, Refusal::NoRoom(_)));
-            return Err(refusal);
-        } else if self.tags.last_stamp(tag) == stamp {
-            return Err(Refusal::OutOfOrder);
-        }
-        let mark = self.store(tag, count, time_ms, data, effects);
-        Ok(Published { offset: mark.offset, logged_ms: mark.logged_ms })
     }
 
     /// Adds a slice to the record that has the last stamp.

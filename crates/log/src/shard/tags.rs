@@ -79,6 +79,11 @@ impl Tags {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.last.stamp)
     }
 
+    /// The offset that the tag's next slice will get.
+    pub(super) fn end_offset(&self, tag: Tag) -> u64 {
+        self.states.get(&tag).map_or(0, |state| state.last.end_offset())
+    }
+
     pub fn trimmed(&self, tag: Tag) -> Stamp {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.trimmed)
     }

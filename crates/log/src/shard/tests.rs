@@ -1,6 +1,7 @@
 //! The rules of a shard, one by one.
 
 use super::*;
+use crate::Item;
 use crate::{Capacity, Fence, HolderId, Move, Record, Serial, WriterId};
 
 const HERE: ShardId = ShardId(1);
@@ -63,14 +64,7 @@ impl Shard {
 
     fn publish_as(&mut self, serial: Serial, count: u32) -> Result<u64, Refusal> {
         let serial = Some(serial);
-        match self.run(Command::Publish(vec![Item {
-            tag: LOCAL,
-            count,
-            time_ms: 0,
-            serial,
-            is_repeat: false,
-            data: b"x",
-        }]))? {
+        match self.run(Command::Publish(vec![Item::new(LOCAL, count, serial, &b"x"[..])]))? {
             Answer::Published(fates) => fates[0].map(|at| at.offset),
             other => panic!("{other:?}"),
         }

@@ -30,14 +30,7 @@ fn identity(node: NodeId) -> Identity {
 
 fn publication(text: &str) -> Command {
     let data = text.to_owned().into();
-    Command::Publish(vec![Item {
-        tag: TAG,
-        count: 1,
-        time_ms: 0,
-        serial: None,
-        is_repeat: false,
-        data,
-    }])
+    Command::Publish(vec![Item::new(TAG, 1, None, data)])
 }
 
 impl Trio {

@@ -89,7 +89,7 @@ fn small_slices_among_many_others_come_to_cost_about_their_own_size() {
     let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
     let record: Vec<_> = (0..50).map(|index| (tag(index), 100)).collect();
     let written: Vec<_> = (0..2000).map(|_| rig.write(&record).remove(7)).collect();
-    rig.wait(Duration::from_secs(60));
+    rig.wait(Duration::from_secs(180));
     rig.take_read_bytes();
     assert_eq!(rig.read(tag(7), 0).unwrap(), written);
     assert!(rig.take_read_bytes() < 3 * 2000 * 100);

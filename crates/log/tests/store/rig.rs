@@ -80,6 +80,8 @@ pub struct Rig {
     pub events: Vec<Event>,
     /// The last entry of [`SHARD`] that was applied, which is also its last stamp.
     pub applied: u64,
+    /// Set to have entries written to a value log.
+    pub value_log_key: Option<u32>,
     disk: Arc<Metered>,
     now: Duration,
 }
@@ -95,7 +97,15 @@ impl Rig {
         let (store, recovered) = Store::open(disk.clone(), &identity(), config).unwrap();
         let checkpoint = recovered.shards.get(&SHARD).and_then(|it| it.checkpoint.as_ref());
         let applied = checkpoint.map_or(0, |checkpoint| checkpoint.end.index);
-        let mut rig = Self { store, recovered, events: vec![], applied, disk, now: Duration::ZERO };
+        let mut rig = Self {
+            store,
+            recovered,
+            events: vec![],
+            applied,
+            value_log_key: None,
+            disk,
+            now: Duration::ZERO,
+        };
         rig.drain();
         rig
     }
@@ -146,7 +156,11 @@ impl Rig {
         let index = self.applied + 1;
         let slices: Vec<_> = lengths.iter().map(|&(tag, len)| slice(tag, index, len)).collect();
         let data: Vec<u8> = slices.iter().flat_map(|slice| slice.data.to_vec()).collect();
-        self.store.append(SHARD, vec![Entry { term: 1, index, kind: 0, data: data.into() }]);
+        let entry = Entry { term: 1, index, kind: 0, data: data.into() };
+        match self.value_log_key {
+            Some(key) => self.store.append_to_value_log(SHARD, entry, key),
+            None => self.store.append(SHARD, vec![entry]),
+        }
         self.drain();
         let mut start = 0;
         for Slice { tag, mark, data, .. } in &slices {

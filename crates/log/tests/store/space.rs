@@ -15,6 +15,7 @@ fn brisk() -> StoreConfig {
         cut_bytes: 512 << 10,
         table_bytes: 512 << 10,
         settle_time: Duration::from_secs(1),
+        roomy_settle_time: Duration::from_secs(1),
         ..StoreConfig::default()
     }
 }
@@ -47,6 +48,43 @@ fn large_slices_that_stay_live_are_written_only_once() {
     rig.wait(Duration::from_secs(120));
     let usage = rig.store.usage();
     assert!(usage.rewritten_bytes < usage.written_bytes / 50, "{usage:?}");
+}
+
+#[test]
+fn entries_in_value_logs_are_never_rewritten_however_their_lives_differ() {
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), brisk());
+    let mut kept = Vec::new();
+    for _ in 0..1000 {
+        for (key, life) in [(0, 150), (1, 900), (2, u64::MAX)] {
+            let lengths = Vec::from_iter((0..40).map(|index| (tag(100 * key + index), 500)));
+            rig.value_log_key = Some(key);
+            kept.extend(rig.write(&lengths).into_iter().filter(|slice| slice.tag == tag(207)));
+            let through = Stamp(rig.applied.saturating_sub(life));
+            lengths.iter().for_each(|&(tag, _)| rig.store.trim(SHARD, tag, through));
+        }
+    }
+    let usage = rig.store.usage();
+    assert!(usage.rewritten_bytes < usage.written_bytes / 20, "{usage:?}");
+    assert!(usage.disk_bytes < usage.written_bytes * 6 / 10, "{usage:?}");
+    assert_eq!(rig.read(tag(207), 0).unwrap(), kept);
+}
+
+#[test]
+fn a_store_with_room_to_spare_lets_slices_die_where_they_are_and_one_without_moves_them() {
+    let rewritten_bytes = |max_disk_bytes| {
+        let (roomy_settle_time, low_space_bytes) = (Duration::from_secs(8), 1 << 20);
+        let config = StoreConfig { max_disk_bytes, roomy_settle_time, low_space_bytes, ..brisk() };
+        let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+        for _ in 0..2000 {
+            rig.write(&[(tag(0), 20_000), (tag(1), 6000)]);
+            for (tag, life) in [(tag(0), 50), (tag(1), 600)] {
+                rig.store.trim(SHARD, tag, Stamp(rig.applied.saturating_sub(life)));
+            }
+        }
+        rig.store.usage().rewritten_bytes
+    };
+    assert!(rewritten_bytes(None) < 1 << 20);
+    assert!(rewritten_bytes(Some(20 << 20)) > 4 << 20);
 }
 
 #[test]

@@ -86,14 +86,7 @@ impl Producer {
         let (count, serial) = (batch.count(), Serial { source: 1, epoch: 0, first: saved as u32 });
         (count > 0).then(|| {
             batch.finish(None, &mut data);
-            Item {
-                tag,
-                count,
-                time_ms: 0,
-                serial: Some(serial),
-                is_repeat: false,
-                data: data.into(),
-            }
+            Item::new(tag, count, Some(serial), data.into())
         })
     }
 

@@ -186,8 +186,7 @@ fn the_new_home_knows_a_retry_of_what_the_old_one_stored() {
     let mut stage = three_shards();
     let (read, producer) = (stage.read(ReadSpec::new([ORDERS])), stage.user());
     let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
-    let item =
-        Item { tag: ORDERS, count: 1, time_ms: 0, serial, is_repeat: false, data: "once".into() };
+    let item = Item::new(ORDERS, 1, serial, "once".into());
     let send_to = |stage: &mut Stage, shard| {
         stage.client(producer).call(shard, Command::Publish(vec![item.clone()]));
         stage.wait_for("an answer", |it| it.client(producer).is_settled());

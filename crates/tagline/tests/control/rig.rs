@@ -76,5 +76,5 @@ pub fn plan(tasks: u32) -> Plan {
 
 /// A slice to publish, for tests that care only about its size.
 pub fn hundred_bytes(tag: Tag) -> Item {
-    Item { tag, count: 1, time_ms: 0, serial: None, is_repeat: false, data: vec![0; 100].into() }
+    Item::new(tag, 1, None, vec![0; 100].into())
 }

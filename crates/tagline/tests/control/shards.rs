@@ -89,8 +89,7 @@ async fn a_move_whose_controller_died_after_the_seal_is_finished_by_the_next() {
 
     let is_over = async || (admin.catalog().await.ok()?.home(tag) == to).then_some(());
     eventually("the move is over", is_over).await;
-    let item =
-        Item { tag, count: 1, time_ms: 0, serial: None, is_repeat: false, data: vec![0].into() };
+    let item = Item::new(tag, 1, None, vec![0].into());
     admin.client().call(from, Command::Publish(vec![item])).await.unwrap();
     assert_eq!(admin.client().describe(to, vec![tag]).await.unwrap()[0].end_offset(), 2);
 }

@@ -25,6 +25,31 @@ fn pipelined_requests_are_stored_and_answered_in_order_whatever_their_acks() {
 }
 
 #[test]
+fn retries_among_batches_that_are_merged_get_their_first_offsets_also_from_the_next_leader() {
+    let cluster = Cluster::start(&[]);
+    let producers = Vec::from_iter((0..20).map(|_| persist(|| cluster.leader().new_producer())));
+    let send = |sequences: &[i32]| {
+        let of = |sequence| {
+            producers.iter().map(move |&producer| {
+                let value = format!("{} {sequence}", producer.id);
+                (0, batch(&[&value], Some(Producer { sequence, ..producer })))
+            })
+        };
+        let request = produce(sequences.iter().copied().flat_map(of));
+        cluster.with_leader(|wire| {
+            offsets(wire.call(&request).map_err(lost)?).into_iter().collect::<Outcome<Vec<_>>>()
+        })
+    };
+    assert!(send(&[0, 1]).into_iter().eq(0..40));
+    assert!(send(&[1, 2]).into_iter().eq(20..60));
+    cluster.processes()[cluster.leader_index()].kill().unwrap();
+    assert!(send(&[0, 1, 2, 3]).into_iter().eq(0..80));
+    let sent =
+        (0..4).flat_map(|sequence| producers.iter().map(move |it| format!("{} {sequence}", it.id)));
+    assert!(cluster.read_all().into_iter().eq((0..).zip(sent)));
+}
+
+#[test]
 fn a_bad_batch_gets_its_error_and_harms_no_other() {
     let cluster = Cluster::start(&[]);
     let good = || batch(&["good", "too"], None);

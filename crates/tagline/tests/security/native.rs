@@ -15,14 +15,7 @@ async fn log_in(rig: &Rig, user: &str) -> Admin {
 }
 
 fn publish(tag: Tag, data: Vec<u8>) -> Command {
-    Command::Publish(vec![Item {
-        tag,
-        count: 1,
-        time_ms: 0,
-        serial: None,
-        is_repeat: false,
-        data: data.into(),
-    }])
+    Command::Publish(vec![Item::new(tag, 1, None, data.into())])
 }
 
 fn batch() -> Vec<u8> {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use window::Verdict;
 use window::{Summary, Window};
 
-use crate::{Capacity, Published, Refusal, Serial, Spaces, Tag};
+use crate::{Capacity, Part, Published, Refusal, Serial, Spaces, Tag};
 
 /// Above this many windows, the producers that have been silent longest are summarised.
 const MAX_WINDOWS: usize = 200_000;
@@ -116,6 +116,54 @@ impl Producers {
         producer.windows.entry(tag).or_insert(Window::EMPTY).record(serial, count, at);
         self.active_pairs += 1;
         Ok(at)
+    }
+
+    /// Remembers the parts of one item as stored one after another from `at`, if each is new and in
+    /// sequence. Otherwise it remembers none. Call [`Self::limit_windows`] first.
+    pub fn record_if_all_new(
+        &mut self,
+        tag: Tag,
+        parts: &[Part],
+        mut at: Published,
+        now_ms: u64,
+    ) -> bool {
+        let mut undo = Vec::with_capacity(parts.len());
+        for &Part { serial, count } in parts {
+            let before = self
+                .active_or_reactivated(serial.source)
+                .and_then(|it| it.windows.get(&tag).copied());
+            let if_new = |verdict| match verdict {
+                Ok(Verdict::New) => Ok(at),
+                _ => Err(Refusal::SendSingly),
+            };
+            if self.judge((tag, serial, count), now_ms, if_new).is_err() {
+                undo.into_iter().rev().for_each(|(id, window)| self.restore(id, tag, window));
+                return false;
+            }
+            undo.push((serial.source, before));
+            at.offset += u64::from(count);
+        }
+        true
+    }
+
+    fn active_or_reactivated(&mut self, id: u64) -> Option<&mut Active> {
+        if self.summarised.contains_key(&id) {
+            self.reactivate(id)
+        } else {
+            self.active.get_mut(&id)
+        }
+    }
+
+    /// Puts back the window that an active producer had on a tag, or that it had none.
+    fn restore(&mut self, id: u64, tag: Tag, window: Option<Window>) {
+        let windows = &mut self.active.get_mut(&id).expect("it has just written").windows;
+        match window {
+            Some(window) => drop(windows.insert(tag, window)),
+            None => self.active_pairs -= usize::from(windows.remove(&tag).is_some()),
+        }
+        if windows.is_empty() {
+            self.active.remove(&id);
+        }
     }
 
     /// Judges an item whose producer has no window on its tag.

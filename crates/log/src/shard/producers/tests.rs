@@ -40,7 +40,7 @@ impl Shard {
     /// Sends the producer's batch with this number, of two records, to each partition.
     fn send_all(&mut self, source: u64, batch: u32, partitions: Range<u32>) -> Vec<Fate> {
         let (serial, data) = (Some(Serial { source, epoch: 0, first: 2 * batch }), &b"x"[..]);
-        let item = |tag| Item { tag, count: 2, time_ms: 0, serial, is_repeat: false, data };
+        let item = |tag| Item::new(tag, 2, serial, data);
         match self.run(Command::Publish(partitions.map(tag).map(item).collect())) {
             Ok(Answer::Published(fates)) => {
                 fates.into_iter().map(|fate| fate.map(|at| at.offset)).collect()
@@ -177,9 +177,56 @@ fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
     let (tag, data) = (Tag::local(HERE, 101, 0), &b"x"[..]);
     for source in 2900..10_000 {
         let serial = Some(Serial { source, epoch: 0, first: 0 });
-        let item = Item { tag, count: 1, time_ms: 0, serial, is_repeat: false, data };
+        let item = Item::new(tag, 1, serial, data);
         shard.run(Command::Publish(vec![item])).unwrap();
     }
     assert!(shard.state.producers.pairs() < 2900 * 64);
     assert_eq!(shard.state.producers.summarised_pairs, 0);
+}
+
+proptest::proptest! {
+    /// Each step is a group of batches, each a producer and how far it is from its next number.
+    #[test]
+    fn merging_batches_changes_no_fate_if_those_sent_back_go_singly(
+        groups in proptest::collection::vec(proptest::collection::vec((0..4u64, 0..16u32), 1..6), 1..30),
+    ) {
+        let (mut merging, mut plain, mut next) = (Shard::new(HERE), Shard::new(HERE), [0u32; 4]);
+        for group in groups {
+            let number = |&(source, luck): &(u64, u32)| {
+                let batch = match luck {
+                    0 => next[source as usize] + 1,
+                    1 | 2 => next[source as usize].saturating_sub(luck * luck),
+                    _ => next[source as usize],
+                };
+                next[source as usize] += u32::from(batch == next[source as usize]);
+                (source, batch)
+            };
+            let batches = Vec::from_iter(group.iter().map(number));
+            let singly = |shard: &mut Shard| Vec::from_iter(batches.iter().map(|&(id, nth)| shard.send(id, nth)));
+            let part = |&(source, nth): &(u64, u32)| Part { serial: Serial { source, epoch: 0, first: 2 * nth }, count: 2 };
+            let parts = Vec::from_iter(batches.iter().map(part));
+            let item = Item { count: 2 * parts.len() as u32, parts, ..Item::new(tag(0), 1, None, &b"x"[..]) };
+            let Ok(Answer::Published(fates)) = merging.run(Command::Publish(vec![item])) else { panic!() };
+            let fates = match fates[0] {
+                Err(Refusal::SendSingly) => singly(&mut merging),
+                fate => (0..batches.len() as u64).map(|nth| fate.map(|at| at.offset + 2 * nth)).collect(),
+            };
+            proptest::prop_assert_eq!(fates, singly(&mut plain));
+            proptest::prop_assert!(merging.state.producers.is_sound());
+        }
+    }
+}
+
+#[test]
+fn what_follows_a_merged_item_that_is_sent_back_is_sent_back_too() {
+    let mut shard = Shard::new(HERE);
+    shard.send(1, 0).unwrap();
+    let part = |source| Part { serial: Serial { source, epoch: 0, first: 0 }, count: 2 };
+    let plain = |partition| Item::new(tag(partition), 4, None, &b"x"[..]);
+    let items =
+        vec![Item { parts: vec![part(2), part(1)], ..plain(0) }, plain(0), plain(1), plain(1)];
+    let Ok(Answer::Published(fates)) = shard.run(Command::Publish(items)) else { panic!() };
+    let offsets = Vec::from_iter(fates.into_iter().map(|fate| fate.map(|at| at.offset)));
+    assert_eq!(offsets, [Err(Refusal::SendSingly), Err(Refusal::SendSingly), Ok(0), Ok(4)]);
+    assert_eq!(shard.send(2, 0), Ok(2));
 }

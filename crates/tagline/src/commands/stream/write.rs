@@ -122,8 +122,7 @@ impl Producer {
             builder.finish(None, &mut data);
             let serial = Some(Serial { source: self.source, epoch: 0, first: *first });
             *first = (*first + count) & i32::MAX as u32;
-            let item =
-                Item { tag, count, time_ms: now_ms(), serial, is_repeat: false, data: data.into() };
+            let item = Item { time_ms: now_ms(), ..Item::new(tag, count, serial, data.into()) };
             calls.push(client.call(tag.anchor(), Command::Publish(vec![item])));
         }
         self.gathered_bytes = 0;

@@ -1,0 +1,101 @@
+//! Making one batch of several small ones of a partition.
+//!
+//! The records keep their keys, values, headers and timestamps. They share one batch header, and
+//! compress far better together. Each producer's sequence numbers go beside the batch, as the
+//! item's parts, so the log still recognises a retry of any one of the original batches.
+
+use bytes::Bytes;
+use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
+use tagline_log::{Item, Part, Serial, Tag};
+
+/// A batch whose records take more than this gains little from company.
+const SMALL_BYTES: usize = 4 << 10;
+/// The most that a merged batch's records take, well below what any consumer fetches at once.
+const MERGED_BYTES: usize = 64 << 10;
+/// More than the log, or a merge, adds to a batch.
+const OVERHEAD_BYTES: usize = 64;
+
+/// A batch that has been validated.
+#[derive(Clone, Debug)]
+pub struct ProducedBatch {
+    pub tag: Tag,
+    pub count: u32,
+    pub max_timestamp_ms: u64,
+    pub serial: Option<Serial>,
+    /// Set to ask only whether it was stored before.
+    pub is_repeat: bool,
+    pub data: Bytes,
+    pub compression: Compression,
+    /// What its records take once decompressed, unless it must be stored as it came.
+    pub mergeable_bytes: Option<usize>,
+}
+
+impl ProducedBatch {
+    /// At least what it takes in a command.
+    pub fn weight(&self) -> usize {
+        self.data.len() + OVERHEAD_BYTES
+    }
+
+    fn part(&self) -> Option<Part> {
+        self.serial.map(|serial| Part { serial, count: self.count })
+    }
+
+    /// The item that stores it as it came.
+    pub fn to_item(&self) -> Item {
+        let Self { tag, count, max_timestamp_ms: time_ms, is_repeat, .. } = *self;
+        let (parts, data) = (self.part().into_iter().collect(), self.data.clone());
+        Item { tag, count, time_ms, parts, is_repeat, data }
+    }
+}
+
+/// How many of the first `batches` can be one, in a stream that takes batches of `max_batch_bytes`.
+pub fn mergeable<'a>(
+    batches: impl Iterator<Item = &'a ProducedBatch>,
+    max_batch_bytes: usize,
+) -> usize {
+    // Compression can add a little, and so can each record's distance from the first.
+    let (mut room, mut kind) = (MERGED_BYTES.min(max_batch_bytes / 4), None);
+    let fits = |batch: &&ProducedBatch| {
+        let own_kind = (batch.tag, batch.serial.is_some());
+        let bytes = batch.mergeable_bytes.filter(|&bytes| bytes <= SMALL_BYTES);
+        let left = bytes.and_then(|bytes| room.checked_sub(bytes + OVERHEAD_BYTES));
+        room = left.unwrap_or(0);
+        left.is_some() && *kind.get_or_insert(own_kind) == own_kind
+    };
+    batches.take_while(fits).count()
+}
+
+#[derive(Default)]
+pub struct Merger {
+    /// The last codec that a producer used on the stream. Its consumers must have that one.
+    compression: Compression,
+    builder: BatchBuilder,
+    unpacker: Unpacker,
+}
+
+impl Merger {
+    /// Notes how a producer has compressed a batch of the stream.
+    pub fn note_compression(&mut self, compression: Compression) {
+        if ![Compression::None, self.compression].contains(&compression) {
+            (self.compression, self.builder) = (compression, BatchBuilder::new(compression));
+        }
+    }
+
+    /// One item for batches that are [`mergeable`].
+    pub fn merge<'a>(&mut self, batches: impl Iterator<Item = &'a ProducedBatch> + Clone) -> Item {
+        const VALID: &str = "the batch was validated";
+        let tag = batches.clone().next().expect("there is a batch to merge").tag;
+        let parts = batches.clone().filter_map(ProducedBatch::part).collect();
+        let mut time_ms = 0;
+        for batch in batches {
+            let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
+            records
+                .expect(VALID)
+                .for_each(|record| self.builder.push_record(&record.expect(VALID)));
+            time_ms = time_ms.max(batch.max_timestamp_ms);
+        }
+        let (count, mut data) = (self.builder.count(), Vec::new());
+        self.builder.finish(None, &mut data);
+        Item { tag, count, time_ms, parts, is_repeat: false, data: data.into() }
+    }
+}

@@ -1,0 +1,279 @@
+//! The batches of one stream that wait for one shard. No I/O, and no clock.
+//!
+//! A quiet stream's batches go at once, and so do an urgent one's. A busy stream's linger for a few
+//! milliseconds, unless their producer can send nothing more until it has an answer.
+//!
+//! The log takes a merged item only if all its parts are new and in sequence. If one is a retry, the
+//! parts come back here and are sent singly. Nothing may overtake them meanwhile, so no command is
+//! sent behind one that has a merged item until that is answered.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tagline_control::Priority;
+use tagline_log::{Failure, Item, Published, Refusal};
+
+use super::merge::{Merger, ProducedBatch, mergeable};
+use super::throttle::Throttle;
+
+/// A command takes no batch that would make it larger than this, except as its first.
+const COMMAND_BYTES: usize = 2 << 20;
+const MAX_COMMANDS_IN_FLIGHT: usize = 8;
+/// The least time between two commands of a busy stream.
+const NORMAL_LINGER: Duration = Duration::from_millis(5);
+const BULK_LINGER: Duration = Duration::from_millis(10);
+/// A stream is busy if so many batches came in one period, or of a bulk stream, so many bytes.
+const BUSY_PERIOD: Duration = Duration::from_millis(10);
+const BUSY_BATCHES: usize = 24;
+const BUSY_BULK_BYTES: usize = 4 << 10;
+/// Merging makes the next command wait, so an urgent stream does it only for at least this many.
+const URGENT_MERGE_BATCHES: usize = 4;
+
+/// A batch's first offset, or why it has none.
+pub type Fate = Result<u64, Failure>;
+
+/// The batches that one request has for a queue, and what is known of their stream and producer.
+pub struct Submission {
+    pub batches: Vec<ProducedBatch>,
+    pub priority: Priority,
+    pub max_batch_bytes: usize,
+    /// Whether the producer has as many requests unanswered as it is likely to send.
+    pub is_blocking: bool,
+    /// Whether the producer also sends what is not bulk. That would be held up with the bulk.
+    pub is_mixed: bool,
+}
+
+/// A submission of which some fates are open.
+struct Open<R> {
+    reply: R,
+    fates: Vec<Fate>,
+    undecided: usize,
+    is_mixed: bool,
+}
+
+struct Waiting {
+    batch: ProducedBatch,
+    /// Its submission's number, and its place in that.
+    origin: (u64, usize),
+    arrived: Duration,
+}
+
+struct InFlight {
+    sent: Duration,
+    bytes: usize,
+    batches: Vec<Waiting>,
+    /// How many of the batches each item stands for.
+    item_lens: Vec<usize>,
+}
+
+/// What came in the present [`BUSY_PERIOD`], and until when the last busy one counts.
+#[derive(Default)]
+struct Load {
+    period_end: Duration,
+    batches: usize,
+    bytes: usize,
+    busy_until: Duration,
+}
+
+/// `R` is handed back with each submission's fates.
+pub struct Queue<R> {
+    priority: Priority,
+    max_batch_bytes: usize,
+    open: FxHashMap<u64, Open<R>>,
+    last_submission: u64,
+    /// How many of the open submissions are of mixed producers.
+    mixed: usize,
+    waiting: VecDeque<Waiting>,
+    in_flight: VecDeque<InFlight>,
+    finished: VecDeque<(R, Vec<Fate>)>,
+    load: Load,
+    lingers_until: Duration,
+    throttled_until: Duration,
+    throttle: Throttle,
+    merger: Merger,
+}
+
+impl<R> Default for Queue<R> {
+    fn default() -> Self {
+        let (open, waiting, in_flight, finished, load, throttle, merger) = Default::default();
+        Self {
+            priority: Priority::Urgent,
+            max_batch_bytes: 0,
+            open,
+            last_submission: 0,
+            mixed: 0,
+            waiting,
+            in_flight,
+            finished,
+            load,
+            lingers_until: Duration::ZERO,
+            throttled_until: Duration::ZERO,
+            throttle,
+            merger,
+        }
+    }
+}
+
+impl<R> Queue<R> {
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn push(&mut self, now: Duration, submission: Submission, reply: R) {
+        let Submission { batches, priority, max_batch_bytes, is_blocking, is_mixed } = submission;
+        (self.priority, self.max_batch_bytes) = (priority, max_batch_bytes);
+        self.load.note(now, priority, &batches);
+        if is_blocking {
+            self.lingers_until = Duration::ZERO;
+        }
+        self.last_submission += 1;
+        self.mixed += usize::from(is_mixed);
+        let (number, undecided) = (self.last_submission, batches.len());
+        let fates = vec![Err(Failure::Unknown); undecided];
+        self.open.insert(number, Open { reply, fates, undecided, is_mixed });
+        for (place, batch) in batches.into_iter().enumerate() {
+            self.merger.note_compression(batch.compression);
+            self.waiting.push_back(Waiting { batch, origin: (number, place), arrived: now });
+        }
+    }
+
+    /// When it will have a command, unless that takes a submission or an answer.
+    pub fn due(&self) -> Option<Duration> {
+        let next = self.waiting.front()?;
+        let may_follow = |last: &InFlight| {
+            last.item_lens.len() == last.batches.len()
+                && self.in_flight.len() < MAX_COMMANDS_IN_FLIGHT
+                && next.batch.weight() <= self.room_bytes()
+        };
+        let throttled_until =
+            if self.is_throttled() { self.throttled_until } else { Duration::ZERO };
+        self.in_flight
+            .back()
+            .is_none_or(may_follow)
+            .then(|| self.lingers_until.max(throttled_until))
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.priority == Priority::Bulk && self.mixed == 0
+    }
+
+    /// How much more may be on its way.
+    fn room_bytes(&self) -> usize {
+        let in_flight = self.in_flight.iter().map(|command| command.bytes).sum();
+        match self.is_throttled() {
+            true => self.throttle.window_bytes().saturating_sub(in_flight),
+            false => usize::MAX,
+        }
+    }
+
+    /// The items to publish now, if any. Commands must be answered in the order that they are given.
+    pub fn poll_command(&mut self, now: Duration) -> Option<Vec<Item>> {
+        self.due().filter(|&due| due <= now)?;
+        let (room, mut bytes, mut batches) = (self.room_bytes(), 0, Vec::new());
+        while let Some(next) = (self.waiting).pop_front_if(|next| {
+            bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
+        }) {
+            bytes += next.batch.weight();
+            batches.push(next);
+        }
+        self.lingers_until =
+            now + if now < self.load.busy_until { self.linger() } else { Duration::ZERO };
+        if self.waiting.front().is_some_and(|next| bytes + next.batch.weight() > room) {
+            // A window's worth goes in each period, so one large batch uses up several.
+            let periods = bytes as f64 / self.throttle.window_bytes() as f64;
+            self.throttled_until = now + BULK_LINGER.mul_f64(periods);
+        }
+        batches.sort_by_key(|waiting| waiting.batch.tag);
+        let (items, item_lens) = self.make_items(&batches);
+        self.in_flight.push_back(InFlight { sent: now, bytes, batches, item_lens });
+        Some(items)
+    }
+
+    fn linger(&self) -> Duration {
+        match self.priority {
+            Priority::Urgent => Duration::ZERO,
+            Priority::Normal => NORMAL_LINGER,
+            Priority::Bulk => BULK_LINGER,
+        }
+    }
+
+    /// The items for batches that are in order of tag, and how many of them each stands for.
+    fn make_items(&mut self, mut batches: &[Waiting]) -> (Vec<Item>, Vec<usize>) {
+        let least = if self.priority == Priority::Urgent { URGENT_MERGE_BATCHES } else { 2 };
+        let (mut items, mut lens) = (Vec::new(), Vec::new());
+        while let [first, ..] = batches {
+            let rest = batches.iter().map(|waiting| &waiting.batch);
+            let (item, len) = match mergeable(rest.clone(), self.max_batch_bytes) {
+                len if len >= least => (self.merger.merge(rest.take(len)), len),
+                _ => (first.batch.to_item(), 1),
+            };
+            items.push(item);
+            lens.push(len);
+            batches = &batches[len..];
+        }
+        (items, lens)
+    }
+
+    /// Takes the answer to the oldest command in flight.
+    pub fn handle_answer(
+        &mut self,
+        now: Duration,
+        answer: Result<Vec<Result<Published, Refusal>>, Failure>,
+    ) {
+        let InFlight { sent, bytes, batches, item_lens } =
+            self.in_flight.pop_front().expect("only commands are answered");
+        if answer.is_ok() {
+            let waited = self.waiting.front().map_or(Duration::ZERO, |oldest| now - oldest.arrived);
+            self.throttle.note_commit(now, bytes, now - sent, waited);
+        }
+        let (mut batches, mut again) = (batches.into_iter(), Vec::new());
+        for (index, len) in item_lens.into_iter().enumerate() {
+            let mut fate = answer.as_ref().map_err(|failure| *failure).and_then(|fates| {
+                Ok(fates.get(index).ok_or(Failure::Unknown)?.map(|published| published.offset)?)
+            });
+            for mut waiting in batches.by_ref().take(len) {
+                if fate == Err(Refusal::SendSingly.into()) {
+                    waiting.batch.mergeable_bytes = None;
+                    again.push(waiting);
+                } else {
+                    self.decide(waiting.origin, fate);
+                    fate = fate.map(|offset| offset + u64::from(waiting.batch.count));
+                }
+            }
+        }
+        again.into_iter().rev().for_each(|waiting| self.waiting.push_front(waiting));
+    }
+
+    fn decide(&mut self, (number, place): (u64, usize), fate: Fate) {
+        let open = self.open.get_mut(&number).expect("a batch's submission is open");
+        open.fates[place] = fate;
+        open.undecided -= 1;
+        if open.undecided == 0 {
+            let Open { reply, fates, is_mixed, .. } =
+                self.open.remove(&number).expect("found above");
+            self.mixed -= usize::from(is_mixed);
+            self.finished.push_back((reply, fates));
+        }
+    }
+
+    /// The next submission whose fates are all known.
+    pub fn poll_finished(&mut self) -> Option<(R, Vec<Fate>)> {
+        self.finished.pop_front()
+    }
+}
+
+impl Load {
+    fn note(&mut self, now: Duration, priority: Priority, batches: &[ProducedBatch]) {
+        if now >= self.period_end {
+            (self.period_end, self.batches, self.bytes) = (now + BUSY_PERIOD, 0, 0);
+        }
+        self.batches += batches.len();
+        self.bytes += batches.iter().map(ProducedBatch::weight).sum::<usize>();
+        if self.batches >= BUSY_BATCHES
+            || priority == Priority::Bulk && self.bytes >= BUSY_BULK_BYTES
+        {
+            self.busy_until = self.period_end + BUSY_PERIOD;
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! A queue's decisions, as its commands and its submissions' fates show them.
+
+use std::time::Duration;
+
+use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
+use tagline_control::Priority::{self, Bulk, Normal, Urgent};
+use tagline_log::{Failure, Item, Published, Refusal, Serial, ShardId, Tag};
+
+use super::ProducedBatch;
+use super::queue::{Fate, Queue, Submission};
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// One record, whose value starts with the producer's number and is `len` bytes long.
+fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
+    let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
+    let value = format!("{source:<len$}");
+    let headers = [("from", Some(&b"fleet"[..])), ("none", None)];
+    builder.push_with_headers(1000 - source as i64, None, Some(value.as_bytes()), &headers);
+    builder.finish(None, &mut data);
+    ProducedBatch {
+        tag: Tag::local(ShardId(1), 70, partition),
+        count: 1,
+        max_timestamp_ms: 1000 - source,
+        serial: Some(Serial { source, epoch: 0, first: 0 }),
+        is_repeat: false,
+        compression: Compression::None,
+        mergeable_bytes: Some(data.len()),
+        data: data.into(),
+    }
+}
+
+fn submission(priority: Priority, batches: impl IntoIterator<Item = ProducedBatch>) -> Submission {
+    let batches = batches.into_iter().collect();
+    Submission { batches, priority, max_batch_bytes: 1 << 20, is_blocking: false, is_mixed: false }
+}
+
+/// A queue in which producers 0 to `count` each have a batch for partition 0.
+fn fleet(priority: Priority, count: u64) -> Queue<u64> {
+    let mut queue = Queue::default();
+    (0..count)
+        .for_each(|source| queue.push(ms(0), submission(priority, [batch(0, source, 9)]), source));
+    queue
+}
+
+fn stored(offset: u64) -> Result<Published, Refusal> {
+    Ok(Published { offset, logged_ms: 0 })
+}
+
+fn finished(queue: &mut Queue<u64>) -> Vec<(u64, Fate)> {
+    std::iter::from_fn(|| queue.poll_finished()).map(|(source, fates)| (source, fates[0])).collect()
+}
+
+fn sources(items: &[Item]) -> Vec<Vec<u64>> {
+    items.iter().map(|item| item.parts.iter().map(|part| part.serial.source).collect()).collect()
+}
+
+#[test]
+fn merged_records_keep_all_that_they_had_and_each_producer_learns_its_own_offset() {
+    let mut queue = fleet(Normal, 3);
+    let items = queue.poll_command(ms(0)).unwrap();
+    assert_eq!((sources(&items), items[0].count, items[0].time_ms), (vec![vec![0, 1, 2]], 3, 1000));
+    let (merged, mut unpacker) = (Batch::parse(&items[0].data).unwrap(), Unpacker::new());
+    unpacker.validate(merged).unwrap();
+    for (source, record) in (0..).zip(unpacker.records(merged).unwrap().map(Result::unwrap)) {
+        assert_eq!((record.timestamp_ms, record.key), (1000 - source, None));
+        assert_eq!(record.value, Some(format!("{source:<9}").as_bytes()));
+        assert_eq!(
+            Vec::from_iter(record.headers()),
+            [("from", Some(&b"fleet"[..])), ("none", None)]
+        );
+    }
+    queue.handle_answer(ms(1), Ok(vec![stored(40)]));
+    assert_eq!(finished(&mut queue), [(0, Ok(40)), (1, Ok(41)), (2, Ok(42))]);
+}
+
+#[test]
+fn a_merged_batch_is_compressed_only_with_a_codec_that_the_stream_has_seen() {
+    let codec = |queue: &mut Queue<u64>| {
+        let items = queue.poll_command(ms(0)).unwrap();
+        Batch::parse(&items[0].data).unwrap().compression().unwrap()
+    };
+    assert_eq!(codec(&mut fleet(Normal, 3)), Compression::None);
+    let mut queue = fleet(Normal, 3);
+    let compressed = ProducedBatch { compression: Compression::Lz4, ..batch(1, 3, 9) };
+    queue.push(ms(0), submission(Normal, [compressed]), 3);
+    assert_eq!(codec(&mut queue), Compression::Lz4);
+}
+
+#[test]
+fn large_batches_and_those_without_numbers_are_not_merged_with_others_and_keep_their_places() {
+    let mut queue = fleet(Normal, 2);
+    let plain = ProducedBatch { serial: None, ..batch(0, 3, 9) };
+    let batches = [batch(1, 9, 9), batch(0, 2, 5000), plain, batch(0, 4, 9), batch(0, 5, 9)];
+    queue.push(ms(0), submission(Normal, batches), 2);
+    let items = queue.poll_command(ms(0)).unwrap();
+    assert_eq!(sources(&items), [vec![0, 1], vec![2], vec![], vec![4, 5], vec![9]]);
+}
+
+#[test]
+fn parts_that_the_log_sends_back_go_singly_and_nothing_overtakes_them() {
+    let mut queue = fleet(Normal, 2);
+    queue.poll_command(ms(0)).unwrap();
+    queue.push(ms(1), submission(Normal, [batch(0, 2, 9)]), 2);
+    assert_eq!(queue.poll_command(ms(100)), None);
+    queue.handle_answer(ms(100), Ok(vec![Err(Refusal::SendSingly)]));
+    assert_eq!(sources(&queue.poll_command(ms(100)).unwrap()), [[0], [1], [2]]);
+    queue.handle_answer(ms(101), Ok(vec![stored(7), stored(3), stored(8)]));
+    assert_eq!(finished(&mut queue), [(0, Ok(7)), (1, Ok(3)), (2, Ok(8))]);
+}
+
+#[test]
+fn a_command_that_may_have_been_stored_leaves_every_part_in_doubt() {
+    let mut queue = fleet(Normal, 2);
+    queue.poll_command(ms(0)).unwrap();
+    queue.handle_answer(ms(1), Err(Failure::Unknown));
+    assert_eq!(finished(&mut queue), [0, 1].map(|source| (source, Err(Failure::Unknown))));
+    assert!(queue.is_empty());
+}
+
+#[test]
+fn only_a_busy_stream_that_is_not_urgent_lingers_and_not_for_a_producer_that_it_blocks() {
+    let due = |priority, earlier, is_blocking| {
+        let mut queue = fleet(priority, earlier);
+        let items = queue.poll_command(ms(0)).unwrap();
+        queue.handle_answer(ms(1), Ok(vec![stored(0); items.len()]));
+        queue.push(ms(1), Submission { is_blocking, ..submission(priority, [batch(0, 0, 9)]) }, 0);
+        queue.due().unwrap()
+    };
+    assert_eq!(
+        [Urgent, Normal, Bulk].map(|priority| due(priority, 100, false)),
+        [0, 5, 10].map(ms)
+    );
+    assert_eq!([due(Bulk, 2, false), due(Bulk, 100, true)], [ms(0); 2]);
+}
+
+/// The bytes that get through in a second of commits that take `latency_ms`, with plenty waiting.
+fn throughput(
+    queue: &mut Queue<u64>,
+    now: &mut Duration,
+    latency_ms: u64,
+    is_mixed: bool,
+) -> usize {
+    let (end, mut bytes, large) = (*now + ms(1000), 0, batch(0, 0, 8000));
+    while *now < end {
+        if queue.due().is_none() {
+            queue.push(
+                *now,
+                Submission { is_mixed, ..submission(Bulk, vec![large.clone(); 500]) },
+                0,
+            );
+        }
+        *now = queue.due().unwrap().max(*now);
+        let items = queue.poll_command(*now).unwrap();
+        (bytes, *now) = (bytes + 8000 * items.len(), *now + ms(latency_ms));
+        queue.handle_answer(*now, Ok(vec![stored(0); items.len()]));
+    }
+    bytes
+}
+
+#[test]
+fn bulk_is_held_back_while_commits_are_slow_unless_its_producer_sends_more_than_bulk() {
+    for is_mixed in [false, true] {
+        let (mut queue, mut now) = (Queue::default(), ms(0));
+        let [_, _, slow, _, recovered] = [2, 50, 50, 2, 2]
+            .map(|latency_ms| throughput(&mut queue, &mut now, latency_ms, is_mixed));
+        assert!(
+            if is_mixed { slow > 30 << 20 } else { (100_000..200_000).contains(&slow) },
+            "{slow}"
+        );
+        assert!(recovered > 100 << 20, "{recovered}");
+    }
+}

@@ -1,0 +1,94 @@
+//! Applying a [`Command::Publish`](crate::Command::Publish): each item is judged alone, and stored
+//! unless it is a retry or is refused.
+
+use rustc_hash::FxHashSet;
+
+use super::producers::{Producers, Verdict};
+use super::{Effects, ShardState};
+use crate::{Item, Part, Published, Refusal};
+
+impl ShardState {
+    pub(super) fn publish<'a>(
+        &mut self,
+        items: Vec<Item<&'a [u8]>>,
+        effects: &mut Effects<'a>,
+    ) -> Vec<Result<Published, Refusal>> {
+        self.begin_record();
+        let (mut producers, mut sent_back) =
+            (std::mem::take(&mut self.producers), FxHashSet::default());
+        let publish = |item: Item<&'a [u8]>| {
+            producers.limit_windows(self.tags.retired());
+            match item.parts[..] {
+                _ if item.tag.is_shared() => Err(Refusal::ForeignTag(item.tag)),
+                _ if sent_back.contains(&item.tag) => Err(Refusal::SendSingly),
+                [] => self.settle(&item, Ok(Verdict::New), effects),
+                [Part { serial, count }] => {
+                    let now_ms = self.clock.uptime_ms();
+                    producers.judge((item.tag, serial, count), now_ms, |verdict| {
+                        self.settle(&item, verdict, effects)
+                    })
+                }
+                _ if self.admit_merged(&item, &mut producers) => {
+                    Ok(self.store_item(&item, effects))
+                }
+                _ => {
+                    sent_back.insert(item.tag);
+                    Err(Refusal::SendSingly)
+                }
+            }
+        };
+        let fates = items.into_iter().map(publish).collect();
+        self.producers = producers;
+        fates
+    }
+
+    /// Stores an item or not, given the verdict on its serial.
+    #[inline]
+    fn settle<'a>(
+        &mut self,
+        item: &Item<&'a [u8]>,
+        verdict: Result<Verdict, Refusal>,
+        effects: &mut Effects<'a>,
+    ) -> Result<Published, Refusal> {
+        // A repeat is not refused, even if the tag has moved since.
+        if let Ok(Verdict::Repeat(first)) = verdict {
+            self.counters.repeats += 1;
+            return first.ok_or(Refusal::AlreadyStored);
+        }
+        self.check_item(item)?;
+        self.counters.producers_refused += u64::from(matches!(verdict, Err(Refusal::NoRoom(_))));
+        verdict.map(|_| self.store_item(item, effects))
+    }
+
+    /// If an item of several parts can be stored, remembers them all as stored at its tag's end.
+    fn admit_merged(&self, item: &Item<&[u8]>, producers: &mut Producers) -> bool {
+        let at =
+            Published { offset: self.tags.end_offset(item.tag), logged_ms: self.clock.logged_ms() };
+        self.check_item(item).is_ok()
+            && producers.record_if_all_new(item.tag, &item.parts, at, self.clock.uptime_ms())
+    }
+
+    /// All that can be said against an item that is not a retry, but for its serials.
+    fn check_item(&self, item: &Item<&[u8]>) -> Result<(), Refusal> {
+        self.tags.check_write(item.tag, self.shard)?;
+        match (item.is_repeat, self.clock.skew()) {
+            (true, _) => Err(Refusal::Forbidden),
+            (false, Some(skew)) => Err(Refusal::ClockSkew(skew)),
+            (false, None) => Ok(()),
+        }
+    }
+
+    fn store_item<'a>(&mut self, item: &Item<&'a [u8]>, effects: &mut Effects<'a>) -> Published {
+        // A record has at most one slice for each tag.
+        if self.tags.last_stamp(item.tag) == self.last_stamp {
+            self.begin_record();
+        }
+        let mark = self.store(item.tag, item.count, item.time_ms, item.data, effects);
+        Published { offset: mark.offset, logged_ms: mark.logged_ms }
+    }
+
+    fn begin_record(&mut self) {
+        self.next_stamp();
+        self.counters.records += 1;
+    }
+}
