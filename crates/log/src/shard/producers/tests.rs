@@ -173,7 +173,7 @@ fn a_move_that_is_too_large_waits_rather_than_leave_behind_a_producer_that_may_s
 fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
     let mut shard = Shard::new(HERE);
     shard.serve(0..2900, 64);
-    shard.run(Command::Retire(vec![100..101].into())).unwrap();
+    shard.run(Command::Retire(Vec::from_iter([100..101, 200..201]).into())).unwrap();
     let (tag, data) = (Tag::local(HERE, 101, 0), &b"x"[..]);
     for source in 2900..10_000 {
         let serial = Some(Serial { source, epoch: 0, first: 0 });
