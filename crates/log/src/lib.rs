@@ -11,6 +11,7 @@ mod cluster;
 mod command;
 mod net;
 mod node;
+mod packed_slices;
 mod position;
 pub mod protocol;
 mod record;
@@ -22,6 +23,7 @@ mod status;
 pub mod store;
 mod tag;
 mod topology;
+mod varint;
 mod vetting;
 
 use std::time::Duration;

@@ -6,11 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Slice, Stamp, Tag, Topology,
-};
+pub use crate::packed_slices::PackedSlices;
+use crate::{Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Stamp, Tag, Topology};
 
-/// The most that a subscription may have on its way or unread, in [`Slice::weight`].
+/// The most that a subscription may have on its way or unread, in [weight](crate::Slice::weight).
 pub const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// The most tags that one connection may be subscribed to, counting each subscription's.
 pub const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
@@ -75,7 +74,7 @@ pub struct Subscription {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     /// The next slices. A record's slices are never split between deliveries.
-    pub slices: Vec<Slice>,
+    pub slices: PackedSlices,
     /// Every slice at or below this stamp has now been delivered, and no more will ever commit.
     pub frontier: Stamp,
     /// Other shards that write the tags. Told before any frontier that they could write below.

@@ -2,19 +2,26 @@
 //!
 //! ```text
 //! run    = record*
-//! record = length: u32, slice+          tags strictly ascending
-//! slice  = tag: u64, count: u32, length: u32, bytes
+//! record = number of slices, slice+     tags strictly ascending
+//! slice  = step, route, size, [count], bytes
 //! ```
+//!
+//! All numbers are varints. `step` is how far the tag's space and index are above those of the
+//! slice before, and `route` is twice its anchor, plus one if it is shared. `size` is twice the
+//! length, plus one if there is a count, which is otherwise one. A marker's tags are mostly
+//! neighbours, so a small slice has a header of three bytes.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 
-use crate::Tag;
+use crate::{MAX_OPERATION_BYTES, Tag, varint};
 
-/// The most that one record may take, headers included.
+/// The most that one record may count for: see [`Record::packed_len`].
 pub const MAX_RECORD_BYTES: usize = 8 << 20;
 
-const RECORD_HEADER_BYTES: usize = 4;
-const SLICE_HEADER_BYTES: usize = 16;
+/// What a record and a slice count for besides their data. It is more than their headers usually
+/// take, so that a limit on bytes is also a limit on how many slices a replica has to apply.
+const RECORD_OVERHEAD_BYTES: usize = 4;
+const SLICE_OVERHEAD_BYTES: usize = 16;
 
 /// A slice for each of one or more tags. It is saved in all of them or in none.
 ///
@@ -66,10 +73,11 @@ impl Record {
         self.slices.iter().map(|&(tag, ..)| tag)
     }
 
-    /// What the record counts for against [`MAX_RECORD_BYTES`].
+    /// What the record counts for against [`MAX_RECORD_BYTES`]: its data, 16 bytes for each
+    /// slice, and 4 more.
     pub fn packed_len(&self) -> usize {
         let data: usize = self.slices.iter().map(|(.., data)| data.len()).sum();
-        RECORD_HEADER_BYTES + SLICE_HEADER_BYTES * self.slices.len() + data
+        RECORD_OVERHEAD_BYTES + SLICE_OVERHEAD_BYTES * self.slices.len() + data
     }
 
     /// Puts the slices in order, and checks what a shard will check.
@@ -79,7 +87,7 @@ impl Record {
             return Err(RecordError::RepeatedTag(pair[0].0));
         }
         match self.packed_len() {
-            RECORD_HEADER_BYTES => Err(RecordError::Empty),
+            RECORD_OVERHEAD_BYTES => Err(RecordError::Empty),
             len if len > MAX_RECORD_BYTES => Err(RecordError::TooLarge(len)),
             _ => Ok(()),
         }
@@ -87,81 +95,150 @@ impl Record {
 
     /// Adds a prepared record to the end of a run.
     pub(crate) fn pack_into(&self, run: &mut Vec<u8>) {
-        let len = self.packed_len();
-        run.reserve(len);
-        run.put_u32_le((len - RECORD_HEADER_BYTES) as u32);
+        run.reserve(self.packed_len());
+        varint::put(self.slices.len() as u64, run);
+        let mut previous_name = 0;
         for (tag, count, data) in &self.slices {
-            run.put_u64_le(tag.to_bits());
-            run.put_u32_le(*count);
-            run.put_u32_le(data.len() as u32);
-            run.put_slice(data);
+            let (name, route) = tag.to_parts();
+            varint::put(name - std::mem::replace(&mut previous_name, name), run);
+            varint::put(route, run);
+            varint::put((data.len() as u64) << 1 | u64::from(*count > 1), run);
+            if *count > 1 {
+                varint::put((*count).into(), run);
+            }
+            run.extend_from_slice(data);
         }
     }
 }
 
 /// A slice inside a packed record.
 pub(crate) struct PackedSlice<'a> {
+    /// How many of the run's records come before its own.
+    pub record: u64,
     pub tag: Tag,
     pub count: u32,
     pub data: &'a [u8],
 }
 
-/// The slices of one packed record. Stops early at bytes that are not a slice.
-pub(crate) struct PackedRecord<'a>(&'a [u8]);
-
-impl<'a> Iterator for PackedRecord<'a> {
-    type Item = PackedSlice<'a>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        let (mut header, rest) = self.0.split_at_checked(SLICE_HEADER_BYTES)?;
-        let (tag, count) = (Tag::from_bits(header.get_u64_le()), header.get_u32_le());
-        let (data, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
-        self.0 = rest;
-        Some(PackedSlice { tag, count, data })
-    }
-}
-
-/// The records of a run. Stops early at bytes that are not a record.
+/// Bytes that should be one or more records, as [`Record::pack_into`] makes them.
 pub(crate) struct PackedRun<'a>(pub &'a [u8]);
 
-impl<'a> Iterator for PackedRun<'a> {
-    type Item = PackedRecord<'a>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        let (mut header, rest) = self.0.split_at_checked(RECORD_HEADER_BYTES)?;
-        let (record, rest) = rest.split_at_checked(header.get_u32_le() as usize)?;
-        self.0 = rest;
-        Some(PackedRecord(record))
+impl<'a> PackedRun<'a> {
+    /// Visits each slice, and returns the number of records. If the run turns out to be malformed
+    /// the result is none, and what was visited must be thrown away.
+    #[inline(always)]
+    pub fn walk(&self, mut visit: impl FnMut(PackedSlice<'a>)) -> Option<u64> {
+        let (mut rest, mut records, mut run_bytes) = (self.0, 0, 0);
+        while records == 0 || !rest.is_empty() {
+            let (mut previous, mut record_bytes) = (None::<Tag>, RECORD_OVERHEAD_BYTES);
+            let mut name = 0u64;
+            for _ in 0..varint::take(&mut rest)? {
+                let (step, route) = (varint::take(&mut rest)?, varint::take(&mut rest)?);
+                let size = varint::take(&mut rest)?;
+                let count = if size & 1 == 0 { 1 } else { varint::take(&mut rest)? };
+                let data = rest.split_off(..usize::try_from(size >> 1).ok()?)?;
+                name = name.checked_add(step)?;
+                let (tag, count) = (Tag::from_parts(name, route)?, u32::try_from(count).ok()?);
+                record_bytes += SLICE_OVERHEAD_BYTES + data.len();
+                if count == 0 || previous >= Some(tag) || record_bytes > MAX_RECORD_BYTES {
+                    return None;
+                }
+                previous = Some(tag);
+                visit(PackedSlice { record: records, tag, count, data });
+            }
+            run_bytes += record_bytes;
+            if previous.is_none() || run_bytes > MAX_OPERATION_BYTES {
+                return None;
+            }
+            records += 1;
+        }
+        Some(records)
     }
-}
 
-impl PackedRun<'_> {
-    /// Whether these bytes are one or more records, as [`Record::pack_into`] makes them.
     pub fn is_well_formed(&self) -> bool {
-        let mut rest = Self(self.0);
-        !self.0.is_empty() && rest.all(|record| record.is_well_formed()) && rest.0.is_empty()
-    }
-}
-
-impl PackedRecord<'_> {
-    fn is_well_formed(&self) -> bool {
-        let fits = (1..=MAX_RECORD_BYTES - RECORD_HEADER_BYTES).contains(&self.0.len());
-        let (mut rest, mut previous) = (Self(self.0), None);
-        let in_order = rest.all(|it| it.count > 0 && previous.replace(it.tag) < Some(it.tag));
-        fits && in_order && rest.0.is_empty()
+        self.walk(|_| {}).is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
     use super::*;
+    use crate::ShardId;
+
+    fn pack(mut record: Record) -> Vec<u8> {
+        let mut run = Vec::new();
+        record.prepare().unwrap();
+        record.pack_into(&mut run);
+        run
+    }
 
     #[test]
     fn records_are_packed_alike_until_the_format_rises() {
-        let mut run = Vec::new();
-        Record::new().with(Tag::local(crate::ShardId(1), 2, 3), "x").pack_into(&mut run);
-        assert_eq!(run, b"\x11\0\0\0\x01\x60\0\0\x04\0\0\0\x01\0\0\0\x01\0\0\0x", "raise FORMAT");
+        let mut record = Record::new().with(Tag::local(ShardId(1), 2, 3), "x");
+        record.push(Tag::shared(ShardId(2), 2, 9), 7, "yz".into());
+        assert_eq!(
+            pack(record),
+            b"\x02\x83\x80\x80\x01\x02\x02x\x06\x05\x05\x07yz",
+            "raise FORMAT"
+        );
+    }
+
+    #[test]
+    fn a_marker_pays_three_bytes_for_each_small_slice() {
+        let tags = (0..48).map(|nth| Tag::shared(ShardId(nth as u16 % 3), 63, 8 * nth));
+        let marker = tags.fold(Record::new(), |record, tag| record.with(tag, vec![0; 24]));
+        assert_eq!(pack(marker).len(), 4 + 48 * (3 + 24));
+    }
+
+    #[test]
+    fn a_run_that_no_writer_could_have_packed_is_malformed() {
+        let runs: [(&str, &[u8]); 9] = [
+            ("no record", b""),
+            ("no slice", b"\0"),
+            ("a missing slice", b"\x02\x01\0\0"),
+            ("missing data", b"\x01\x01\0\x04x"),
+            ("a count of zero", b"\x01\x01\0\x01\0"),
+            ("a repeated tag", b"\x02\x01\x02\0\0\x02\0"),
+            ("tags out of order", b"\x02\x01\x04\0\0\x02\0"),
+            ("no such anchor", b"\x01\x01\x80\x40\0"),
+            ("no such space", b"\x01\x80\x80\x80\x80\x80\x80\x80\x04\0\0"),
+        ];
+        for (flaw, run) in runs {
+            assert!(!PackedRun(run).is_well_formed(), "{flaw}");
+        }
+    }
+
+    #[test]
+    fn short_headers_let_no_more_slices_into_a_run() {
+        let most = MAX_OPERATION_BYTES / (RECORD_OVERHEAD_BYTES + SLICE_OVERHEAD_BYTES);
+        let is_taken = |records| PackedRun(&b"\x01\x01\0\0".repeat(records)).is_well_formed();
+        assert!(is_taken(most) && !is_taken(most + 1));
+    }
+
+    proptest! {
+        #[test]
+        fn a_run_gives_back_what_was_packed(records in vec(
+            btree_map(
+                prop_oneof![any::<u64>(), 0..20_000u64],
+                (prop_oneof![1..3u32, 1..=u32::MAX], vec(any::<u8>(), 0..200)),
+                1..6,
+            ),
+            1..4,
+        )) {
+            let (mut run, mut packed, mut walked) = (Vec::new(), Vec::new(), Vec::new());
+            for (nth, slices) in (0..).zip(&records) {
+                let mut record = Record::new();
+                for (&tag, (count, data)) in slices {
+                    record.push(Tag::from_bits(tag), *count, data.clone().into());
+                    packed.push((nth, Tag::from_bits(tag), *count, &data[..]));
+                }
+                run.extend(pack(record));
+            }
+            let count = PackedRun(&run).walk(|it| walked.push((it.record, it.tag, it.count, it.data)));
+            prop_assert_eq!((count, walked), (Some(records.len() as u64), packed));
+        }
     }
 }

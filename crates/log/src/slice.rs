@@ -1,13 +1,12 @@
 //! Slices: what a reader of one tag gets from one record.
 
-use bytes::{Buf, BufMut, Bytes};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{Position, ShardId, Stamp, Tag};
 
 /// One record's bytes for one tag.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
     /// The tag that it was written to.
     pub tag: Tag,
@@ -27,50 +26,11 @@ impl Slice {
 
     /// What the slice counts for in flow control: its bytes, and a share for its bookkeeping.
     pub fn weight(&self) -> usize {
-        self.data.len() + 64
+        Self::weight_of(&self.data)
     }
-}
 
-/// A slice travels as a head of fixed layout, and its data. Most of the head's numbers are large,
-/// and as varints they cost more than all else that a node does to push a small slice.
-const HEAD_BYTES: usize = 54;
-
-impl Serialize for Slice {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
-        let mut head = [0; HEAD_BYTES];
-        let mut rest = &mut head[..];
-        for word in [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before] {
-            rest.put_u64_le(word);
-        }
-        rest.put_u32_le(count);
-        rest.put_u16_le(self.shard.0);
-        (Head(&head), &self.data).serialize(serializer)
-    }
-}
-
-struct Head<'a>(&'a [u8]);
-
-impl Serialize for Head<'_> {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
-}
-
-impl<'de> Deserialize<'de> for Slice {
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (mut head, data) = <(&[u8], Bytes)>::deserialize(deserializer)?;
-        if head.len() != HEAD_BYTES {
-            return Err(D::Error::invalid_length(head.len(), &"a slice's head"));
-        }
-        let [tag, stamp, offset, logged_ms, peak_ms, bytes_before] =
-            std::array::from_fn(|_| head.get_u64_le());
-        let (count, shard) = (head.get_u32_le(), ShardId(head.get_u16_le()));
-        let mark = Mark { stamp: Stamp(stamp), offset, count, logged_ms, peak_ms, bytes_before };
-        Ok(Self { tag: Tag::from_bits(tag), shard, mark, data })
+    pub(crate) fn weight_of(data: &[u8]) -> usize {
+        data.len() + 64
     }
 }
 
@@ -122,29 +82,5 @@ impl Seek {
             Self::PeakMs(time) => mark.peak_ms >= time,
             Self::BytesBefore(bytes) => mark.bytes_before >= bytes,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn slice() -> Slice {
-        let (stamp, offset, count, logged_ms, peak_ms, bytes_before) = (Stamp(2), 3, 7, 4, 5, 6);
-        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
-        Slice { tag: Tag::from_bits(1), shard: ShardId(8), mark, data: "x".into() }
-    }
-
-    #[test]
-    fn slices_are_sent_alike_until_the_format_rises() {
-        let words = [1, 2, 3, 4, 5, 6].map(u64::to_le_bytes).concat();
-        let sent = [&[54][..], &words, b"\x07\0\0\0\x08\0\x01x"].concat();
-        assert_eq!(postcard::to_stdvec(&slice()).unwrap(), sent, "raise FORMAT");
-        assert_eq!(postcard::from_bytes(&sent), Ok(slice()));
-    }
-
-    #[test]
-    fn a_head_of_the_wrong_length_is_an_error() {
-        assert!(postcard::from_bytes::<Slice>(b"\x02ab\x01x").is_err());
     }
 }

@@ -69,6 +69,19 @@ impl Tag {
     pub const fn from_bits(bits: u64) -> Self {
         Self(bits)
     }
+
+    /// Its space and index as one number, and the rest as another that is small for a low anchor.
+    #[inline]
+    pub(crate) fn to_parts(self) -> (u64, u64) {
+        (self.0 >> INDEX_SHIFT, u64::from(self.anchor().0) << 1 | u64::from(self.is_shared()))
+    }
+
+    /// The inverse of [`Tag::to_parts`], unless a number is too large.
+    #[inline]
+    pub(crate) fn from_parts(name: u64, route: u64) -> Option<Self> {
+        let fits = name <= u64::MAX >> INDEX_SHIFT && route < 1 << INDEX_SHIFT;
+        fits.then_some(Self(name << INDEX_SHIFT | ((route & 1) * SHARED) | route >> 1))
+    }
 }
 
 impl fmt::Display for Tag {

@@ -76,13 +76,18 @@ impl<B> Item<B> {
 impl<B: AsRef<[u8]>> Command<B> {
     /// Gives the highest stamp that it would raise its shard to.
     pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
+        if let Self::Append(append) = self {
+            require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
+        }
+        self.vet_all_but_run()
+    }
+
+    /// The same for a replica, which checks an append's run as it applies it.
+    pub(crate) fn vet_all_but_run(&self) -> Result<Stamp, Violation> {
         let exists = |shard| require(shard <= ShardId::MAX, Violation::NoSuchShard(shard));
         let (tags, stamp) = match self {
             Self::Fence { .. } | Self::Withdraw(_) | Self::AcceptClocks(_) => (0, Stamp::ZERO),
-            Self::Append(append) => {
-                require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
-                (0, append.after)
-            }
+            Self::Append(append) => (0, append.after),
             Self::Publish(items) => {
                 require(items.iter().all(Item::is_well_formed), Violation::Malformed)?;
                 (items.len(), Stamp::ZERO)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use tagline_log::protocol::{Request, Response};
+use tagline_log::protocol::{Delivery, Request, Response};
 use tagline_log::store::{Disk, DiskSnapshot, FileName, MemoryDisk};
 use tagline_log::{
     Answer, Command, NodeId, Operation, Refusal, ShardId, Slice, Spaces, Stamp, Tag,
@@ -135,31 +135,45 @@ impl Saboteur {
                 *result = Err(Refusal::DiskFull.into());
             }
             (Bug::ForgetfulFence, Response::Answer(_, Ok(Answer::Fenced(it)))) => it.last = None,
-            (Bug::SwapsSlices, Response::Deliver(_, it)) => {
-                if let [a, b, ..] = &mut it.slices[..]
+            (Bug::SwapsSlices, Response::Deliver(_, it)) => edit_slices(it, |slices| {
+                if let [a, b, ..] = &mut slices[..]
                     && (a.tag, a.mark.count) == (b.tag, b.mark.count)
                     && a.tag.is_shared()
                 {
                     std::mem::swap(&mut a.data, &mut b.data);
                 }
-            }
+            }),
             (Bug::StaleQuery, Response::Answer(_, Ok(Answer::Last(last)))) => *last = None,
             (Bug::HastyFrontier, Response::Deliver(_, it)) if it.frontier > Stamp::ZERO => {
                 it.frontier = it.frontier.plus(5_000_000);
             }
             (Bug::OwnOffsets, Response::Deliver(_, it)) if node == NodeId(1) => {
-                it.slices.iter_mut().for_each(|slice| slice.mark.offset += 1);
+                edit_slices(it, |slices| {
+                    slices.iter_mut().for_each(|slice| slice.mark.offset += 1)
+                });
             }
             (Bug::OwnClock, Response::Deliver(_, it)) => {
-                it.slices.iter_mut().for_each(|slice| slice.mark.logged_ms = wall_ns / 1_000_000);
+                edit_slices(it, |slices| {
+                    slices.iter_mut().for_each(|slice| slice.mark.logged_ms = wall_ns / 1_000_000)
+                });
             }
             (Bug::DropsSlice, Response::Deliver(_, it)) => {
                 let is_unlucky = |it: &Slice| RecordId::of(it).is_some_and(|id| id.0 % 50 == 0);
-                it.slices.retain(|slice| !(slice.tag.is_shared() && is_unlucky(slice)));
+                edit_slices(it, |slices| {
+                    slices.retain(|slice| !(slice.tag.is_shared() && is_unlucky(slice)))
+                });
             }
             _ => {}
         }
     }
+}
+
+/// The shard is no part of what is packed, so any will do.
+fn edit_slices(delivery: &mut Delivery, edit: impl FnOnce(&mut Vec<Slice>)) {
+    let packed = std::mem::take(&mut delivery.slices);
+    let mut slices = packed.unpack(ShardId::CONTROL).expect("a node packed them");
+    edit(&mut slices);
+    delivery.slices = slices.into_iter().collect();
 }
 
 /// Syncs everything but the stream of writes.

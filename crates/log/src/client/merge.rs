@@ -189,8 +189,13 @@ impl Merge {
         })
     }
 
-    /// Takes in a delivery, and returns the shards that were not known before.
-    pub fn accept(&mut self, shard: ShardId, mut delivery: Delivery) -> Vec<ShardId> {
+    /// Takes in a delivery and its unpacked slices, and returns the shards that were not known before.
+    pub fn accept(
+        &mut self,
+        shard: ShardId,
+        mut delivery: Delivery,
+        slices: Vec<Slice>,
+    ) -> Vec<ShardId> {
         for &(tag, start) in &delivery.starts {
             if !self.trails.start(tag, shard, start) {
                 self.failure = Some(ReadError::Trimmed(tag));
@@ -213,9 +218,9 @@ impl Merge {
             }
         }
         if inlet.queue.is_empty() {
-            inlet.queue = delivery.slices.into();
+            inlet.queue = slices.into();
         } else {
-            inlet.queue.extend(delivery.slices);
+            inlet.queue.extend(slices);
         }
         inlet.frontier = inlet.frontier.max(delivery.frontier);
         delivery.guests.retain(|guest| !self.inlets.contains_key(guest));

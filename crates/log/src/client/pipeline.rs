@@ -50,12 +50,15 @@ pub(super) struct Pipeline {
 struct Draft {
     numbers: Range<u64>,
     packed: Vec<u8>,
+    /// The sum of its records' [`Record::packed_len`].
+    bytes: usize,
     unjoined: Vec<Tag>,
 }
 
 struct Run {
     numbers: Range<u64>,
     packed: Bytes,
+    bytes: usize,
     /// Shared tags that the home shard must join before the run is sent.
     unjoined: Vec<Tag>,
     attempt: Option<RequestId>,
@@ -87,11 +90,12 @@ impl Pipeline {
 
     /// Queues a prepared record and returns its number.
     pub fn push(&mut self, record: &Record, unjoined: &[Tag]) -> u64 {
-        if self.open.packed.len() + record.packed_len() > RUN_BYTES {
+        if self.open.bytes + record.packed_len() > RUN_BYTES {
             self.seal();
         }
         record.pack_into(&mut self.open.packed);
         self.open.unjoined.extend(unjoined);
+        self.open.bytes += record.packed_len();
         self.unsaved_bytes += record.packed_len();
         self.open.numbers.end += 1;
         self.open.numbers.end - 1
@@ -101,9 +105,17 @@ impl Pipeline {
         if !self.open.numbers.is_empty() {
             let next = self.open.numbers.end;
             let draft = Draft { numbers: next..next, ..Draft::default() };
-            let Draft { numbers, packed, unjoined } = std::mem::replace(&mut self.open, draft);
+            let Draft { numbers, packed, bytes, unjoined } =
+                std::mem::replace(&mut self.open, draft);
             let packed = packed.into();
-            self.runs.push_back(Run { numbers, packed, unjoined, attempt: None, doubtful: false });
+            self.runs.push_back(Run {
+                numbers,
+                packed,
+                bytes,
+                unjoined,
+                attempt: None,
+                doubtful: false,
+            });
         }
     }
 
@@ -139,8 +151,9 @@ impl Pipeline {
         self.spec.home = home;
         self.seal();
         for run in &mut self.runs {
-            let tags = PackedRun(&run.packed).flatten().map(|slice| slice.tag);
-            run.unjoined = tags.filter(|tag| tag.is_shared()).collect();
+            run.unjoined.clear();
+            PackedRun(&run.packed).walk(|slice| run.unjoined.push(slice.tag));
+            run.unjoined.retain(|tag| tag.is_shared());
         }
         self.runs.iter().flat_map(|run| &run.unjoined).copied().collect()
     }
@@ -152,7 +165,7 @@ impl Pipeline {
     /// Settles the oldest run, if `attempt` is its own, and returns its numbers.
     pub fn saved(&mut self, attempt: RequestId) -> Option<Range<u64>> {
         let run = self.runs.pop_front_if(|run| run.attempt == Some(attempt))?;
-        self.unsaved_bytes -= run.packed.len();
+        self.unsaved_bytes -= run.bytes;
         Some(run.numbers)
     }
 

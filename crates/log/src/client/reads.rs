@@ -67,9 +67,19 @@ impl Session {
         self.attempts.insert(id, (node, work));
     }
 
-    pub(super) fn handle_delivery(&mut self, read: ReadKey, shard: ShardId, delivery: Delivery) {
+    pub(super) fn handle_delivery(
+        &mut self,
+        read: ReadKey,
+        shard: ShardId,
+        node: NodeId,
+        mut delivery: Delivery,
+    ) {
+        let Some(slices) = std::mem::take(&mut delivery.slices).unpack(shard) else {
+            tracing::warn!(%node, reason = "its slices cannot be decoded", "closed a connection");
+            return self.hang_up(node);
+        };
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
-        let guests = merge.accept(shard, delivery);
+        let guests = merge.accept(shard, delivery, slices);
         self.ready.extend(guests.into_iter().map(|guest| Work::Read(read, guest)));
         self.review(read);
     }

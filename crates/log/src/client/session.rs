@@ -149,7 +149,7 @@ impl Session {
             Response::Deliver(id, delivery) => {
                 if let Some(&(_, Work::Read(read, shard))) = self.attempts.get(&id) {
                     self.parked.relieve(self.ticks, shard);
-                    self.handle_delivery(read, shard, delivery);
+                    self.handle_delivery(read, shard, node, delivery);
                 }
             }
             Response::Ended(id, end) => {

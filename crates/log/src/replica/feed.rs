@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::Errand;
 use super::audience::Audience;
 use crate::node::{Asker, Context};
-use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, Response, Subscription};
+use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, PackedSlices, Response, Subscription};
 use crate::shard::{ShardState, Stored};
 use crate::store::{Page, ReadFailure, Ticket};
 use crate::{Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
@@ -43,7 +43,9 @@ struct Subscriber {
     cursor: Stamp,
     pace: Pace,
     /// Slices from applied entries, not sent yet.
-    live: Vec<Slice>,
+    live: PackedSlices,
+    /// The credit that they took.
+    live_bytes: i64,
     /// Set when credit ran out: `live` is complete up to here, and takes no more.
     live_through: Option<Stamp>,
     /// All else that is to be sent. It is rare, so it is kept out of the way.
@@ -90,7 +92,8 @@ impl Feed {
             leader_only: wish.leader_only,
             credit_bytes: 0,
             pace: Pace::Behind,
-            live: Vec::new(),
+            live: PackedSlices::default(),
+            live_bytes: 0,
             live_through: None,
             news: Some(Box::new(news)),
             nudge: Stamp::ZERO,
@@ -159,16 +162,16 @@ impl Feed {
         if self.listeners.is_empty() {
             return;
         }
-        for &Stored { tag, mark, data } in stored {
-            let Some(audience) = self.listeners.get(&tag) else { continue };
-            audience.iter().filter(|&(_, after)| after < mark.stamp).for_each(|(asker, _)| {
+        for slice in stored {
+            let Some(audience) = self.listeners.get(&slice.tag) else { continue };
+            let stamp = slice.mark.stamp;
+            for (asker, _) in audience.iter().filter(|&(_, after)| after < stamp) {
                 let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
-                if mark.stamp <= it.through && it.pace != Pace::Behind && it.live_through.is_none()
-                {
-                    it.offer(Slice { tag, shard: self.shard, mark, data: entry.slice_ref(data) });
+                if stamp <= it.through && it.pace != Pace::Behind && it.live_through.is_none() {
+                    it.offer(slice, entry);
                     it.fall_due(asker, &mut self.due);
                 }
-            });
+            }
         }
     }
 
@@ -213,11 +216,12 @@ impl Feed {
                 it.credit_bytes -= bytes;
                 cx.replay_allowance_bytes -= if it.leader_only { 0 } else { bytes };
                 it.cursor = it.cursor.max(page.through);
-                it.news.get_or_insert_default().slices.extend(page.slices);
+                it.news.get_or_insert_default().slices.append(page.slices.into_iter().collect());
                 if page.through >= goal {
                     it.pace = Pace::Live;
                 } else {
-                    it.credit_bytes += weight(&std::mem::take(&mut it.live));
+                    it.credit_bytes += it.live_bytes;
+                    it.take_live();
                     (it.pace, it.live_through) = (Pace::Behind, None);
                 }
                 it.fall_due(asker, &mut self.due);
@@ -276,14 +280,21 @@ impl Feed {
 
 impl Subscriber {
     #[inline]
-    fn offer(&mut self, slice: Slice) {
-        let is_mid_record = || self.live.last().is_some_and(|it| it.mark.stamp == slice.mark.stamp);
+    fn offer(&mut self, &Stored { tag, mark, data }: &Stored, entry: &Bytes) {
+        let is_mid_record = || self.live.last_stamp() == Some(mark.stamp);
         if self.credit_bytes > 0 || is_mid_record() {
-            self.credit_bytes -= slice.weight() as i64;
-            self.live.push(slice);
+            let bytes = Slice::weight_of(data) as i64;
+            self.credit_bytes -= bytes;
+            self.live_bytes += bytes;
+            self.live.push(tag, mark, data, entry);
         } else {
-            self.live_through = Some(slice.mark.stamp.previous());
+            self.live_through = Some(mark.stamp.previous());
         }
+    }
+
+    fn take_live(&mut self) -> PackedSlices {
+        self.live_bytes = 0;
+        std::mem::take(&mut self.live)
     }
 
     fn fall_due(&mut self, asker: Asker, due: &mut Vec<Asker>) {
@@ -313,9 +324,9 @@ impl Subscriber {
             let reached = self.live_through.take();
             self.cursor = self.cursor.max(reached.unwrap_or(frontier));
             if !self.live.is_empty() || reached.is_some() {
-                let live = std::mem::take(&mut self.live);
+                let live = self.take_live();
                 match &mut news {
-                    Some(news) => news.slices.extend(live),
+                    Some(news) => news.slices.append(live),
                     None => news = Some(Delivery { slices: live, ..Delivery::default() }),
                 }
             }

@@ -13,8 +13,8 @@ use crate::store::{Ballot, LogEnd, WriteMark};
 use crate::{Halt, NodeId};
 
 /// For guessing how many slices an entry has, so that their list need not grow.
-const SMALL_SLICE_BYTES: usize = 32;
-const USUAL_SLICES: usize = 1024;
+const SMALL_SLICE_BYTES: usize = 24;
+const USUAL_SLICES: usize = 4096;
 
 /// One round of Raft's output, until the disk has reached `mark`.
 pub(super) struct Unsynced {
@@ -136,9 +136,12 @@ impl Replica {
         let outcomes = state.apply(proposal, &mut effects);
         // Each pass mostly waits for memory, and a short loop can wait for several slices at once.
         feed.push(&effects.stored, &entry.data);
-        for &Stored { tag, mark, data } in &effects.stored {
+        let locate = |&Stored { tag, mark, data }: &Stored| {
             let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
-            cx.store.index(*shard, entry.index, start..start + data.len(), tag, mark);
+            (start..start + data.len(), tag, mark)
+        };
+        if !effects.stored.is_empty() {
+            cx.store.index(*shard, entry.index, effects.stored.iter().map(locate));
         }
         for effect in effects.others {
             match effect {

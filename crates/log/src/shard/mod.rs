@@ -28,11 +28,11 @@ use producers::Producers;
 pub(crate) use tags::Tags;
 use writers::Writers;
 
-use crate::record::PackedRun;
+use crate::record::{PackedRun, PackedSlice};
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
     Answer, Append, Capacity, Command, Counters, Mark, Moved, NodeId, Position, Refusal, ShardId,
-    Spaces, Stamp, Tag,
+    Spaces, Stamp, Tag, Violation,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -172,7 +172,7 @@ impl ShardState {
         command: Command<&'a [u8]>,
         effects: &mut Effects<'a>,
     ) -> Result<Answer, Refusal> {
-        command.vet().map_err(Refusal::Invalid)?;
+        command.vet_all_but_run().map_err(Refusal::Invalid)?;
         match command {
             Command::Append(append) => return self.append(append, effects).map(Answer::Saved),
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
@@ -227,36 +227,57 @@ impl ShardState {
         Ok(Answer::Done)
     }
 
+    /// The run is decoded only once, straight into `effects`, and taken out again if it is refused.
     fn append<'a>(
         &mut self,
         append: Append<&'a [u8]>,
         effects: &mut Effects<'a>,
     ) -> Result<Stamp, Refusal> {
-        if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
-            return Ok(stamp);
-        }
-        for record in PackedRun(append.run) {
-            for slice in record {
-                match self.tags.check_write(slice.tag, self.shard) {
-                    // The writer is here, so it must not be sent after a tag that left without it.
-                    Err(Refusal::Moved(_)) => return Err(Refusal::ForeignTag(slice.tag)),
-                    other => other?,
-                }
-            }
-        }
+        let (start, logged_ms) = (effects.stored.len(), self.clock.logged_ms());
+        let first = self.last_stamp.max(append.after).plus(1);
+        let records = PackedRun(append.run).walk(|PackedSlice { record, tag, count, data }| {
+            let stamp = first.plus(record);
+            let mark = Mark { stamp, count, logged_ms, peak_ms: logged_ms, ..Mark::default() };
+            effects.stored.push(Stored { tag, mark, data });
+        });
+        let verdict = match records {
+            Some(_) => self.check_append(&append, &effects.stored[start..]),
+            None => Err(Refusal::Invalid(Violation::Malformed)),
+        };
+        let (Some(records), Ok(None)) = (records, verdict) else {
+            effects.stored.truncate(start);
+            return verdict.map(|earlier| earlier.expect("a run that is not new is a repeat"));
+        };
 
-        self.last_stamp = self.last_stamp.max(append.after);
-        let (first, logged_ms) = (self.last_stamp.plus(1), self.clock.logged_ms());
-        for record in PackedRun(append.run) {
-            self.next_stamp();
-            self.counters.records += 1;
-            for slice in record {
-                self.store(slice.tag, slice.count, logged_ms, slice.data, effects);
-            }
+        for Stored { tag, mark, data } in &mut effects.stored[start..] {
+            *mark = self.tags.extend(*tag, *mark, data.len());
+            self.counters.bytes += data.len() as u64;
         }
+        self.counters.slices += (effects.stored.len() - start) as u64;
+        self.counters.records += records;
+        self.last_stamp = first.plus(records - 1);
         let last = Position { stamp: self.last_stamp, shard: self.shard };
         self.writers.record(append.writer, first, last);
         Ok(first)
+    }
+
+    /// Whether a run may be saved. If it was saved before, gives the stamp that it got.
+    fn check_append(
+        &mut self,
+        append: &Append<&[u8]>,
+        slices: &[Stored],
+    ) -> Result<Option<Stamp>, Refusal> {
+        if let Some(stamp) = self.writers.check(append, &mut self.counters)? {
+            return Ok(Some(stamp));
+        }
+        for slice in slices {
+            match self.tags.check_write(slice.tag, self.shard) {
+                // The writer is here, so it must not be sent after a tag that left without it.
+                Err(Refusal::Moved(_)) => return Err(Refusal::ForeignTag(slice.tag)),
+                other => other?,
+            }
+        }
+        Ok(None)
     }
 
     /// Adds a slice to the record that has the last stamp.

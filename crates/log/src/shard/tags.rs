@@ -194,17 +194,24 @@ impl Tags {
             return Err(Refusal::Retired(tag));
         } else if let Some(stay) = self.stays.get(tag) {
             return stay.check();
-        } else if tag.anchor() == shard {
-            return self.check_room(tag);
         }
-        let joined = self.states.get(&tag).is_some_and(|state| state.joined);
-        joined.then_some(()).ok_or(Refusal::ForeignTag(tag))
+        // A marker's tags are anchored here or not at random, so the usual case has no branch on it.
+        let is_anchor = tag.anchor() == shard;
+        match self.states.get(&tag) {
+            Some(state) if state.joined | is_anchor => Ok(()),
+            None if is_anchor => self.check_room(tag),
+            _ => Err(Refusal::ForeignTag(tag)),
+        }
     }
 
     /// Adds a slice of `len` bytes, and fills in the running figures of its mark.
     #[inline(always)]
     pub(super) fn extend(&mut self, tag: Tag, mark: Mark, len: usize) -> Mark {
-        let state = self.states.entry(tag).or_default();
+        // `entry` is not inlined, and nearly every tag is known.
+        let state = match self.states.get_mut(&tag) {
+            Some(state) => state,
+            None => self.states.entry(tag).or_default(),
+        };
         let mark = Mark {
             offset: state.last.end_offset(),
             peak_ms: state.last.peak_ms.max(mark.peak_ms),

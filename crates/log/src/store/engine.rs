@@ -199,23 +199,21 @@ impl Store {
         self.write(Head::ForgetLoss(shard), Bytes::new());
     }
 
-    /// Files `entry.data[within]` of a synced, committed entry as a slice of `tag`. A tag's slices
-    /// must come in stamp order. One that was indexed before, or is trimmed, is ignored.
+    /// Files ranges of a synced, committed entry's data as slices. A tag's slices must come in
+    /// stamp order. One that was indexed before, or is trimmed, is ignored.
     ///
     /// # Panics
-    /// If the entry is not in the log after the checkpoint, or is shorter than that.
-    #[inline]
+    /// If the entry is not in the log after the checkpoint, or is shorter than a range.
     pub fn index(
         &mut self,
         shard: ShardId,
         entry_index: u64,
-        within: Range<usize>,
-        tag: Tag,
-        mark: Mark,
+        slices: impl IntoIterator<Item = (Range<usize>, Tag, Mark)>,
     ) {
         let entry = self.shards.present.get(&shard).and_then(|it| it.log.entry(entry_index));
-        let place = entry.expect("an indexed entry is in the log").part(within);
-        self.shards.take_in(shard, tag, Item { mark, place }, self.config.lot_slices);
+        let entry = *entry.expect("an indexed entry is in the log");
+        let item = |(within, tag, mark)| (shard, tag, Item { mark, place: entry.part(within) });
+        self.shards.take_in(slices.into_iter().map(item), self.config.lot_slices);
     }
 
     /// Writes slices that were copied from a peer. They may overlap what is here.

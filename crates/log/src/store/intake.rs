@@ -50,10 +50,13 @@ impl Sorting {
 }
 
 impl Shards {
-    /// Lists a slice of a shard that is present.
-    #[inline]
-    pub fn take_in(&mut self, shard: ShardId, tag: Tag, item: Item, lot_len: usize) {
-        self.intake.newer.push((shard, tag, item));
+    /// Lists slices of shards that are present.
+    pub fn take_in(
+        &mut self,
+        items: impl IntoIterator<Item = (ShardId, Tag, Item)>,
+        lot_len: usize,
+    ) {
+        self.intake.newer.extend(items);
         if self.intake.newer.len() >= MAX_LOTS * lot_len {
             self.settle();
         }
@@ -134,8 +137,8 @@ mod tests {
             for (nth, (tag, back, turn)) in (10..).zip(steps) {
                 let mark = Mark { stamp: Stamp(nth - back), offset: nth, ..Mark::default() };
                 let item = Item { mark, place: Place::at(FileName::Segment, 9 * nth, 5) };
-                plain.take_in(SHARD, Tag::from_bits(tag), item, 1);
-                helped.take_in(SHARD, Tag::from_bits(tag), item, 8);
+                plain.take_in([(SHARD, Tag::from_bits(tag), item)], 1);
+                helped.take_in([(SHARD, Tag::from_bits(tag), item)], 8);
                 job = job.or_else(|| helped.poll_sorting(8));
                 if turn == 0 {
                     helped.settle();

@@ -4,12 +4,10 @@
 //! which are not zero, then those as varints. So a slice usually costs six to ten bytes,
 //! in memory as on disk.
 
-use bytes::Buf;
-
 use super::FileName;
 use super::page::Place;
 use super::value_log::LogId;
-use crate::{Mark, Stamp};
+use crate::{Mark, Stamp, varint};
 
 /// A slice's mark, and where its bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,27 +104,15 @@ fn unpack_from(
     mut input: &[u8],
 ) -> impl Iterator<Item = Item> {
     std::iter::from_fn(move || {
-        let (mut mask, mut fields) = (input.try_get_u8().ok()?, expected);
+        let (mut mask, mut fields) = (*input.split_off_first()?, expected);
         while mask != 0 {
             let field = &mut fields[mask.trailing_zeros() as usize];
-            *field = field.wrapping_add(take_varint(&mut input)?);
+            *field = field.wrapping_add(varint::take(&mut input)?);
             mask &= mask - 1;
         }
         expected = predict(fields);
         Some(Item::from_fields(kind, fields))
     })
-}
-
-fn take_varint(input: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = input.try_get_u8().ok()?;
-        value |= u64::from(byte & 0x7F) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
 }
 
 /// Whether reading this run where it lies would mostly read other tags' bytes. In a value log they

@@ -17,8 +17,9 @@ const WALL_NS: u64 = 0x1900_0000_1234_5678;
 
 fn commands(number: u64) -> Vec<Command> {
     let (writer, shared) = (WriterId(1), Tag::shared(SHARD, 101, 0));
-    let slice = |tag: Tag| [&tag.to_bits().to_le_bytes()[..], b"\x01\0\0\0\x01\0\0\0x"].concat();
-    let run = [vec![34, 0, 0, 0], slice(TAG), slice(shared)].concat().into();
+    // One record, with 13 bytes for `TAG` and as many for `shared`.
+    let heads: [&[u8]; 2] = [b"\x02\x80\x80\x80\x32\x02\x1a", b"\x80\x80\x40\x03\x1a"];
+    let run = [heads[0], &[b'x'; 13], heads[1], &[b'x'; 13]].concat().into();
     let (instance, after) = (number, Stamp(WALL_NS));
     let serial = Some(Serial { source: 1, epoch: number as u16, first: 0 });
     vec![

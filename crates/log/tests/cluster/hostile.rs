@@ -35,7 +35,7 @@ fn append(after: Stamp, run: &'static [u8]) -> Request {
     Request::Call(RequestId(1), SHARDS[0], Command::Append(append).into())
 }
 
-const RUN: &[u8] = b"\x11\0\0\0\x01\0\0\0\0\0\0\0\x01\0\0\0\x01\0\0\0x";
+const RUN: &[u8] = b"\x01\0\x02\x02x";
 
 async fn assert_serves(cluster: &Cluster) {
     for node in cluster.topology.nodes.keys() {
@@ -72,7 +72,7 @@ async fn a_bad_frame_closes_its_connection() {
         ("flipped bit", greeted(&flipped)),
         ("no message", greeted(&frame(b"\x7f\x7f"))),
         ("lying length", greeted(&frame(b"\x00\x01\x01\x00\x02\xff\xff\xff\xff\xff\xff\xff\x7f"))),
-        ("torn record", greeted(&frame(&message(&append(Stamp::ZERO, &RUN[..20]))))),
+        ("torn record", greeted(&frame(&message(&append(Stamp::ZERO, &RUN[..4]))))),
         ("end of time", greeted(&frame(&message(&append(Stamp::MAX, RUN))))),
     ];
     for (attack, bytes) in attacks {

@@ -191,7 +191,9 @@ impl Trio {
         let mut slices = Vec::new();
         for response in &self.responses {
             match response {
-                Response::Deliver(of, delivery) if *of == id => slices.extend(&delivery.slices),
+                Response::Deliver(of, delivery) if *of == id => {
+                    slices.extend(delivery.slices.clone().unpack(SHARD).unwrap())
+                }
                 Response::Ended(of, _) if *of == id && slices.is_empty() => return None,
                 _ => {}
             }

@@ -1,0 +1,272 @@
+//! The slices of a delivery, in the form in which they are gathered and sent.
+//!
+//! ```text
+//! slice = FULL, tag, stamp, offset, logged_ms, peak_ms, bytes_before: u64, count, length: u32, [data]
+//!       | NEXT, count, length: u8, and the rise in logged_ms, peak_ms: u8 and stamp: u32, data
+//! ```
+//!
+//! A node pushes millions of small slices a second. Each is copied here once, behind a head of fixed
+//! layout, which is short if the slice follows one of the same tag. Large data is not copied, but
+//! kept beside the heads by reference.
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Mark, ShardId, Slice, Stamp, Tag};
+
+const FULL: u8 = 0;
+const NEXT: u8 = 1;
+/// Data of up to this length follows its head.
+const MAX_INLINE_BYTES: usize = u8::MAX as usize;
+/// Room for a few small slices, which is what most deliveries have.
+const FIRST_CAPACITY_BYTES: usize = 512;
+
+/// Slices of one shard, in order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PackedSlices {
+    #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_bytes")]
+    packed: Vec<u8>,
+    large: Vec<Bytes>,
+    /// The last slice that was pushed.
+    #[serde(skip)]
+    last: Option<Head>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Head {
+    tag: Tag,
+    mark: Mark,
+    len: u32,
+}
+
+impl Head {
+    /// Where the tag's next slice begins, in offsets and in bytes.
+    #[inline]
+    fn end(&self) -> (u64, u64) {
+        let Mark { offset, count, bytes_before, .. } = self.mark;
+        (offset.wrapping_add(count.into()), bytes_before.wrapping_add(self.len.into()))
+    }
+
+    /// Its short form, if it has one.
+    #[inline(always)]
+    fn encode_after(&self, last: &Self) -> Option<[u8; 9]> {
+        let rise = |field: fn(&Mark) -> u64| field(&self.mark).wrapping_sub(field(&last.mark));
+        let (logged, peak) = (rise(|mark| mark.logged_ms), rise(|mark| mark.peak_ms));
+        let [a, b, c, d] = u32::try_from(rise(|mark| mark.stamp.0)).ok()?.to_le_bytes();
+        let (count, len) = (self.mark.count, self.len);
+        let is_next =
+            self.tag == last.tag && (self.mark.offset, self.mark.bytes_before) == last.end();
+        (is_next && u64::from(count | len) | logged | peak <= u8::MAX.into()).then_some([
+            NEXT,
+            count as u8,
+            len as u8,
+            logged as u8,
+            peak as u8,
+            a,
+            b,
+            c,
+            d,
+        ])
+    }
+
+    fn encode(&self) -> [u8; 57] {
+        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
+        let sizes = u64::from(count) | u64::from(self.len) << 32;
+        let words = [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before, sizes];
+        let mut head = [FULL; 57];
+        head[1..].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        head
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8], last: Option<Self>) -> Option<Self> {
+        match *input.split_off_first()? {
+            FULL => {
+                let mut words = input.split_off(..56)?;
+                let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes] =
+                    std::array::from_fn(|_| words.get_u64_le());
+                let (stamp, count, len) = (Stamp(stamp), sizes as u32, (sizes >> 32) as u32);
+                let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+                Some(Self { tag: Tag::from_bits(tag), mark, len })
+            }
+            NEXT => {
+                let [count, len, logged, peak, stamp @ ..]: [u8; 8] =
+                    input.split_off(..8)?.try_into().ok()?;
+                let (Self { tag, mark, .. }, (offset, bytes_before)) = (last?, last?.end());
+                let mark = Mark {
+                    stamp: Stamp(mark.stamp.0.wrapping_add(u32::from_le_bytes(stamp).into())),
+                    offset,
+                    count: count.into(),
+                    logged_ms: mark.logged_ms.wrapping_add(logged.into()),
+                    peak_ms: mark.peak_ms.wrapping_add(peak.into()),
+                    bytes_before,
+                };
+                Some(Self { tag, mark, len: len.into() })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl PackedSlices {
+    /// Adds a slice whose `data` is a part of `owner`.
+    #[inline(always)]
+    pub(crate) fn push(&mut self, tag: Tag, mark: Mark, data: &[u8], owner: &Bytes) {
+        let head = Head { tag, mark, len: data.len() as u32 };
+        if let Some(short) = self.last.as_ref().and_then(|last| head.encode_after(last)) {
+            self.packed.extend_from_slice(&short);
+        } else {
+            self.packed.reserve(FIRST_CAPACITY_BYTES);
+            self.packed.extend_from_slice(&head.encode());
+        }
+        if data.len() <= MAX_INLINE_BYTES {
+            self.packed.extend_from_slice(data);
+        } else {
+            self.large.push(owner.slice_ref(data));
+        }
+        self.last = Some(head);
+    }
+
+    /// Adds slices that follow these.
+    pub(crate) fn append(&mut self, mut later: Self) {
+        if self.is_empty() {
+            *self = later;
+        } else {
+            self.packed.append(&mut later.packed);
+            self.large.append(&mut later.large);
+            self.last = later.last.or(self.last);
+        }
+    }
+
+    /// Whether there is no slice.
+    pub fn is_empty(&self) -> bool {
+        self.packed.is_empty()
+    }
+
+    /// The stamp of the last slice that was pushed.
+    pub(crate) fn last_stamp(&self) -> Option<Stamp> {
+        self.last.as_ref().map(|last| last.mark.stamp)
+    }
+
+    /// The slices, or none if no node packed these bytes. Each has its own copy of its data, so
+    /// that a reader who keeps one does not keep the whole delivery.
+    pub fn unpack(self, shard: ShardId) -> Option<Vec<Slice>> {
+        const USUAL_SLICE_BYTES: usize = 32;
+        let inline = self.packed.len().saturating_sub(57 * self.large.len()) / USUAL_SLICE_BYTES;
+        let mut slices = Vec::with_capacity(self.large.len() + inline);
+        let (mut rest, mut large, mut last) = (&self.packed[..], self.large.into_iter(), None);
+        while !rest.is_empty() {
+            let head @ Head { tag, mark, len } = Head::decode(&mut rest, last)?;
+            let data = match len as usize {
+                len @ ..=MAX_INLINE_BYTES => Bytes::copy_from_slice(rest.split_off(..len)?),
+                len => large.next().filter(|data| data.len() == len)?,
+            };
+            slices.push(Slice { tag, shard, mark, data });
+            last = Some(head);
+        }
+        large.next().is_none().then_some(slices)
+    }
+}
+
+impl FromIterator<Slice> for PackedSlices {
+    fn from_iter<I: IntoIterator<Item = Slice>>(slices: I) -> Self {
+        let mut packed = Self::default();
+        slices.into_iter().for_each(|it| packed.push(it.tag, it.mark, &it.data, &it.data));
+        packed
+    }
+}
+
+impl PartialEq for PackedSlices {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.packed, &self.large) == (&other.packed, &other.large)
+    }
+}
+
+impl Eq for PackedSlices {}
+
+/// Serde would take a vector a byte at a time.
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+fn deserialize_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    Bytes::deserialize(deserializer).map(Vec::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SHARD: ShardId = ShardId(8);
+
+    /// The slice of `tag` that follows `last`, with each of its figures raised by a step.
+    fn after(last: &Slice, tag: u64, len: usize, steps: [u64; 6]) -> Slice {
+        let [stamp, offset, count, logged, peak, bytes] = steps;
+        let mark = Mark {
+            stamp: Stamp(last.mark.stamp.0.wrapping_add(stamp)),
+            offset: last.mark.offset.wrapping_add(last.mark.count.into()).wrapping_add(offset),
+            count: count as u32,
+            logged_ms: last.mark.logged_ms.wrapping_add(logged),
+            peak_ms: last.mark.peak_ms.wrapping_add(peak),
+            bytes_before: last
+                .mark
+                .bytes_before
+                .wrapping_add(last.data.len() as u64)
+                .wrapping_add(bytes),
+        };
+        Slice { tag: Tag::from_bits(tag), shard: SHARD, mark, data: vec![stamp as u8; len].into() }
+    }
+
+    fn first() -> Slice {
+        let (stamp, offset, count, logged_ms, peak_ms, bytes_before) = (Stamp(2), 3, 7, 4, 5, 6);
+        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+        Slice { tag: Tag::from_bits(1), shard: SHARD, mark, data: "x".into() }
+    }
+
+    #[test]
+    fn slices_are_sent_alike_until_the_format_rises() {
+        let slices = PackedSlices::from_iter([first(), after(&first(), 1, 1, [9, 0, 2, 3, 4, 0])]);
+        let words = [1, 2, 3, 4, 5, 6, 7 | 1 << 32].map(u64::to_le_bytes).concat();
+        let sent = [&[68, FULL][..], &words, b"x\x01\x02\x01\x03\x04\x09\0\0\0\x09\0"].concat();
+        assert_eq!(postcard::to_stdvec(&slices).unwrap(), sent, "raise FORMAT");
+    }
+
+    #[test]
+    fn slices_that_are_cut_short_or_lack_their_data_are_an_error() {
+        let whole = PackedSlices::from_iter([first(), after(&first(), 1, 300, [1; 6])]);
+        let flaws: [fn(&mut PackedSlices); 4] = [
+            |slices| slices.packed.truncate(57),
+            |slices| slices.packed[0] = NEXT,
+            |slices| slices.large.clear(),
+            |slices| slices.large.push(Bytes::new()),
+        ];
+        for flaw in flaws {
+            let mut slices = whole.clone();
+            flaw(&mut slices);
+            assert_eq!(slices.unpack(SHARD), None);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn slices_arrive_as_they_were_pushed(
+            steps in vec((1..3u64, prop_oneof![0..4usize, 254..258usize], prop::array::uniform6(
+                prop_oneof![20 => Just(0), 2 => 254..258u64, 1 => any::<u64>()],
+            )), 0..30),
+            split in 0..30usize,
+        ) {
+            let mut slices = vec![first()];
+            for (tag, len, steps) in steps {
+                slices.push(after(&slices[slices.len() - 1], tag, len, steps));
+            }
+            let mut packed = PackedSlices::from_iter(slices.iter().take(split).cloned());
+            packed.append(slices.iter().skip(split).cloned().collect());
+            let sent = postcard::to_stdvec(&packed).unwrap();
+            let arrived: PackedSlices = postcard::from_bytes(&sent).unwrap();
+            prop_assert_eq!(arrived.unpack(SHARD), Some(slices));
+        }
+    }
+}
