@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::controller::SLOW_BEAT;
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
-use crate::{Duties, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
+use crate::{Duties, Hang, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
 const OVERDUE: Duration = Duration::from_millis(220);
@@ -47,6 +47,9 @@ pub struct Attendant {
     /// If it is leaving, when it will go unless the controller tells it to wait.
     leave_at: Option<Duration>,
     reports: BTreeMap<TaskId, TaskReport>,
+    hangs: BTreeMap<TaskId, Hang>,
+    /// Whether the next beat should go without waiting for the last one's answer.
+    has_new_hang: bool,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
     /// How long it kept the last beat.
@@ -77,6 +80,8 @@ impl Attendant {
             has_news: false,
             leave_at: None,
             reports: BTreeMap::new(),
+            hangs: BTreeMap::new(),
+            has_new_hang: false,
             controller: None,
             pace: SLOW_BEAT,
             search_at: now,
@@ -95,6 +100,7 @@ impl Attendant {
         worker: Worker,
         duties: watch::Sender<Duties>,
         mut reports: mpsc::Receiver<(TaskId, TaskReport)>,
+        mut hangs: watch::Receiver<BTreeMap<TaskId, Hang>>,
         stop: impl Future<Output = ()>,
     ) {
         let (contact, mut stop) = (contact.into(), pin!(stop.fuse()));
@@ -116,6 +122,7 @@ impl Attendant {
                 () = transport.exchange(&mut session) => {}
                 // An answer may be waiting, if it is this process that was held up.
                 () = sleep_until(alarm) => transport.exchange_now(&mut session).await,
+                Ok(()) = hangs.changed() => attendant.set_hangs(hangs.borrow().clone()),
                 () = &mut stop => attendant.leave(start.elapsed()),
             }
             while let Ok((task, report)) = reports.try_recv() {
@@ -145,6 +152,12 @@ impl Attendant {
         if self.duties.tasks.contains_key(&task) {
             self.reports.insert(task, report);
         }
+    }
+
+    /// Says which tasks are on threads that have stopped turning.
+    pub fn set_hangs(&mut self, hangs: BTreeMap<TaskId, Hang>) {
+        self.has_new_hang |= self.hangs.is_empty() && !hangs.is_empty();
+        self.hangs = hangs;
     }
 
     /// All of the worker's duties, if they have changed since the last call.
@@ -203,7 +216,7 @@ impl Attendant {
         node: NodeId,
         session: &mut Session,
     ) -> Option<Duration> {
-        if self.sent_at(node).is_none() {
+        if std::mem::take(&mut self.has_new_hang) || self.sent_at(node).is_none() {
             // If one of these is the controller later, it will be on a connection that works.
             let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
             stale.for_each(|it| session.hang_up(it.node));
@@ -266,7 +279,13 @@ impl Attendant {
     }
 
     fn abridged_reports(&self) -> Vec<(TaskId, TaskReport)> {
-        let mut reports = Vec::from_iter(self.reports.clone());
+        let mut reports = self.reports.clone();
+        for (&task, &hang) in &self.hangs {
+            if self.duties.tasks.get(&task) == Some(&hang.duty) {
+                reports.entry(task).or_default().hang = Some(hang);
+            }
+        }
+        let mut reports = Vec::from_iter(reports);
         let errors = Vec::from_iter(reports.iter_mut().filter_map(|(_, it)| it.error.as_mut()));
         let share = MAX_ERROR_BYTES.min(ALL_ERRORS_BYTES / errors.len().max(1));
         errors.into_iter().for_each(|error| error.truncate(error.floor_char_boundary(share)));

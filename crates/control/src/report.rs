@@ -15,6 +15,8 @@ pub struct Duties {
     pub tasks: BTreeMap<TaskId, Duty>,
     /// The jobs of those tasks.
     pub jobs: BTreeMap<JobId, Arc<Job>>,
+    /// The [`Assignment::hangs`](crate::Assignment::hangs) of those that have any.
+    pub hangs: BTreeMap<TaskId, u32>,
 }
 
 /// A worker's part in one task.
@@ -77,6 +79,17 @@ pub struct TaskReport {
     pub higher_claim: Option<u64>,
     /// Its last failure.
     pub error: Option<String>,
+    /// Set if its thread has stopped turning. The rest is then the last that it said.
+    pub hang: Option<Hang>,
+}
+
+/// Says that a task is on a thread that has stopped turning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hang {
+    /// The duty that the thread had for it.
+    pub duty: Duty,
+    /// Whether the thread stopped in this task's turn.
+    pub is_culprit: bool,
 }
 
 /// A histogram that is small enough for every beat.

@@ -36,7 +36,7 @@ pub use rehearsal::{Rehearsal, Written};
 pub use state::{Expiring, Queues, Table};
 pub use tagline_control::Priority;
 pub use time::{Time, millis};
-pub use worker::Worker;
+pub use worker::{Pulse, Supervisor, ThreadId, Worker};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/writing-a-job.md")]

@@ -60,6 +60,8 @@ pub enum Change {
     /// Makes the version higher than this one, which was in use before the log was restored from a
     /// backup.
     SkipVersion(u64),
+    /// Sets how often a task has hung.
+    Hangs(TaskId, u32),
 }
 
 impl Catalog {
@@ -132,7 +134,14 @@ impl Catalog {
             Change::Assign(task, worker, standbys) => {
                 let (claim, job) = (self.version, self.jobs.get(&task.job));
                 let revision = job.map_or(0, |job| job.revision);
-                self.assignments.insert(task, Assignment { worker, claim, revision, standbys });
+                let hangs = self.assignments.get(&task).map_or(0, |earlier| earlier.hangs);
+                let assignment = Assignment { worker, claim, revision, standbys, hangs };
+                self.assignments.insert(task, assignment);
+            }
+            Change::Hangs(task, hangs) => {
+                if let Some(assignment) = self.assignments.get_mut(&task) {
+                    assignment.hangs = hangs;
+                }
             }
             Change::Standbys(task, standbys) => {
                 if let Some(assignment) = self.assignments.get_mut(&task) {

@@ -200,4 +200,6 @@ pub struct Assignment {
     pub revision: u32,
     /// Workers that follow its state, ready to take over.
     pub standbys: Vec<WorkerId>,
+    /// How often it has lately been replaced because it hung its thread.
+    pub hangs: u32,
 }

@@ -99,7 +99,9 @@ impl DutyRoll {
         });
         let jobs = tasks.keys().filter_map(|task| self.saved.jobs.get(&task.job));
         let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, job.revision)));
-        Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks })
+        let hangs = tasks.keys().map(|task| (*task, self.saved.assignments[task].hangs));
+        let hangs = hangs.filter(|&(_, count)| count > 0).collect();
+        Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks, hangs })
     }
 }
 

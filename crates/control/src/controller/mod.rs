@@ -5,6 +5,7 @@
 //! an unsaved change, so one that has been replaced without knowing it can only be out of date.
 
 mod duties;
+mod hangs;
 mod healing;
 mod liveness;
 mod moves;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duties::DutyRoll;
+use hangs::Hangs;
 use healing::Healer;
 use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
@@ -28,7 +30,7 @@ use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use word::Word;
 
 use crate::{
-    Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, Worker, WorkerBeat, WorkerId,
+    Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, Worker, WorkerBeat, WorkerId,
 };
 
 /// How often [`Controller::handle_tick`] should be called.
@@ -71,6 +73,7 @@ pub struct Controller {
     liveness: Liveness,
     placer: Placer,
     healer: Healer,
+    hangs: Hangs,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
@@ -92,6 +95,7 @@ impl Controller {
         Self {
             liveness: Liveness::new(now, catalog.workers.keys().copied()),
             names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
+            hangs: Hangs::new(now, &catalog),
             roll: DutyRoll::new(catalog.clone()),
             scribe: Scribe::new(catalog),
             placer: Placer::default(),
@@ -161,6 +165,7 @@ impl Controller {
             self.stir(now);
         }
         self.words.insert(id, Word::of(beat));
+        self.hangs.handle_beat(now, id, beat);
         if !self.scribe.is_backlogged() {
             self.scribe.stage(restore::catch_up(self.scribe.ahead(), beat));
         }
@@ -221,15 +226,21 @@ impl Controller {
                 }
             }
             self.words.retain(|id, _| !lost.contains(id));
+            lost.iter().for_each(|&id| self.hangs.forget(id));
             self.stir(now);
         }
         self.prompt(now);
         if self.scribe.is_backlogged() {
             return;
         }
-        if self.place_at.is_some_and(|at| at <= now) {
-            self.place(now);
+        let hung = self.hangs.overdue(now, self.scribe.ahead());
+        if !hung.is_empty() {
+            self.stir(now);
         }
+        if self.place_at.is_some_and(|at| at <= now) {
+            self.place(now, &hung);
+        }
+        self.scribe.stage(self.hangs.forgive(now));
         if let Some(step) = self.healer.handle_tick(now, self.scribe.ahead()) {
             self.scribe.stage([step]);
             self.place_at = Some(now);
@@ -292,6 +303,7 @@ impl Controller {
     fn drop_worker(&mut self, id: WorkerId) {
         self.names.retain(|_, it| *it != id);
         self.words.remove(&id);
+        self.hangs.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
         self.roll.forget(id);
@@ -300,7 +312,7 @@ impl Controller {
     /// Whether another worker could take over a task that this one runs.
     fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let scene = Scene { now, catalog, liveness, words, calm: false };
+        let scene = Scene { now, catalog, liveness, words, hung: &BTreeMap::new(), calm: false };
         let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
         let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
         jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
@@ -333,11 +345,17 @@ impl Controller {
         self.place_at = Some(now);
     }
 
-    fn place(&mut self, now: Duration) {
+    fn place(&mut self, now: Duration, hung: &BTreeMap<TaskId, bool>) {
         // Evening out and building standbys are work too, which a strained cluster can do without.
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let changes = self.placer.place(&Scene { now, catalog, liveness, words, calm });
+        let mut changes = self.placer.place(&Scene { now, catalog, liveness, words, hung, calm });
+        for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
+            if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {
+                tracing::warn!(?task, "replacing a task that hangs");
+                changes.insert(0, self.hangs.blame(now, catalog, task));
+            }
+        }
         let settled = calm && changes.is_empty() && !self.placer.is_moving();
         self.place_at = (!settled).then_some(now + PLACE_AGAIN);
         self.scribe.stage(changes);

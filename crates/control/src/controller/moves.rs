@@ -107,7 +107,7 @@ impl Moves {
     ) -> Vec<(TaskId, WorkerId)> {
         let mut wanted = Vec::new();
         let mut movable: BTreeMap<WorkerId, Vec<&Seat>> = BTreeMap::new();
-        for seat in seats {
+        for seat in seats.iter().filter(|seat| !seat.has_hung) {
             let Some(from) = self.still_at(seat).filter(|&it| pool.contains(it)) else { continue };
             let is_better = |&to: &WorkerId| {
                 !near.is_near(seat, from) || pool.load(to) + seat.weight < pool.load(from)

@@ -28,6 +28,8 @@ pub(crate) struct Scene<'a> {
     pub catalog: &'a Catalog,
     pub liveness: &'a Liveness,
     pub words: &'a BTreeMap<WorkerId, Word>,
+    /// Tasks to be replaced because their thread hangs, each with whether it is the culprit.
+    pub hung: &'a BTreeMap<TaskId, bool>,
     /// Whether workers have stopped coming and going.
     pub calm: bool,
 }
@@ -49,6 +51,8 @@ pub(super) struct Seat {
     pub moved: bool,
     /// Whether it runs an earlier revision of its job.
     pub is_outdated: bool,
+    /// Whether it has hung lately. Moving it for evenness would cut its backoff short.
+    pub has_hung: bool,
     pub standbys: Vec<WorkerId>,
 }
 
@@ -153,6 +157,7 @@ impl Scene<'_> {
         let seats = job.tasks().map(|(task, plan)| {
             let now = self.catalog.assignments.get(&task);
             let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
+            let valid = valid.filter(|_| !self.hung.contains_key(&task));
             let standbys = now.iter().flat_map(|it| &it.standbys).copied();
             Seat {
                 task,
@@ -161,6 +166,7 @@ impl Scene<'_> {
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
                 is_outdated: now.is_some_and(|it| it.revision != job.revision),
+                has_hung: now.is_some_and(|it| it.hangs > 0),
                 standbys: standbys.filter(|&it| !self.is_down(it)).collect(),
             }
         });
@@ -220,8 +226,12 @@ impl Placer {
             for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
                 self.moves.cancel(seat.task);
                 let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
+                // The cause of a hang may be in its worker.
+                let is_culprit = scene.hung.get(&seat.task) == Some(&true);
+                let shunned = is_culprit.then(|| scene.catalog.assignments[&seat.task].worker);
                 let chosen = standbys
                     .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
+                    .or_else(|| shunned.and_then(|id| pool.lightest_first().find(|&it| it != id)))
                     .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {

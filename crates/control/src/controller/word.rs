@@ -20,7 +20,7 @@ impl Word {
             beat.reports.iter().filter(move |it| is_so(&it.1)).map(|it| (it.0, it.1.revision))
         };
         Self {
-            following: that(|it| it.phase == Phase::Following).collect(),
+            following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
             failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),
             is_leaving: beat.leaving,
         }

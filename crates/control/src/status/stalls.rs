@@ -64,6 +64,10 @@ fn warning(job: &JobStatus, worst: &TaskStatus) -> String {
     let cause = match (worst.worker, &worst.report.error) {
         (None, _) => "It has no worker".into(),
         (Some(_), Some(_)) => format!("It keeps failing; `tagline job show {name}` has the error"),
+        (Some(worker), None) if worst.report.hang.is_some_and(|hang| hang.is_culprit) => format!(
+            "The job's code does not return, on worker {worker}. It is tried again ever less \
+             often; to end that, mend the code and upgrade the job"
+        ),
         (Some(worker), None) => {
             format!("It is {phase} on worker {worker}; if this lasts, restart that worker")
         }

@@ -2,6 +2,7 @@
 
 mod attending;
 mod edits;
+mod hangs;
 mod restores;
 mod rollouts;
 mod shards;

@@ -23,6 +23,8 @@ pub struct Process {
     pub started: BTreeMap<(TaskId, u64), Arc<Job>>,
     /// The claim that the log has seen for each of its tasks, if that is not from this catalog.
     pub claim_in_log: u64,
+    /// What it says of threads that have stopped turning.
+    pub hangs: BTreeMap<TaskId, Hang>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -236,6 +238,7 @@ impl World {
                     revision: job.revision,
                     error,
                     higher_claim,
+                    hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
                     ..TaskReport::default()
                 },
             )

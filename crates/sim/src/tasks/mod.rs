@@ -139,7 +139,7 @@ impl Deployment {
     /// Tells a worker its duties. A paused one acts on them when it wakes, however old they are.
     pub fn brief(&self, world: &mut World, worker: WorkerId) {
         let (tasks, jobs) = (self.duties[&worker].clone(), [(self.job.id, self.job.clone())]);
-        world.client(worker).news = Some(Duties { tasks, jobs: jobs.into() });
+        world.client(worker).news = Some(Duties { tasks, jobs: jobs.into(), ..Duties::default() });
     }
 
     /// What a worker last said of a task.

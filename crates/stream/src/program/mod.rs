@@ -9,6 +9,7 @@ mod serve;
 mod start;
 mod state;
 mod upgrade;
+mod watchdog;
 
 use std::process::ExitCode;
 

@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
+use anyhow::Context;
+use tagline_control::{Attendant, Duties, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Transport};
 use tagline_security::check_exposure;
 use tokio::net::TcpListener;
@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::board::Board;
+use super::watchdog::{Launch, Watchdog};
 use crate::{Definition, Worker};
 
 /// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
@@ -88,24 +89,24 @@ impl WorkerArgs {
         };
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
-        let threads = (0..self.threads.map_or_else(cores, usize::from))
-            .map(|number| {
-                let (reports, board) = (reports.clone(), board.clone());
-                spawn(number, self.nice, cluster.clone(), definitions.into(), reports, board)
-            })
-            .collect::<std::io::Result<Vec<_>>>()?;
-        tracing::info!(name = worker.name, threads = threads.len(), "worker started");
-
-        let (duties, mut news) = watch::channel(Duties::default());
-        let share_out = async {
-            let mut seats = BTreeMap::new();
-            while news.changed().await.is_ok() {
-                let duties = news.borrow_and_update().clone();
-                board.assign(&duties);
-                let shares = share(&duties, &mut seats, threads.len());
-                threads.iter().zip(shares).for_each(|(it, share)| drop(it.send_replace(share)));
+        let threads = self.threads.map_or_else(cores, usize::from);
+        let run = {
+            let (cluster, definitions, board) =
+                (cluster.clone(), definitions.to_vec(), board.clone());
+            move |Launch { runtime, duties, pulse }| {
+                // A priority belongs to one thread, so the attendant keeps its own.
+                if let Err(error) = rustix::process::nice(self.nice.into()) {
+                    tracing::warn!(%error, "cannot lower a thread's priority");
+                }
+                let worker = Worker::new(&definitions).with_pulse(pulse);
+                runtime.block_on(drive(&cluster, worker, duties, reports.clone(), board.clone()));
             }
         };
+        let watchdog = Watchdog::start(threads, run)?;
+        tracing::info!(name = worker.name, threads, "worker started");
+
+        let (duties, news) = watch::channel(Duties::default());
+        let (hangs, all_hangs) = watch::channel(BTreeMap::new());
         let nodes = cluster.addresses.clone();
         let serve = async { Some(board.clone().serve(listener?, nodes, membership).await) };
         let mut terminate = signal(SignalKind::terminate())?;
@@ -114,51 +115,11 @@ impl WorkerArgs {
             tracing::info!("handing over its tasks");
         };
         tokio::select! {
-            Some(Err(error)) = serve => return Err(error.into()),
-            () = Attendant::attend(cluster, worker, duties, all_reports, stop) => return Ok(()),
-            () = share_out => {}
-            _ = futures::future::select_all(threads.iter().map(|it| Box::pin(it.closed()))) => {}
+            Some(Err(error)) = serve => Err(error.into()),
+            () = Attendant::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(()),
+            failure = watchdog.watch(news, hangs, board.clone()) => failure,
         }
-        bail!("a thread of the worker has crashed")
     }
-}
-
-/// Each thread's part of `duties`. A task keeps its seat, so that a standby keeps its state.
-fn share(duties: &Duties, seats: &mut BTreeMap<TaskId, usize>, threads: usize) -> Vec<Duties> {
-    seats.retain(|task, _| duties.tasks.contains_key(task));
-    let mut shares = vec![Duties { jobs: duties.jobs.clone(), ..Duties::default() }; threads];
-    // Tasks that run and tasks that follow are each spread evenly.
-    let mut loads = vec![[0_usize; 2]; threads];
-    let (seated, new): (Vec<_>, Vec<_>) =
-        duties.tasks.iter().partition(|it| seats.contains_key(it.0));
-    for (&task, &duty) in seated.into_iter().chain(new) {
-        let kind = usize::from(duty == Duty::Standby);
-        let emptiest = || (0..threads).min_by_key(|&it| loads[it][kind]).unwrap_or(0);
-        let seat = *seats.entry(task).or_insert_with(emptiest);
-        loads[seat][kind] += 1;
-        shares[seat].tasks.insert(task, duty);
-    }
-    shares
-}
-
-fn spawn(
-    number: usize,
-    nice: u8,
-    cluster: Contact,
-    definitions: Vec<Definition>,
-    reports: Reports,
-    board: Board,
-) -> std::io::Result<watch::Sender<Duties>> {
-    let (runtime, (duties, news)) = (super::runtime()?, watch::channel(Duties::default()));
-    let run = move || {
-        // A priority belongs to one thread, so the attendant keeps its own.
-        if let Err(error) = rustix::process::nice(nice.into()) {
-            tracing::warn!(%error, "cannot lower a thread's priority");
-        }
-        runtime.block_on(drive(&cluster, Worker::new(&definitions), news, reports, board))
-    };
-    std::thread::Builder::new().name(format!("tasks-{number}")).spawn(run)?;
-    Ok(duties)
 }
 
 async fn drive(
@@ -186,6 +147,10 @@ async fn drive(
             worker.handle_event(now, &mut session, &event);
         }
         let is_busy = worker.work(now, &mut session);
+        // If it was abandoned during that work, its tasks may be running on another thread.
+        if duties.has_changed().is_err() {
+            break;
+        }
         while worker.has_reports()
             && let Ok(permit) = reports.try_reserve()
         {
@@ -202,7 +167,7 @@ async fn drive(
                 biased;
                 () = transport.exchange(&mut session) => {}
                 () = &mut alarm => {}
-                Ok(()) = duties.changed() => duties.mark_changed(),
+                _ = duties.changed() => duties.mark_changed(),
             },
         }
     }

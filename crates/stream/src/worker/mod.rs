@@ -7,12 +7,15 @@
 mod janitor;
 mod link;
 mod live;
+mod pulse;
 mod replay;
 mod rota;
 mod runner;
+mod supervisor;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tagline_batch::Unpacker;
@@ -21,8 +24,10 @@ use tagline_log::{Event, Session};
 
 use janitor::Janitor;
 use link::{Link, Owners};
+pub use pulse::Pulse;
 use rota::Rota;
 use runner::{Recipe, Runner, recipe};
+pub use supervisor::{Supervisor, ThreadId};
 
 use crate::Definition;
 
@@ -58,6 +63,7 @@ pub struct Worker {
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
     unpacker: Unpacker,
+    pulse: Arc<Pulse>,
 }
 
 impl Worker {
@@ -77,7 +83,13 @@ impl Worker {
             reported: BTreeMap::new(),
             reports: BTreeMap::new(),
             unpacker: Unpacker::new(),
+            pulse: Arc::default(),
         }
+    }
+
+    /// Has it show its progress on `pulse`.
+    pub fn with_pulse(self, pulse: Arc<Pulse>) -> Self {
+        Self { pulse, ..self }
     }
 
     /// Makes `duties` all that it does.
@@ -188,7 +200,10 @@ impl Worker {
         let Some(runner) = self.runners.get_mut(&task) else { return };
         runner.is_queued = false;
         let link = &mut Link { session, owners: &mut self.owners, task };
-        match runner.turn(now, link, &mut self.unpacker) {
+        self.pulse.note(Some(task));
+        let due = runner.turn(now, link, &mut self.unpacker);
+        self.pulse.note(None);
+        match due {
             Some(due) if due <= now => self.wake(task),
             Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
                 runner.alarm = Some(due);

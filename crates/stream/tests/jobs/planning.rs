@@ -267,7 +267,10 @@ fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_
     let tasks = job.tasks().map(|(task, _)| (task, Duty::Run { claim: 1 })).collect();
 
     let (mut worker, mut session) = (Worker::new(&[]), Session::new(catalog.topology(), 0));
-    worker.assign(&mut session, &Duties { tasks, jobs: [(job.id, job.clone())].into() });
+    worker.assign(
+        &mut session,
+        &Duties { tasks, jobs: [(job.id, job.clone())].into(), ..Duties::default() },
+    );
     worker.work(Default::default(), &mut session);
     let (_, report) = worker.poll_report().unwrap();
     assert!(report.error.is_some() && report.revision != job.revision, "{report:?}");

@@ -104,6 +104,9 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
             list(task.worker),
             list(&task.standbys),
             match format!("{:?}", task.report.phase).to_lowercase() {
+                _ if task.report.hang.is_some() && task.stalled => {
+                    format!("hung, STALLED for {} s", task.waiting_ms / 1000)
+                }
                 phase if task.stalled => {
                     format!("{phase}, STALLED for {} s", task.waiting_ms / 1000)
                 }

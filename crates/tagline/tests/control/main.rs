@@ -2,6 +2,7 @@
 
 mod clocks;
 mod halts;
+mod hangs;
 mod identity;
 mod inspection;
 mod job_commands;

@@ -39,7 +39,8 @@ fn worker_that_reports(
         }
     };
     tokio::spawn(async move {
-        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, pending()), work);
+        let (_, hangs) = watch::channel(Default::default());
+        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, hangs, pending()), work);
     })
 }
 

@@ -1,0 +1,71 @@
+//! What the controller does about tasks whose thread hangs while their worker's beats go on.
+
+use tagline_control::controller::TICK;
+use tagline_control::{Hang, TaskId};
+
+use crate::world::{World, millis};
+
+/// Has a worker report that the first of these tasks hangs, and holds up the rest.
+fn hang(world: &mut World, at: usize, tasks: &[TaskId]) {
+    let process = &mut world.workers[at];
+    let hang = |task| Hang { duty: process.duties.tasks[task], is_culprit: *task == tasks[0] };
+    process.hangs = tasks.iter().map(|task| (*task, hang(task))).collect();
+}
+
+fn holder(world: &World, task: TaskId) -> usize {
+    (0..world.workers.len()).find(|&at| world.running(at).contains(&task)).unwrap()
+}
+
+#[test]
+fn the_tasks_of_a_hung_thread_go_to_their_standbys_and_only_the_culprit_is_blamed() {
+    let mut world = World::with_job(4, 16, 1);
+    let (before, hung) = (world.catalog.clone(), world.running(0)[..2].to_vec());
+    hang(&mut world, 0, &hung);
+    world.run(millis(650));
+    for (task, now) in &world.catalog.assignments {
+        let was = &before.assignments[task];
+        match hung.contains(task) {
+            true => assert_eq!(now.worker, was.standbys[0]),
+            false => assert_eq!(now.claim, was.claim),
+        }
+        assert_eq!(now.hangs, u32::from(*task == hung[0]));
+    }
+    assert_eq!(world.workers[holder(&world, hung[0])].duties.hangs, [(hung[0], 1)].into());
+}
+
+#[test]
+fn a_task_that_hangs_everywhere_is_tried_ever_less_often_and_forgiven_once_it_runs() {
+    let mut world = World::with_job(3, 3, 0);
+    let (task, end) = (world.running(0)[0], world.now + millis(100_000));
+    let mut seconds = Vec::new();
+    while world.now < end {
+        let (at, began) = (holder(&world, task), world.now);
+        let hangs = world.catalog.assignments[&task].hangs;
+        while world.catalog.assignments[&task].hangs == hangs {
+            let at = holder(&world, task);
+            hang(&mut world, at, &[task]);
+            world.run(TICK);
+        }
+        world.run(millis(100));
+        assert_ne!(holder(&world, task), at);
+        seconds.push((world.now - began).as_secs());
+        // The count is in the catalog, so it outlasts a controller.
+        world.replace_controller();
+    }
+    assert!(seconds[..2] == [0, 0] && seconds.is_sorted() && seconds.len() <= 6, "{seconds:?}");
+    world.run(millis(601_000));
+    assert_eq!(world.catalog.assignments[&task].hangs, 0);
+}
+
+#[test]
+fn nothing_moves_while_most_workers_hang_at_once() {
+    let mut world = World::with_job(4, 16, 1);
+    let before = world.catalog.assignments.clone();
+    for at in 0..3 {
+        let tasks = world.running(at);
+        hang(&mut world, at, &tasks);
+        world.run(millis(100));
+    }
+    world.run(millis(50_000));
+    assert_eq!(world.catalog.assignments, before);
+}
