@@ -92,7 +92,8 @@ class Ailments:
     @contextlib.contextmanager
     def _tampering(self, node, calls, how):
         pid = self.cluster.children()[node]
-        line = ["strace", "-f", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}", "-p", str(pid)]
+        trace = self.cluster.folder.with_name(f"{node}.trace")
+        line = ["strace", "-f", "-o", trace, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}", "-p", str(pid)]
         with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as tracer:
             if "attached" not in (said := tracer.stderr.readline()):
                 raise Hang(f"strace to attach: {said}")
@@ -100,6 +101,8 @@ class Ailments:
                 yield pid
             finally:
                 tracer.terminate()
+        # A call that is still being delayed has been noted as begun, and no more.
+        self.cluster.faults_landed += trace.read_text(errors="replace").count("sync(" if "delay" in how else "(INJECTED)")
 
     def stall_fsyncs(self):
         """All disks but one take a long time to sync. What is sent meanwhile is not on a majority, so it may not be acknowledged."""

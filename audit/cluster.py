@@ -87,6 +87,8 @@ class LocalCluster(Cluster):
 
     def __init__(self, program, folder, options=(), nodes=3, network=None):
         self.folder, self.port, self.nodes, self.network = folder, free_ports(), nodes, network
+        self.ever_seen = set()
+        self.faults_landed = 0  # signals that reached a process, and other faults that are known to have had an effect
         self.options = ["--log-nodes", str(nodes), *options]
         if network:
             self.options += ["--advertise-port", str(network.relay(self.port, nodes))]
@@ -106,11 +108,13 @@ class LocalCluster(Cluster):
             return any(line.startswith(b"ready") for line in log.read_bytes()[start:].splitlines())
 
         wait_for("`up` to be ready", ready)
+        self.children()  # to note their names
 
     def stop(self, how=signal.SIGINT):
         children = self.children()
         self.up.send_signal(how)
         self.up.wait(60)
+        self.faults_landed += bool(children)
         wait_for("the children of `up` to end", lambda: not any(map(running, children.values())), 30)
 
     def children(self):
@@ -123,13 +127,18 @@ class LocalCluster(Cluster):
                         words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
                         if words[1:2] != ["up"]:
                             found[Path(words[words.index("--dir") + 1]).name] = int(pid)
+        self.ever_seen.update(found)
         return found
 
     def signal(self, names, how):
+        """One that `up` is about to restart is missed. That none of them has ever been seen running is an error."""
         pids = [pid for name, pid in self.children().items() if name in names]
+        if names and self.ever_seen.isdisjoint(names):
+            raise Hang(f"a fault to land, but `up` has only {sorted(self.ever_seen)}, and none of {names}")
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, how)
+                self.faults_landed += how != signal.SIGCONT
         if how == signal.SIGKILL:
             wait_for("killed processes to end", lambda: not any(map(running, pids)))
 
@@ -145,6 +154,7 @@ class LocalCluster(Cluster):
     def paused_pid(self, pid):
         """Quicker than by name, for when the millisecond matters. The process may be killed meanwhile."""
         os.kill(pid, signal.SIGSTOP)
+        self.faults_landed += 1
         try:
             yield
         finally:

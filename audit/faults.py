@@ -20,6 +20,8 @@ KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controll
          "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry",
          "ruin_manifests", "rolling_restart", "visitors", "stutter")
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
+# These strike no process, or may find nothing to do: a node reads its disk only now and then, and shards are limited.
+UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_shard")
 
 
 class Faults(Ambushes, Ailments, Sieges):
@@ -37,7 +39,10 @@ class Faults(Ambushes, Ailments, Sieges):
                 for kind in self.random.sample(kinds, len(kinds)):
                     self._linger(1)
                     print(time.strftime("%T"), kind, flush=True)
+                    landed = self.cluster.faults_landed
                     getattr(self, kind)()
+                    if self.cluster.faults_landed == landed and kind not in UNCOUNTED:
+                        raise Hang("the fault did not land")
                     self.cluster.heal()
         except Hang as hang:
             self.history.troubles.append(("progress", f"after {kind}: {hang}"))
@@ -242,6 +247,7 @@ class Faults(Ambushes, Ailments, Sieges):
         links += [(b, a) for a, b in links if both_ways]
         with self.cluster.network.cut(links, self.cluster.children(), reset=self.random.random() < 0.3):
             yield
+        self.cluster.faults_landed += 1  # the network has checked that
 
     def cut_leader(self):
         """With a worker on its side."""

@@ -91,6 +91,7 @@ class Avalanches(Billing):
                 self.cluster.signal(["worker-1", "worker-2", chance.choice(["node-1", "node-2", "node-3", ""])], signal.SIGKILL)
                 deadline, deaths, seen = time.time() + 5, deaths + 1, self.count(stream)
         print(f"{deaths} deaths", end=" ", flush=True)
+        self.assertGreater(deaths, 0)
 
     def test_one_impression_frees_a_host_of_clicks_each_with_one_outcome_and_in_order(self):
         self.start("--standbys", 1)

@@ -22,7 +22,9 @@ class Backups(Billing):
                     folder.rename(backup)
                 self.cluster.heal()
         with self.cluster.dead("node-2"):
-            for path in backup.glob(pattern):
+            restored = list(backup.glob(pattern))
+            self.assertTrue(any((folder / path.name).exists() for path in restored), "no old file has a namesake")
+            for path in restored:
                 shutil.copy(path, folder)
         self.cluster.heal()
         self.cluster.insist("wait")  # so that it leads again

@@ -8,6 +8,7 @@ from .test_avalanches import Billing
 from .wire import Connection, blob, string
 
 HOGS_A_NODE = 100
+SURE_BYTES = 40_000  # a hog that cannot send this much has failed to be one
 
 
 class Hogs(Billing):
@@ -19,8 +20,9 @@ class Hogs(Billing):
             self.send("heavy", [random.Random(n).randbytes(500_000) for n in range(10)], partition)
         for port in [self.cluster.port, self.cluster.port + 1, self.cluster.port + 2] * HOGS_A_NODE:
             hog = self.enterContext(Connection("127.0.0.1", port, 0.02))
+            hog.socket.sendall(words[:SURE_BYTES])
             with contextlib.suppress(OSError):
-                hog.socket.sendall(words)
+                hog.socket.sendall(words[SURE_BYTES:])
 
     def assert_others_are_served(self):
         self.send("budgets", [{"advertiser": "a", "budget": 0, "ts": 0}])

@@ -34,7 +34,9 @@ class Rot(Billing):
         before, faults = describe(), Faults(self.cluster, History({}, 0, 0, 0), 1)
         leader = next(f"node-{shard['leader']}" for shard in self.cluster.status()["shards"] if shard["id"] == before["shard"])
         self.assertGreater(before["start"], 0)
+        reads_failed = 0
         for every in (3, 7, 7, 20, 50):
+            landed = self.cluster.faults_landed
             with faults._tampering(leader, "pread64,preadv", f"error=EIO:when=1+{every}"):
                 reader = faults._begin("stream", "read", "t")  # so that the damage is met
                 until = time.time() + 4
@@ -43,7 +45,9 @@ class Rot(Billing):
                         self.assertEqual(now["start"], before["start"])
                 reader.kill()
                 reader.communicate()
+            reads_failed += self.cluster.faults_landed - landed
             self.cluster.signal([leader], signal.SIGKILL)
             self.cluster.heal()
             self.cluster.insist("wait")
             self.assertEqual(read(), list(range(before["start"], 300)))
+        self.assertGreater(reads_failed, 0)

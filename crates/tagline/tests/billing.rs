@@ -4,13 +4,14 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Layout, LocalCluster, Role, Status, free_ports};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
                           --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                           --shards 3 --input-retention 10s \
                           --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
+const TOO_LATE: &str = "the load had ended before the last fault";
 
 fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
@@ -33,6 +34,11 @@ fn with_job(job: &str) -> LocalCluster {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     cluster.cli().run(&words(job)).unwrap();
     cluster
+}
+
+fn await_load(cli: &Cli) {
+    let has_load = |status: &Status| status.tasks.iter().any(|task| task.markers > 20);
+    cli.wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
 }
 
 #[test]
@@ -161,10 +167,12 @@ fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
     let load = MESSY_LOAD.replace("--seconds 4", "--seconds 10 --audit");
     let (report, success) = std::thread::scope(|scope| {
         let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
+        await_load(cluster.cli());
         for node in leaving.map(Option::unwrap) {
             cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
             node.process().kill().unwrap();
         }
+        assert!(!run.is_finished(), "{TOO_LATE}");
         run.join().unwrap()
     });
     assert!(success, "{:#}", report["violations"]);
@@ -180,10 +188,11 @@ fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
     let load = MESSY_LOAD.replace("--seconds 4", "--seconds 8 --audit");
     let (report, success) = std::thread::scope(|scope| {
         let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
-        let has_load = |it: &Status| it.tasks.iter().any(|task| task.markers > 20);
-        cluster.cli().wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
+        await_load(cluster.cli());
         json("shard add 3 --json").unwrap();
-        json("shard rebalance --json").unwrap();
+        let moves = json("shard rebalance --json").unwrap();
+        assert_ne!(moves, Value::Array(Vec::new()));
+        assert!(!run.is_finished(), "{TOO_LATE}");
         run.join().unwrap()
     });
     assert!(success, "{:#}", report["violations"]);
@@ -204,8 +213,10 @@ fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
     let mut command = bench(&cluster, &load);
     let run = std::thread::spawn(move || report(&mut command));
     std::thread::sleep(Duration::from_secs(2));
+    await_load(&cli);
 
     for node in cli.status().unwrap().nodes {
+        assert!(!run.is_finished(), "{TOO_LATE}");
         let command_line = node.process().command_line().unwrap();
         node.process().terminate().unwrap();
         while !node.process().has_ended() {

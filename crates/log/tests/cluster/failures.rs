@@ -1,5 +1,7 @@
 //! Nodes that stop, and come back with their disks or without.
 
+use std::cell::Cell;
+
 use tagline_log::protocol::Inquiry;
 use tagline_log::*;
 
@@ -21,13 +23,20 @@ async fn a_writer_and_a_reader_carry_on_through_the_loss_of_the_leader() {
         cluster.await_role(node, is_healthy).await;
     }
     let leader = cluster.client.leader(SHARDS[0]).await.unwrap();
+    let is_all_saved = Cell::new(false);
+    let write = async {
+        let positions = save_all(&writer, TAG, 0..20_000).await;
+        is_all_saved.set(true);
+        positions
+    };
     let stop_midway = async {
         let early = read(&mut reader, 1).await;
         cluster.stop(leader);
+        assert!(!is_all_saved.get(), "the leader was stopped too late to matter");
         let rest = read(&mut reader, 20_000 - early.len()).await;
         [early, rest].concat()
     };
-    let (positions, slices) = tokio::join!(save_all(&writer, TAG, 0..20_000), stop_midway);
+    let (positions, slices) = tokio::join!(write, stop_midway);
     assert!(numbers(&slices).into_iter().eq(0..20_000));
     assert!(slices.iter().map(Slice::position).eq(positions));
 }

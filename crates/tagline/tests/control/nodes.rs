@@ -1,7 +1,7 @@
 //! Log nodes as processes: joining, being replaced, and what `status` says when they are stuck.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use tagline_control::Edit;
@@ -120,17 +120,21 @@ async fn status_says_that_a_damaged_majority_has_stopped_and_how_to_go_on() {
 
 #[tokio::test]
 async fn status_does_not_call_every_node_down_when_all_are_only_slow() {
+    const STALL: Duration = Duration::from_millis(900);
     let cluster = cluster(3, &[]);
     let nodes = [1, 2, 3].map(|id| log_node(&cluster, id));
     eventually("a first status outwaits a stall", async || {
         let admin = connect(&cluster).await;
         nodes.iter().for_each(|it| it.pause().unwrap());
         let wake = async {
-            tokio::time::sleep(Duration::from_millis(900)).await;
+            tokio::time::sleep(STALL).await;
             nodes.iter().for_each(|it| it.resume().unwrap());
         };
-        let (status, ()) = tokio::join!(admin.status(), wake);
-        (status.nodes.iter().filter(|it| it.up).count() == 3).then_some(())
+        let began = Instant::now();
+        let ask = async { (admin.status().await, began.elapsed()) };
+        let ((status, took), ()) = tokio::join!(ask, wake);
+        let met_the_stall = took >= STALL;
+        (met_the_stall && status.nodes.iter().filter(|it| it.up).count() == 3).then_some(())
     })
     .await;
 }

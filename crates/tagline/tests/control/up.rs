@@ -70,6 +70,8 @@ async fn up_resumes_although_both_manifests_of_a_node_are_damaged_and_the_node_h
     }
 
     let up = Up::start(dir.path(), port);
+    let log = std::fs::read_to_string(node.with_extension("log")).unwrap();
+    assert!(log.contains("the folder is damaged"), "{log}");
     let traces = ["loss.note", "0.manifest.aside"].map(|name| node.join(name));
     eventually("the node has healed", async || traces.iter().all(|it| !it.exists()).then_some(()))
         .await;

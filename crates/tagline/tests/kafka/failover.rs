@@ -8,12 +8,21 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::*;
 use tagline_batch::Producer;
+use tagline_testbed::cluster::Process;
 
 use crate::harness::{Cluster, freeze, persist, until};
 use crate::wire::*;
 
-fn kill_all(cluster: &Cluster) {
-    cluster.processes().into_iter().for_each(|process| process.kill().unwrap());
+/// Kills processes, and then runs `check`. The leader must be among them, which an election shows.
+fn after_killing(cluster: &Cluster, victims: &[Process], check: impl FnOnce()) {
+    let term = cluster.term();
+    victims.iter().for_each(|process| process.kill().unwrap());
+    check();
+    until(|| Ok(victims.iter().all(|process| process.has_ended()) && cluster.term() > term));
+}
+
+fn leader(cluster: &Cluster) -> [Process; 1] {
+    [cluster.processes()[cluster.leader_index()]]
 }
 
 /// Freezes the leader until another has taken over, and gives that one's index.
@@ -53,11 +62,10 @@ fn a_retry_is_stored_once_across_a_leader_change_and_a_full_restart() {
     };
     assert_eq!([send(0), send(2)], [0, 2]);
     expect_new_ids();
-    cluster.processes()[cluster.leader_index()].kill().unwrap();
-    assert_eq!([send(2), send(4)], [2, 4]);
+    after_killing(&cluster, &leader(&cluster), || assert_eq!([send(2), send(4)], [2, 4]));
     expect_new_ids();
-    kill_all(&cluster);
-    assert_eq!([send(0), send(4), send(6)], [0, 4, 6]);
+    let resend = || assert_eq!([send(0), send(4), send(6)], [0, 4, 6]);
+    after_killing(&cluster, &cluster.processes(), resend);
     expect_new_ids();
     assert_eq!(cluster.read_all().len(), 8);
 }
@@ -66,7 +74,7 @@ fn a_retry_is_stored_once_across_a_leader_change_and_a_full_restart() {
 fn a_pipelining_producer_is_read_once_and_in_order_while_leaders_are_killed_and_paused() {
     let cluster = Cluster::start(&[]);
     let producer = cluster.with_leader(Wire::new_producer);
-    let is_over = AtomicBool::new(false);
+    let (is_over, first_term, mut failures) = (AtomicBool::new(false), cluster.term(), 0);
     // Five requests at a time, all sent again if any fails, as real producers do.
     let send_five = |wire: &mut Wire, first: i32| {
         for sequence in first..first + 5 {
@@ -83,7 +91,10 @@ fn a_pipelining_producer_is_read_once_and_in_order_while_leaders_are_killed_and_
         let producing = scope.spawn(|| {
             let (mut wire, mut next) = (cluster.leader(), 0);
             while !is_over.load(Ordering::Relaxed) {
-                persist(|| send_five(&mut wire, next).inspect_err(|_| wire = cluster.leader()));
+                persist(|| {
+                    let sent = send_five(&mut wire, next);
+                    sent.inspect_err(|_| (wire, failures) = (cluster.leader(), failures + 1))
+                });
                 next += 5;
             }
             i64::from(next)
@@ -106,6 +117,8 @@ fn a_pipelining_producer_is_read_once_and_in_order_while_leaders_are_killed_and_
         is_over.store(true, Ordering::Relaxed);
         faults.and(producing.join()).unwrap()
     });
+    assert!(failures >= 4, "the producer met only {failures} of the faults");
+    until(|| Ok(cluster.term() >= first_term + 4));
     assert!(cluster.read_all().into_iter().eq((0..acknowledged).map(|it| (it, it.to_string()))));
 }
 
@@ -195,11 +208,10 @@ fn a_group_and_its_offsets_survive_snapshots_and_the_death_of_every_coordinator(
     // Enough for the journal to be replaced by a snapshot three times.
     (0..=200).for_each(|offset| wire.commit(&commit(offset, joined.generation_id)).unwrap());
 
-    cluster.processes()[cluster.leader_index()].kill().unwrap();
-    assert_eq!(cluster.with_leader(Wire::committed), Some(200));
+    let expect = |offset| assert_eq!(cluster.with_leader(Wire::committed), Some(offset));
+    after_killing(&cluster, &leader(&cluster), || expect(200));
     cluster.with_leader(|wire| wire.commit(&commit(201, joined.generation_id)));
-    kill_all(&cluster);
-    assert_eq!(cluster.with_leader(Wire::committed), Some(201));
+    after_killing(&cluster, &cluster.processes(), || expect(201));
     let stale = commit(0, joined.generation_id - 1);
     until(|| Ok(cluster.leader().commit(&stale) == Err(IllegalGeneration)));
 }

@@ -81,6 +81,11 @@ impl Cluster {
         status.nodes_of(Role::Log).map(|node| node.process()).collect()
     }
 
+    /// The data shard's Raft term.
+    pub fn term(&self) -> u64 {
+        persist(|| self.cli().status().map_err(|_| LeaderNotAvailable)).shards[1].term
+    }
+
     /// Whether every replica counts towards a majority.
     pub fn is_in_sync(&self) -> bool {
         self.cli().status().is_ok_and(|it| it.shards.iter().all(|shard| shard.in_sync.len() == 3))

@@ -97,8 +97,14 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
         assert_eq!(new.map(|it| fleet.tasks_on(it)), [0, 0]);
 
         let upgrade = scope.spawn(|| fleet.run("billing-2", "upgrade billing"));
-        while fleet.tasks_on(new[0]) == 0 && !upgrade.is_finished() {}
+        let mut victims_tasks = 0;
+        while victims_tasks == 0 {
+            let was_finished = upgrade.is_finished();
+            victims_tasks = fleet.tasks_on(new[0]);
+            assert!(victims_tasks > 0 || !was_finished, "the worker to be killed got no task");
+        }
         new[0].kill().unwrap();
+        assert!(!load.is_finished(), "the load had ended before the fault");
         upgrade.join().unwrap().unwrap();
         fleet
             .0

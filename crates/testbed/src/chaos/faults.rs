@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -30,6 +30,11 @@ pub(super) struct Scene<'a> {
 }
 
 impl Stage {
+    /// Whether there were partitions, and none of them held anything back.
+    pub fn has_partitioned_in_vain(&self) -> bool {
+        self.network.has_cut_in_vain()
+    }
+
     /// Causes a fault, waits, and ends it. `announce` is called when it starts.
     pub fn perform(&self, step: &Step, announce: &dyn Fn(String)) -> Result<()> {
         let dice = Xoshiro256PlusPlus::seed_from_u64(step.seed);
@@ -167,6 +172,7 @@ impl Scene<'_> {
             stage.kill(&[victim])?;
         }
         let places = disk::corrupt(&stage.node(victim).dir, FLIPPED_BITS, &mut self.dice)?;
+        ensure!(!places.is_empty(), "no bit was flipped in {}", stage.name(victim));
         (self.announce)(format!("{} at {}", stage.name(victim), places.join(" ")));
         sleep(self.lasts);
         stage.revive(&[victim], &[])

@@ -36,6 +36,8 @@ pub(super) struct Network {
 struct State {
     members: RwLock<BTreeMap<Member, Process>>,
     cuts: RwLock<Vec<Weak<Blocked>>>,
+    has_cut: AtomicBool,
+    has_held_back: AtomicBool,
     is_closed: AtomicBool,
 }
 
@@ -81,7 +83,14 @@ impl Network {
         let mut cuts = self.state.cuts.write();
         cuts.retain(|cut| cut.strong_count() > 0);
         cuts.push(Arc::downgrade(&blocked));
+        self.state.has_cut.store(true, Ordering::Relaxed);
         Cut { _blocked: blocked }
+    }
+
+    /// Whether there were cuts, and none of them held anything back.
+    pub fn has_cut_in_vain(&self) -> bool {
+        self.state.has_cut.load(Ordering::Relaxed)
+            && !self.state.has_held_back.load(Ordering::Relaxed)
     }
 }
 
@@ -127,6 +136,7 @@ impl Link {
         loop {
             let count = from.read(&mut buffer).unwrap_or(0);
             while self.is_blocked(to_node) {
+                self.state.has_held_back.store(true, Ordering::Relaxed);
                 thread::sleep(Duration::from_millis(5));
             }
             if count == 0 {

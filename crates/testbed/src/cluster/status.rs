@@ -66,6 +66,8 @@ pub struct Shard {
     pub in_sync: Vec<u64>,
     /// The log nodes that it should be on.
     pub wanted: Vec<u64>,
+    /// The highest Raft term that a replica reported.
+    pub term: u64,
     /// How many appends and fences it has refused because their sender had been replaced.
     pub fenced_appends: u64,
 }

@@ -135,8 +135,11 @@ impl Chaos {
                 "The seed was {seed}. The processes' logs are in {}",
                 stage.save_logs()?.display()
             );
+            return Ok(false);
         }
-        Ok(report.correct)
+        ensure!(faults > 0, "the run proves nothing, as it made no fault; give it more --seconds");
+        ensure!(!stage.has_partitioned_in_vain(), "no partition held back any traffic");
+        Ok(true)
     }
 }
 
