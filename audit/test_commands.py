@@ -37,7 +37,7 @@ class Commands(unittest.TestCase):
         cluster = self.up()
         for partitions, tasks in [(4, 2), (4, 3), (4, 8), (4, 40)]:
             started = cluster.command("job", "start", "billing", "--partitions", partitions, "--tasks", tasks, "--standbys", 1,
-                                      "--param", "attribution=10m", "--param", "lateness=5s")
+                                      "--param", "attribution=10m", "--param", "lateness=5s", "--reprocess")
             self.assertEqual(started.returncode, 0, started.stderr)
             environment = os.environ | {"TAGLINE_CLUSTER": f"127.0.0.1:{cluster.port}"}
             status = json.loads(subprocess.check_output([PROGRAM, "status", "--json"], env=environment))
