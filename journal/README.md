@@ -72,6 +72,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [power-cuts.md](power-cuts.md): a test on real processes that fails without fsync
 - [lag-from-the-log.md](lag-from-the-log.md): a stalled job shows, whatever its tasks say
 - [hung-tasks.md](hung-tasks.md): a thread that stops turning loses its tasks, and a task that hangs everywhere is set apart
+- [idle-traffic.md](idle-traffic.md): idle shards go quiescent, and quiet links are pinged once in ten seconds
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::controller::SLOW_BEAT;
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
-use crate::{Duties, Hang, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
+use crate::{Duties, Hang, Phase, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
 const OVERDUE: Duration = Duration::from_millis(220);
@@ -31,6 +31,8 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 /// A worker that is leaving does not wait longer than this for a controller.
 const ABANDONED: Duration = Duration::from_secs(2);
+/// A worker is idle when its duties and its tasks' progress have been the same for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// Errors are cut to this length, so that a beat stays small.
 const MAX_ERROR_BYTES: usize = 1024;
 /// What all of a beat's errors share. A beat that is too large is not read, so the worker would be
@@ -50,6 +52,10 @@ pub struct Attendant {
     hangs: BTreeMap<TaskId, Hang>,
     /// Whether the next beat should go without waiting for the last one's answer.
     has_new_hang: bool,
+    /// Whether a task has made progress, or duties have changed, since the last beat.
+    has_progress: bool,
+    /// When a beat last had such news.
+    busy_at: Duration,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
     /// How long it kept the last beat.
@@ -82,6 +88,8 @@ impl Attendant {
             reports: BTreeMap::new(),
             hangs: BTreeMap::new(),
             has_new_hang: false,
+            has_progress: false,
+            busy_at: now,
             controller: None,
             pace: SLOW_BEAT,
             search_at: now,
@@ -150,6 +158,8 @@ impl Attendant {
     /// Says how a duty is going. It travels with the next beat.
     pub fn report(&mut self, task: TaskId, report: TaskReport) {
         if self.duties.tasks.contains_key(&task) {
+            let progress = |it: &TaskReport| (it.phase, it.markers, it.records);
+            self.has_progress |= self.reports.get(&task).map(progress) != Some(progress(&report));
             self.reports.insert(task, report);
         }
     }
@@ -265,11 +275,17 @@ impl Attendant {
 
     fn beat(&mut self, now: Duration, node: NodeId, session: &mut Session) {
         let is_searching = self.controller.is_none();
+        let is_restoring = self.reports.values().any(|it| it.phase == Phase::Restoring);
+        let is_behind = self.reports.values().any(|it| it.lag > 0);
+        if std::mem::take(&mut self.has_progress) || is_restoring || is_behind {
+            self.busy_at = now;
+        }
         let beat = WorkerBeat {
             worker: self.worker.clone(),
             searching: is_searching,
             version: self.version,
             leaving: self.leave_at.is_some(),
+            idle: now >= self.busy_at + IDLE_AFTER,
             jobs: self.duties.jobs.values().map(|job| (job.id, job.revision)).collect(),
             reports: self.abridged_reports(),
         };
@@ -306,6 +322,7 @@ impl Attendant {
         if version >= self.version {
             self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
             self.has_news |= duties != self.duties;
+            self.has_progress |= self.has_news;
             (self.version, self.duties) = (version, duties);
         }
     }

@@ -77,6 +77,8 @@ pub struct WorkerBeat {
     pub version: u64,
     /// Whether it wants to stop, once it is [dismissed](Reply::Dismissed).
     pub leaving: bool,
+    /// Whether its tasks have had nothing to do for a while. If all workers say so, they beat slowly.
+    pub idle: bool,
     /// The jobs whose plans it has, each with its revision.
     pub jobs: Vec<(JobId, u32)>,
     /// How its duties are going.

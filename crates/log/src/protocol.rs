@@ -50,8 +50,8 @@ pub enum Response {
     Ended(RequestId, End),
     /// The node is alive.
     Pong,
-    /// The node has begun to lead this shard. Told unasked to each client that has a subscription
-    /// to any shard there, so that those need not keep pinging the leaders that they read from.
+    /// The node has begun to lead this shard. Told unasked to each client that has subscribed or
+    /// pinged on its connection, so that those need not keep pinging the leaders that they read from.
     Leading(ShardId),
 }
 

@@ -38,6 +38,9 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// The Raft index of the last entry that it applied.
     pub applied: u64,
+    /// The same for the last entry with a command, or zero if there was none since the node started.
+    /// While a leader's stays the same, only time passes on its shard.
+    pub changed_index: u64,
     /// The peers that have not answered its poll. It polls while [`Role::Returning`], and again
     /// while [`Role::CatchingUp`] with a log that nobody may have any more.
     pub waiting_for: Vec<NodeId>,

@@ -48,7 +48,7 @@ impl Agent {
         tasks.spawn(desk.serve(questions, leading.clone()));
         tasks.spawn(follow_catalog(client.clone(), publisher.clone()));
         tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, publisher));
-        tasks.spawn(retention::enforce(client.clone(), catalog.clone(), leading));
+        tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
         Self { catalog, tasks }
     }

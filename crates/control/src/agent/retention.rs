@@ -6,20 +6,32 @@
 //! A catalog that is out of date misses deletions, and never invents one.
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
+//!
+//! Each look at a shard is a Raft entry. So one on which nothing has changed is left alone, until
+//! enough time has passed for some of its records to have expired.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tagline_log::{
-    Client, Command, Failure, HolderId, Mark, Seek, ShardId, Spaces, Stamp, Tag, TagInfo,
+    Client, Command, Failure, HolderId, Mark, NodeId, Seek, ShardId, Spaces, Stamp, Tag, TagInfo,
 };
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Leading;
 use crate::{Access, Catalog, JobId, Retention, Stream};
 
 const ROUND: Duration = Duration::from_secs(1);
+/// On a shard that does not change, records may outlive their limit by one part in this many. The
+/// log knows their ages no better.
+const AGE_PRECISION: u32 = 32;
+/// How often such a shard is looked at while it has slices of tags that have left.
+const REMNANT_PAUSE: Duration = Duration::from_secs(5);
+/// It is looked at this often in any case. That is a little sooner than its leader would wake it to
+/// log the time, so one entry does for both.
+const LONGEST_PAUSE: Duration = Duration::from_secs(55);
 /// How many searches one shard is given at once.
 const SEEKS_AT_ONCE: usize = 128;
 /// A partition that is kept for no more than this many rounds is trimmed by its
@@ -36,9 +48,24 @@ struct Memory {
     floors: Floors,
     retired: Spaces,
     removed_jobs: Spaces,
+    /// What the last complete round started from, and until when another would find nothing new.
+    last_round: Option<(Versions, Instant)>,
 }
 
-pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, leading: Leading) {
+/// Everything but time that a round's outcome depends on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Versions {
+    catalog: u64,
+    term: u64,
+    changed_index: u64,
+}
+
+pub(super) async fn enforce(
+    client: Client,
+    me: NodeId,
+    catalog: watch::Receiver<Catalog>,
+    leading: Leading,
+) {
     let client = client.with_patience(3 * ROUND);
     let mut shards: BTreeMap<ShardId, Memory> = BTreeMap::new();
     loop {
@@ -46,23 +73,36 @@ pub(super) async fn enforce(client: Client, catalog: watch::Receiver<Catalog>, l
         let (catalog, led) = (catalog.borrow().clone(), leading.borrow().clone());
         let data = catalog.data_shards().into_iter().filter(|shard| led.contains_key(shard));
         shards = data.map(|shard| (shard, shards.remove(&shard).unwrap_or_default())).collect();
-        let (client, catalog) = (&client, &catalog);
+        let Ok(status) = client.status(me).await else { continue };
+        let (client, catalog, replicas) = (&client, &catalog, &status.replicas);
         let rounds = shards.iter_mut().map(|(&shard, memory)| async move {
-            if let Err(failure) = trim_shard(client, catalog, shard, memory).await {
-                tracing::debug!(%shard, %failure, "retention waits for the next round");
+            let Some(replica) = replicas.iter().find(|it| it.shard == shard) else { return };
+            let (term, changed_index) = (replica.term, replica.changed_index);
+            let (versions, now) =
+                (Versions { catalog: catalog.version, term, changed_index }, Instant::now());
+            if memory.last_round.is_some_and(|(last, until)| last == versions && now < until) {
+                return;
+            }
+            match trim_shard(client, catalog, shard, memory).await {
+                Ok(pause) => memory.last_round = Some((versions, now + pause)),
+                Err(failure) => {
+                    tracing::debug!(%shard, %failure, "retention waits for the next round")
+                }
             }
         });
         join_all(rounds).await;
     }
 }
 
+/// Makes one round, and says how long the next can wait if nothing changes.
+///
 /// Age is by the shard's uptime. By a wall clock, one jump ahead would delete what should be kept.
 async fn trim_shard(
     client: &Client,
     catalog: &Catalog,
     shard: ShardId,
-    Memory { floors, retired, removed_jobs }: &mut Memory,
-) -> Result<(), Failure> {
+    Memory { floors, retired, removed_jobs, .. }: &mut Memory,
+) -> Result<Duration, Failure> {
     let dead = catalog.dead_spaces();
     if dead != *retired {
         client.call(shard, Command::Retire(dead.clone())).await?;
@@ -78,7 +118,9 @@ async fn trim_shard(
     let limits = BTreeSet::from_iter(limits);
     let stamps = try_join_all(limits.iter().map(|&ms| client.older_than(shard, ms))).await?;
     let expired = limits.into_iter().zip(stamps).collect();
-    Round { client, catalog, shard, expired }.run(&tags, floors).await
+    let round = Round { client, catalog, shard, expired };
+    round.run(&tags, floors).await?;
+    Ok(tags.iter().filter_map(|info| round.pause(info)).fold(LONGEST_PAUSE, Duration::min))
 }
 
 /// One look at one shard.
@@ -141,6 +183,15 @@ impl Round<'_> {
             .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
             .collect();
         self.client.trim_on(self.shard, &trims).await
+    }
+
+    /// How soon to look at a tag again although this shard has not changed, if that can matter.
+    fn pause(&self, info: &TagInfo) -> Option<Duration> {
+        let last = info.last.filter(|last| last.stamp > info.trimmed)?;
+        let limit = self.catalog.stream_in(info.tag.space()).and_then(|it| it.retention.ms);
+        let limit = limit.filter(|ms| last.stamp > self.expired[ms]).map(Duration::from_millis);
+        let by_age = limit.map(|limit| limit / AGE_PRECISION);
+        by_age.into_iter().chain(info.moved_to.map(|_| REMNANT_PAUSE)).min()
     }
 
     /// The trims for tags that have left, and have been trimmed since on their later homes.

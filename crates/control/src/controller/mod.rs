@@ -35,10 +35,13 @@ use crate::{
 
 /// How often [`Controller::handle_tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(25);
-/// The time between a worker's beats while jobs run.
+/// The time between a worker's beats while any task has work.
 const BEAT: Duration = Duration::from_millis(100);
 /// The longest time between a worker's beats.
 pub(crate) const SLOW_BEAT: Duration = Duration::from_millis(500);
+/// Once all workers are idle, the time between beats grows by this part of the time that passes. A
+/// worker looks for another controller if a beat is kept much longer than the one before.
+const SLOWING_DIVISOR: u32 = 8;
 /// In a large cluster beats are spaced out, to keep to this many a second in all.
 const BEATS_PER_SECOND: u32 = 5000;
 /// So many beats may always be answered in one tick.
@@ -83,6 +86,8 @@ pub struct Controller {
     replies: VecDeque<(Asker, Reply)>,
     /// When held beats were last looked at.
     prompted: Duration,
+    /// When a worker last said that it was not idle.
+    busy_at: Duration,
     /// When a worker last came or went.
     stirred: Duration,
     /// When to look at placement next. Never, in a settled cluster.
@@ -106,6 +111,7 @@ impl Controller {
             askers: BTreeMap::new(),
             replies: VecDeque::new(),
             prompted: now,
+            busy_at: now,
             stirred: now,
             place_at: Some(now),
         }
@@ -160,7 +166,10 @@ impl Controller {
         let Some(id) = self.admit(now, &beat.worker) else {
             return self.replies.push_back((asker, Reply::NotController));
         };
-        let interval = self.beat_interval();
+        if !beat.idle {
+            self.busy_at = now;
+        }
+        let interval = self.beat_interval(now);
         if self.liveness.heard(now, id, interval) {
             self.stir(now);
         }
@@ -318,18 +327,20 @@ impl Controller {
         jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
     }
 
-    fn beat_interval(&self) -> Duration {
+    fn beat_interval(&self, now: Duration) -> Duration {
         if !self.scribe.ahead().jobs.values().any(|job| job.running) {
             return SLOW_BEAT;
         }
-        (Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND).clamp(BEAT, SLOW_BEAT)
+        let spaced = Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND;
+        let slowed = now.saturating_sub(self.busy_at) / SLOWING_DIVISOR;
+        spaced.max(slowed).clamp(BEAT, SLOW_BEAT)
     }
 
     /// Answers the beats that are due, but not many more than are on average. News for everyone
     /// puts all workers in step, and their beats would go on coming as a wall.
     fn prompt(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.prompted, now);
-        let mean = self.names.len() as f64 * elapsed.div_duration_f64(self.beat_interval());
+        let mean = self.names.len() as f64 * elapsed.div_duration_f64(self.beat_interval(now));
         let due = self.held.iter().filter(|(_, held)| held.until <= now);
         let due = BTreeSet::from_iter(due.map(|(&id, held)| (held.until, id)));
         for (turn, (_, id)) in due.into_iter().enumerate() {

@@ -248,8 +248,15 @@ impl World {
         process.waiting = Some(asker);
         self.askers.insert(asker, at);
         self.beats += 1;
-        let beat =
-            WorkerBeat { worker, searching: false, version, leaving, jobs: Vec::new(), reports };
+        let beat = WorkerBeat {
+            worker,
+            searching: false,
+            version,
+            leaving,
+            idle: false,
+            jobs: Vec::new(),
+            reports,
+        };
         self.controller.handle_worker(self.now, asker, &beat);
     }
 

@@ -61,7 +61,10 @@ impl Session {
         };
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };
-        let debt = if subscription.leader_only { Debt::Feed(shard) } else { Debt::Answer };
+        let debt = match (subscription.leader_only, merge.spec.through) {
+            (false, Some(_)) => Debt::Answer,
+            (leader_only, _) => Debt::Feed(leader_only.then_some(shard)),
+        };
         let id = self.router.open_as(node, debt, |id| Request::Subscribe(id, subscription));
         merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
         self.attempts.insert(id, (node, work));
@@ -79,6 +82,10 @@ impl Session {
             return self.hang_up(node);
         };
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
+        // A follower's slices have a connection of their own, so its live one would seem idle.
+        if merge.spec.source == Source::Follower {
+            self.router.expect_news(node);
+        }
         let guests = merge.accept(shard, delivery, slices);
         self.ready.extend(guests.into_iter().map(|guest| Work::Read(read, guest)));
         self.review(read);
@@ -133,6 +140,7 @@ impl Session {
         let source = merge.spec.source;
         for (shard, node, id, stamp) in merge.nudges().collect::<Vec<_>>() {
             self.router.send(node, Request::Nudge(id, stamp));
+            self.router.expect_news(node);
             // A follower knows only the frontier that is in the log.
             if source == Source::Follower {
                 self.start_call(shard, Command::Advance(stamp).into(), Purpose::Nudge);

@@ -2,7 +2,7 @@
 //!
 //! A wrong guess here costs time only.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Transmit;
 use super::vigil::{Debt, Step, Vigil};
@@ -14,8 +14,8 @@ pub(super) struct Router {
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
     links: BTreeMap<NodeId, Vigil>,
-    /// Whether feeds or the topology have changed since it was worked out which links are covered.
-    is_cover_stale: bool,
+    /// Whether feeds or the topology have changed since the candidates were worked out.
+    are_candidates_stale: bool,
     outbox: VecDeque<Transmit>,
     last_id: u64,
     pub connections_lost: u64,
@@ -28,7 +28,7 @@ impl Router {
             topology,
             leaders,
             links,
-            is_cover_stale: false,
+            are_candidates_stale: false,
             outbox,
             last_id: 0,
             connections_lost: 0,
@@ -43,7 +43,7 @@ impl Router {
         if topology.version > self.topology.version {
             self.topology = topology.clone();
             self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
-            self.is_cover_stale = true;
+            self.are_candidates_stale = true;
         }
     }
 
@@ -119,18 +119,23 @@ impl Router {
         self.last_id += 1;
         let id = RequestId(self.last_id);
         self.links.entry(node).or_default().open(id, debt);
-        self.is_cover_stale |= matches!(debt, Debt::Feed(_));
+        self.are_candidates_stale |= matches!(debt, Debt::Feed(_));
         self.send(node, request(id));
         id
     }
 
     pub fn close(&mut self, node: NodeId, id: RequestId) {
         let link = self.links.get_mut(&node).expect("a link outlives its requests");
-        self.is_cover_stale |= link.close(id);
+        self.are_candidates_stale |= link.close(id);
     }
 
     pub fn send(&mut self, node: NodeId, request: Request) {
         self.outbox.push_back(Transmit::Send(node, request));
+    }
+
+    /// Has a node that feeds a read watched closely again, however quiet it has been.
+    pub fn expect_news(&mut self, node: NodeId) {
+        self.links.get_mut(&node).into_iter().for_each(Vigil::expect_news);
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
@@ -151,15 +156,13 @@ impl Router {
     /// Notes a broken connection. What was queued for it must not reach the next one.
     pub fn lost(&mut self, node: NodeId) {
         self.outbox.retain(|transmit| !matches!(transmit, Transmit::Send(to, _) if *to == node));
-        let link = self.links.entry(node).or_default();
-        self.connections_lost += u64::from(!link.is_suspect);
-        link.lost();
+        self.connections_lost += u64::from(self.links.entry(node).or_default().lost());
     }
 
     /// Pings quiet nodes, and returns those that have been silent for too long.
     pub fn tick(&mut self) -> Vec<NodeId> {
-        if std::mem::take(&mut self.is_cover_stale) {
-            self.review_cover();
+        if std::mem::take(&mut self.are_candidates_stale) {
+            self.review_candidates();
         }
         let mut silent = Vec::new();
         for (&node, link) in &mut self.links {
@@ -174,19 +177,24 @@ impl Router {
 
     /// How many ticks may come at once, if there is a limit.
     pub fn stride(&self) -> Option<u32> {
-        self.links.values().filter_map(Vigil::stride).chain(self.is_cover_stale.then_some(1)).min()
+        self.links
+            .values()
+            .filter_map(Vigil::stride)
+            .chain(self.are_candidates_stale.then_some(1))
+            .min()
     }
 
-    /// A new leader tells all whom its node feeds. So a node need not be watched closely if, of
-    /// each shard that it feeds us, there are other replicas, and all are on nodes that feed us
-    /// too.
-    fn review_cover(&mut self) {
-        let is_feeding = |node| self.links.get(&node).is_some_and(|it| it.feeds().next().is_some());
-        let has_heralds = |shard| {
-            let place = self.topology.shards.get(&shard);
-            place.is_some_and(|it| it.replicas.len() > 1 && it.holders().all(is_feeding))
-        };
-        let covered = Vec::from_iter(self.links.values().map(|it| it.feeds().all(has_heralds)));
-        self.links.values_mut().zip(covered).for_each(|(link, it)| link.is_covered = it);
+    /// A new leader tells those who have subscribed or pinged at its node. So a connection is kept
+    /// to every node that could take the lead from one that feeds us.
+    fn review_candidates(&mut self) {
+        let shards = self.links.values().flat_map(Vigil::feeds);
+        let places = shards.filter_map(|shard| self.topology.shards.get(&shard));
+        let candidates: BTreeSet<_> = places.flat_map(|place| place.holders()).collect();
+        candidates.iter().for_each(|&node| _ = self.links.entry(node).or_default());
+        for (&node, link) in &mut self.links {
+            if link.set_candidate(candidates.contains(&node)) {
+                self.outbox.push_back(Transmit::Send(node, Request::Ping));
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! Whoever has something to say first dials, and both then use that connection. TCP's
 //! acknowledgements ride on Raft's, where two one-way connections would send them separately.
 //!
-//! A connection on which we write and hear nothing is given up, since TCP would take a quarter of an
+//! A connection on which we ask and hear nothing is given up, since TCP would take a quarter of an
 //! hour. Raft answers what comes over the live one. The bulk one has receipts instead.
 
 use std::collections::BTreeMap;
@@ -91,7 +91,7 @@ impl Peers {
         if link.backlog_bytes() < MAX_BACKLOG_BYTES {
             link.push(envelope);
         }
-        if !envelope.is_receipt() {
+        if envelope.expects_answer() {
             self.unanswered.entry((to, route)).or_insert(self.ticks);
         }
     }

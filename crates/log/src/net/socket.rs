@@ -12,15 +12,17 @@ use tokio_rustls::server::TlsStream;
 
 use super::Membership;
 
-/// A connection is probed after this much silence, and then this often.
-const PROBE_TIME: Duration = Duration::from_secs(10);
+/// A connection is probed after this much silence, which is longer than between our own keepalives.
+const IDLE_TIME: Duration = Duration::from_secs(15);
+/// It is then probed this often.
+const PROBE_TIME: Duration = Duration::from_secs(8);
 const PROBES: u32 = 3;
 
 /// Sends without delay, and notices a machine that has vanished. Otherwise a connection on which
 /// nothing is owed would be kept for ever, with its subscriptions and its seat.
 pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    sockopt::set_tcp_keepidle(socket, PROBE_TIME)?;
+    sockopt::set_tcp_keepidle(socket, IDLE_TIME)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_TIME)?;
     sockopt::set_tcp_keepcnt(socket, PROBES)?;
     Ok(sockopt::set_socket_keepalive(socket, true)?)

@@ -28,8 +28,10 @@ const INBOX_FRAMES: usize = 256;
 const UNUSED_TICKS: u32 = 100;
 /// It is pinged after so many silent ticks.
 const PING_TICKS: u32 = 100;
-/// Its replays go elsewhere after so many, which is longer than the session waits for any node.
-const DEAD_TICKS: u32 = PING_TICKS + 350;
+/// While it carries nothing but pongs, that wait doubles up to this.
+const KEEPALIVE_TICKS: u32 = 1000;
+/// Its replays go elsewhere if a ping is unanswered for longer than the session waits for any node.
+const PONG_TICKS: u32 = 350;
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Carries one [`Session`]'s messages to the nodes that it uses.
@@ -74,6 +76,8 @@ struct Line {
     unused_ticks: u32,
     /// For how long its replays have heard nothing.
     silent_ticks: u32,
+    /// The silence after which it is pinged.
+    ping_ticks: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -189,7 +193,10 @@ impl Transport {
             self.hang_up(node);
             return session.handle_disconnect(node);
         };
-        line.silent_ticks = 0;
+        let was_pinged = std::mem::take(&mut line.silent_ticks) >= line.ping_ticks;
+        let is_quiet = was_pinged && matches!(responses[..], [Response::Pong]);
+        line.ping_ticks =
+            if is_quiet { KEEPALIVE_TICKS.min(2 * line.ping_ticks) } else { PING_TICKS };
         for response in responses {
             if route == Route::Live {
                 session.handle_response(node, response);
@@ -218,10 +225,10 @@ impl Transport {
     fn watch_replays(&mut self, session: &mut Session) {
         let is_dead = |_: &_, line: &mut Line| {
             line.silent_ticks += u32::from(!line.replays.is_empty());
-            if line.silent_ticks == PING_TICKS && !line.replays.is_empty() {
+            if line.silent_ticks == line.ping_ticks && !line.replays.is_empty() {
                 line.link.push(&Request::Ping);
             }
-            line.silent_ticks >= DEAD_TICKS
+            line.silent_ticks >= line.ping_ticks + PONG_TICKS
         };
         for ((node, _), line) in self.lines.extract_if(.., is_dead) {
             tracing::debug!(%node, "a connection for replays has fallen silent");
@@ -249,7 +256,13 @@ impl Transport {
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
         line.link.push(request);
         match (route, request) {
-            (Route::Bulk, Request::Subscribe(id, _)) => line.replays.insert(*id),
+            (Route::Bulk, Request::Subscribe(id, _)) => {
+                // A new replay is answered at once, so it need not wait out a long silence.
+                if line.silent_ticks < line.ping_ticks && line.ping_ticks > PING_TICKS {
+                    (line.silent_ticks, line.ping_ticks) = (0, PING_TICKS);
+                }
+                line.replays.insert(*id)
+            }
             (Route::Bulk, Request::Unsubscribe(id)) => line.replays.remove(id),
             _ => false,
         };
@@ -298,8 +311,8 @@ impl Transport {
             }
             drop(inbox.send(News { origin, responses: None }).await);
         });
-        let line =
-            Line { link, serial, replays: FxHashSet::default(), unused_ticks: 0, silent_ticks: 0 };
+        let (replays, ping_ticks) = (FxHashSet::default(), PING_TICKS);
+        let line = Line { link, serial, replays, unused_ticks: 0, silent_ticks: 0, ping_ticks };
         self.lines.insert((node, route), line);
     }
 }

@@ -136,10 +136,10 @@ impl Context {
         self.outputs.push_back(Output::Respond(connection, response));
     }
 
-    /// Tells every subscriber that this node now leads `shard`.
+    /// Tells every client that has subscribed or pinged that this node now leads `shard`.
     pub fn proclaim(&mut self, shard: ShardId) {
-        let hearers = self.connections.iter().filter(|(_, it)| !it.subscriptions.is_empty());
-        self.outputs.extend(hearers.map(|(&id, _)| Output::Respond(id, Response::Leading(shard))));
+        let hearers = self.connections.keys();
+        self.outputs.extend(hearers.map(|&id| Output::Respond(id, Response::Leading(shard))));
     }
 
     pub fn answer(&mut self, asker: Asker, result: Result<Answer, Failure>) {

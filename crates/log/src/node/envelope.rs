@@ -33,6 +33,15 @@ impl Envelope {
     pub(crate) fn is_receipt(&self) -> bool {
         matches!(self.contents, Contents::Receipt)
     }
+
+    /// Whether silence after it means that the connection is broken.
+    pub(crate) fn expects_answer(&self) -> bool {
+        match &self.contents {
+            Contents::Letter(_, letter) => !letter.may_go_unanswered(),
+            Contents::Topology(_) => true,
+            Contents::Receipt => false,
+        }
+    }
 }
 
 /// Which of the two connections to a peer a message takes.

@@ -19,7 +19,11 @@ impl Node {
     ) -> Result<(), Violation> {
         let asker = |id| Asker { connection, id };
         match request {
-            Request::Ping => self.context.respond(connection, Response::Pong),
+            Request::Ping => {
+                // From now on it is told of new leaders.
+                self.context.connections.entry(connection).or_default();
+                self.context.respond(connection, Response::Pong)
+            }
             Request::Call(id, shard, operation) => {
                 // A client cannot know this node's clock, so here it is refused and not cut off.
                 if let Err(violation) = self.check_stamp(operation.vet()?) {

@@ -27,6 +27,8 @@ pub struct Tuning {
     pub replay_bytes_per_second: u64,
     /// The least time between two comparisons of the replicas' states, in ticks.
     pub comparison_ticks: u64,
+    /// A shard that has had nothing to do for so many ticks stops its heartbeats.
+    pub quiesce_after_ticks: u64,
 }
 
 impl Default for Tuning {
@@ -41,6 +43,7 @@ impl Default for Tuning {
             page_bytes: 1 << 20,
             replay_bytes_per_second: 600 << 20,
             comparison_ticks: 1000,
+            quiesce_after_ticks: 150,
         }
     }
 }
@@ -58,6 +61,7 @@ impl Tuning {
             page_bytes: 4 << 10,
             replay_bytes_per_second: 4 << 20,
             comparison_ticks: 100,
+            quiesce_after_ticks: 10,
         }
     }
 }

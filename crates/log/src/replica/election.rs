@@ -56,6 +56,9 @@ fn senders_term(message: &RaftMessage) -> u64 {
 impl Replica {
     /// Gives a message to Raft, unless this replica must not act on it.
     pub(super) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
+        if message.msg_type != MessageType::MsgHeartbeatResponse {
+            self.wake();
+        }
         self.patience.hear(NodeId(message.from as u32), senders_term(&message), cx.me);
         if message.msg_type == MessageType::MsgRequestPreVote {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
@@ -186,6 +189,11 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
+        if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
+            && self.state.members.voters.contains(&peer)
+        {
+            self.wake();
+        }
         if self.leader() == Some(peer) {
             let heirs = cx.wanted(self.shard).iter().filter(|&&node| node != peer);
             let turn = heirs.take_while(|&&node| node != cx.me).count();

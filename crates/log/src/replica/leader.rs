@@ -109,6 +109,8 @@ impl Replica {
                 return leadership.queue.push_back((asker, operation));
             }
         };
+        // The client may have come to a follower because the leader did not answer.
+        self.wake_group(cx);
         cx.answer(asker, Err(refusal.into()));
     }
 

@@ -44,6 +44,10 @@ impl Replica {
             Message::Digest { index, digest, wants_reply } => {
                 self.handle_digest(from, index, digest, wants_reply, cx)
             }
+            Message::Keepalive { term, commit, period_ticks } => {
+                self.handle_keepalive(from, (term, commit), period_ticks, cx)
+            }
+            Message::Wake => self.wake(),
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
                     if message.msg_type == MessageType::MsgHeartbeatResponse {

@@ -75,6 +75,27 @@ pub(crate) enum Message {
         /// Set if the sender lacks the receiver's.
         wants_reply: bool,
     },
+    /// The heartbeat of a [quiescent](super::quiescence) leader, whose log ends at `commit`.
+    Keepalive {
+        term: u64,
+        commit: u64,
+        /// The longest time until the next.
+        period_ticks: u64,
+    },
+    /// From a quiescent follower that has reason to doubt its leader.
+    Wake,
+}
+
+impl Letter {
+    /// Whether it may be the last that passes between two healthy nodes for many seconds.
+    pub fn may_go_unanswered(&self) -> bool {
+        match &self.message {
+            Message::Raft(raft) => {
+                KINDS.get(usize::from(raft.kind)) == Some(&MessageType::MsgHeartbeatResponse)
+            }
+            other => matches!(other, Message::Wake | Message::Digest { .. }),
+        }
+    }
 }
 
 impl Message {
@@ -84,6 +105,8 @@ impl Message {
             Self::Raft(it) => [it.term, it.index, it.commit, it.reject_hint].into_iter().max(),
             Self::Snapshot { term, checkpoint } => Some(checkpoint.end.index.max(*term)),
             Self::State(checkpoint) => Some(checkpoint.end.index.max(checkpoint.end.term)),
+            Self::Keepalive { term: 0, .. } => return false,
+            Self::Keepalive { term, commit, .. } => Some(*term.max(commit)),
             Self::Poll { least_term, .. } => Some(*least_term),
             Self::Report { report, .. } => Some(report.term),
             _ => None,

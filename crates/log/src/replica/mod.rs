@@ -3,7 +3,7 @@
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
 //! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`] and [`halt`]
-//! deal with things going wrong.
+//! deal with things going wrong, and [`quiescence`] with nothing going on.
 
 mod audience;
 mod clock_reader;
@@ -18,6 +18,7 @@ mod mail;
 mod message;
 mod patience;
 mod probation;
+mod quiescence;
 mod reading;
 mod ready;
 mod relief;
@@ -40,6 +41,7 @@ pub(crate) use message::Letter;
 use message::Life;
 use patience::Patience;
 use probation::Probation;
+use quiescence::Quiescence;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
 use standing::Standing;
@@ -62,6 +64,7 @@ pub(crate) struct Replica {
     election_ticks: usize,
     patience: Patience,
     probation: Probation,
+    quiescence: Quiescence,
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
@@ -77,6 +80,8 @@ pub(crate) struct Replica {
     halted: Option<Halted>,
     /// How often it has halted and been mended since the node started.
     mends: u64,
+    /// The last entry with a command that it has applied since the node started.
+    changed_index: u64,
 }
 
 impl Replica {
@@ -114,6 +119,7 @@ impl Replica {
             election_ticks: election::draw_timeout(cx),
             patience: Patience::default(),
             probation: Probation::default(),
+            quiescence: Quiescence::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             thrift: Thrift::default(),
@@ -126,6 +132,7 @@ impl Replica {
             comparison: Comparison::new(cx),
             halted: None,
             mends: 0,
+            changed_index: 0,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
@@ -144,8 +151,13 @@ impl Replica {
         self.fit_windows();
         self.tick_standing(cx);
         if self.standing.is_cleared() {
-            self.tick_raft(cx);
-            self.steer(cx);
+            self.tick_quiescence(cx);
+            if self.is_quiescent() {
+                self.patience.handle_tick(self.raft.raft.term, Some(0));
+            } else {
+                self.tick_raft(cx);
+                self.steer(cx);
+            }
             self.tick_halt(cx);
             self.tick_comparison(cx);
         }
@@ -226,6 +238,7 @@ impl Replica {
             voters: members.voters.clone(),
             learners: members.learners.clone(),
             applied: self.applied.index,
+            changed_index: self.changed_index,
             waiting_for: self.standing.waiting_for(members, cx.placement(self.shard)),
             damaged: self.copier.damaged(),
             producer_table_percent: self.state.producer_table_percent(),

@@ -23,6 +23,7 @@ impl Replica {
             if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
         let retired = self.state.tags.retired();
         if !can_serve || !self.is_caught_up() {
+            self.wake_group(cx);
             cx.end_subscription(asker, End::Moved(self.leader()));
         } else if let Some(&(tag, _)) = wish.tags.iter().find(|it| retired.has(it.0)) {
             // Its guests and its next home are forgotten, and the reader would miss what they have.

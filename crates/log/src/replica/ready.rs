@@ -129,7 +129,9 @@ impl Replica {
         entry: &'a Entry,
         cx: &mut Context,
     ) {
-        self.comparison.is_due |= !proposal.commands.is_empty();
+        if !proposal.commands.is_empty() {
+            (self.comparison.is_due, self.changed_index) = (true, entry.index);
+        }
         let Self { shard, state, feed, .. } = self;
         let room = (entry.data.len() / SMALL_SLICE_BYTES).min(USUAL_SLICES);
         let mut effects = Effects { stored: Vec::with_capacity(room), ..Effects::default() };

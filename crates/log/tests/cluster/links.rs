@@ -1,7 +1,7 @@
 //! Connections that are slow, silent, crowded or idle.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tagline_log::*;
@@ -101,6 +101,26 @@ async fn a_record_that_takes_longer_to_send_than_anyone_waits_for_a_sign_of_life
     let saved = tokio::time::timeout(Duration::from_secs(120), save(&writer, record));
     saved.await.expect("it never arrived").unwrap();
     assert_eq!(read(&mut cluster.client.reader(ReadSpec::new([TAG])), 1).await[0].data, data);
+}
+
+#[tokio::test]
+async fn the_connections_of_a_quiescent_shard_are_not_taken_for_broken() {
+    let opened = Arc::new(AtomicUsize::new(0));
+    let counted = |address| {
+        let opened = Arc::clone(&opened);
+        proxy(address, move |mut from, mut to| {
+            opened.fetch_add(1, SeqCst);
+            async move { drop(tokio::io::copy(&mut from, &mut to).await) }
+        })
+    };
+    let cluster = Cluster::behind(counted).await;
+    for shard in SHARDS {
+        cluster.client.leader(shard).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let before = opened.load(SeqCst);
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(opened.load(SeqCst), before);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod crowd;
 mod holes;
 mod moves;
 mod planted;
+mod quiescence;
 mod restores;
 mod returning;
 mod ruined;

@@ -8,6 +8,7 @@ mod fetch;
 mod fuzz;
 mod harness;
 mod hogs;
+mod idle;
 mod outputs;
 mod produce;
 mod strays;
