@@ -29,6 +29,8 @@ pub enum Subject {
     Job,
     /// The same, while shards are added and its tasks and partitions are moved.
     Growth,
+    /// The same again, with a second input that is processed late and in batches.
+    Bulk,
 }
 
 /// A run that has yet to be made.
@@ -67,7 +69,7 @@ impl Trial {
         let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
         // Only a cluster with a data shard of its own can grow.
-        let shards = shards + u16::from(self.subject == Subject::Growth);
+        let shards = shards + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk));
         let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
         world.narrate(self.verbosity);
 
@@ -75,8 +77,7 @@ impl Trial {
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
-            Subject::Job => tasks::play(&mut world, false),
-            Subject::Growth => tasks::play(&mut world, true),
+            Subject::Job | Subject::Growth | Subject::Bulk => tasks::play(&mut world, self.subject),
         }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

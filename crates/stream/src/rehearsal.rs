@@ -13,7 +13,7 @@ use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag,
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
-use crate::task::{Fault, Part, Task};
+use crate::task::{Fault, Part, Scope, Task};
 use crate::{Definition, JobSpec, PlanError, Time};
 
 /// The rehearsal's one shard.
@@ -177,12 +177,17 @@ impl Rehearsal {
 
     /// Gives each task one turn and at most one marker, and says whether there is more to do.
     pub fn step(&mut self) -> bool {
+        self.step_in(Scope::All)
+    }
+
+    pub(crate) fn step_in(&mut self, scope: Scope) -> bool {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
         for reader in &mut tasks {
             self.offer(reader);
             let task = &mut reader.task;
-            task.turn(self.now, &mut self.unpacker).unwrap_or_else(|fault| panic!("{fault}"));
+            task.turn(self.now, scope, &mut self.unpacker)
+                .unwrap_or_else(|fault| panic!("{fault}"));
             if let Some(marker) = task.poll_marker(self.now) {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });
@@ -198,7 +203,8 @@ impl Rehearsal {
                 self.offer(reader);
             }
         }
-        let due = tasks.iter().filter_map(|reader| reader.task.due()).min();
+        let due = |task: &Task| task.has_bulk_work().then_some(self.now).or(task.due());
+        let due = tasks.iter().filter_map(|reader| due(&reader.task)).min();
         self.tasks = tasks;
         if self.stamp == before {
             self.now = self.now.max(due.unwrap_or_default());

@@ -105,6 +105,9 @@ pub(super) struct Merge {
     pub failure: Option<ReadError>,
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
+    /// The reader is not told until this much has come since its last take.
+    pub awaited_bytes: usize,
+    arrived_bytes: usize,
     trails: Trails,
     /// The highest [`Delivery::barrier`], or seal of one of the tags.
     barrier: Stamp,
@@ -140,6 +143,8 @@ impl Merge {
             spec,
             inlets: BTreeMap::new(),
             announced: false,
+            awaited_bytes: 0,
+            arrived_bytes: 0,
             barrier: Stamp::ZERO,
             given: Stamp::ZERO,
         };
@@ -217,6 +222,7 @@ impl Merge {
                 inlet.tags[at].1 = Some(start);
             }
         }
+        self.arrived_bytes += slices.iter().map(Slice::weight).sum::<usize>();
         if inlet.queue.is_empty() {
             inlet.queue = slices.into();
         } else {
@@ -251,11 +257,14 @@ impl Merge {
     pub fn is_readable(&self) -> bool {
         let limit = self.limit();
         let mut heads = self.inlets.values().filter_map(|inlet| inlet.queue.front());
-        heads.any(|head| head.mark.stamp <= limit) || self.failure.is_some() || self.has_ended()
+        let has_enough = self.arrived_bytes >= self.awaited_bytes;
+        has_enough && heads.any(|head| head.mark.stamp <= limit)
+            || self.failure.is_some()
+            || self.has_ended()
     }
 
     pub fn take(&mut self) -> Result<Option<Batch>, ReadError> {
-        self.announced = false;
+        (self.announced, self.awaited_bytes, self.arrived_bytes) = (false, 0, 0);
         let (limit, mut slices) = (self.limit(), Vec::new());
         for inlet in self.inlets.values_mut().filter(|inlet| !inlet.queue.is_empty()) {
             let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);

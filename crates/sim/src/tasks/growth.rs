@@ -43,14 +43,19 @@ impl Deployment {
         self.catalog.apply(&Change::MoveEnded(number, true));
     }
 
-    /// Every task, and every partition of the input.
+    /// Every task, and every partition of the inputs.
     pub fn movables(&self) -> Vec<Movable> {
         let name = || self.job.plan.name.clone();
         let tasks =
             self.job.tasks().map(|it| Movable::Task { job: name(), task: it.1.name.clone() });
-        let inputs = super::tags(&self.job, job::PAYMENTS).into_iter();
-        let partition = |partition| Movable::Partition { stream: job::PAYMENTS.into(), partition };
-        tasks.chain(inputs.map(|tag| partition(tag.index()))).collect()
+        let inputs = [job::PAYMENTS, job::COPIES].into_iter().flat_map(|stream| {
+            let tags = super::tags(&self.job, stream).into_iter();
+            tags.map(move |tag| Movable::Partition {
+                stream: stream.into(),
+                partition: tag.index(),
+            })
+        });
+        tasks.chain(inputs).collect()
     }
 
     fn edit(&mut self, edit: &Edit) -> Option<Change> {

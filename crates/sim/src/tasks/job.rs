@@ -6,7 +6,8 @@
 //! ```
 //!
 //! It has each kind of state: a table on either side of the shuffle, entries that expire, and
-//! windows that a watermark closes.
+//! windows that a watermark closes. With the parameter `bulk`, every other payment is counted from a
+//! second stream that has copies of them all, and that feeds nothing but the windows.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tagline_stream::{Definition, Expiring, Job, Out, Process, Sink, Source, Tabl
 
 pub(super) const TALLY: Definition = Definition::new("tally", tally);
 pub(super) const PAYMENTS: &str = "payments";
+pub(super) const COPIES: &str = "copies";
 pub(super) const ENTRIES: &str = "entries";
 pub(super) const WINDOWS: &str = "windows";
 pub(super) const WINDOW_MS: Time = 250;
@@ -88,9 +90,17 @@ impl Process for Clerk {
 
 fn tally(job: &mut Job) {
     let (is_ahead, ballast_bytes) = (job.param("ahead", false), job.param("ballast", 0));
-    let source = Source::json(PAYMENTS).timed_by(|payment: &Payment| payment.time);
-    let payments = job.read(source).filter(|payment| payment.account.is_some());
-    let (payments, accounts) = payments.branch(|payment| payment.account.unwrap_or_default());
+    let has_bulk_input = job.param("bulk", false);
+    let mut read = |stream| {
+        let source = Source::json(stream).timed_by(|payment: &Payment| payment.time);
+        job.read(source).filter(|payment| payment.account.is_some())
+    };
+    let (payments, mut counted) = read(PAYMENTS).branch(Payment::clone);
+    if has_bulk_input {
+        let copies = read(COPIES).filter(|copy| copy.number % 2 == 1);
+        counted = counted.filter(|payment| payment.number % 2 == 0).merge(copies);
+    }
+    let accounts = counted.map(|payment| payment.account.unwrap_or_default());
 
     let by_account = payments
         .key_by(|payment| payment.partition)

@@ -63,21 +63,32 @@ pub struct Deployment {
 impl Deployment {
     /// Plans the job. It has no workers yet.
     pub fn new(world: &mut World, setup: Setup) -> Self {
-        Self::planned(world, setup, |_| {})
+        Self::planned(world, setup, false, |_| {})
+    }
+
+    /// The same, but half of what the windows count comes from a second input, which is bulk.
+    pub fn with_bulk_input(world: &mut World, setup: Setup) -> Self {
+        Self::planned(world, setup, true, |_| {})
     }
 
     /// The same, but each partition of the input is on the shard of the next partition's task.
     pub fn with_remote_input(world: &mut World, setup: Setup) -> Self {
-        Self::planned(world, setup, |plan| {
+        Self::planned(world, setup, false, |plan| {
             let inputs = plan.streams.iter_mut().filter(|stream| stream.name == job::PAYMENTS);
             inputs.for_each(|stream| stream.homes.rotate_left(1));
         })
     }
 
-    fn planned(world: &mut World, setup: Setup, adjust: fn(&mut Plan)) -> Self {
+    fn planned(
+        world: &mut World,
+        setup: Setup,
+        has_bulk_input: bool,
+        adjust: fn(&mut Plan),
+    ) -> Self {
         let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
+            ("bulk".into(), has_bulk_input.to_string()),
             ("ballast".into(), setup.ballast_bytes.to_string()),
         ];
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
@@ -92,7 +103,8 @@ impl Deployment {
         });
         changes.expect("the job is new").iter().for_each(|change| catalog.apply(change));
         let job = catalog.jobs.values().next().expect("it was just started").clone();
-        let producer = world.launch(|it, seed| Producer::new(it, seed, tags(&job, job::PAYMENTS)));
+        let [payments, copies] = [job::PAYMENTS, job::COPIES].map(|stream| tags(&job, stream));
+        let producer = world.launch(|it, seed| Producer::new(it, seed, payments, copies));
         let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
         Self { catalog, job, producer, consumer, duties: BTreeMap::new(), last_claim: 0 }
     }

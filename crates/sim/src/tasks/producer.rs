@@ -20,6 +20,7 @@ pub(super) struct Producer {
     session: Session,
     /// Each partition's payments.
     pub sent: Vec<Vec<Payment>>,
+    /// Those of the payments, and then those of their copies if the job reads any.
     partitions: Vec<Partition>,
     publishes: BTreeMap<CallId, usize>,
     is_closed: bool,
@@ -36,11 +37,15 @@ struct Partition {
 }
 
 impl Producer {
-    pub fn new(topology: Topology, seed: u64, tags: Vec<Tag>) -> Self {
+    pub fn new(topology: Topology, seed: u64, tags: Vec<Tag>, copies: Vec<Tag>) -> Self {
         Self {
             session: Session::new(topology, seed),
             sent: vec![Vec::new(); tags.len()],
-            partitions: tags.iter().map(|&tag| Partition { tag, saved: 0, batch: None }).collect(),
+            partitions: tags
+                .iter()
+                .chain(&copies)
+                .map(|&tag| Partition { tag, saved: 0, batch: None })
+                .collect(),
             publishes: BTreeMap::new(),
             is_closed: false,
             retention_period: ms(300),
@@ -69,7 +74,7 @@ impl Producer {
 
     fn next_batch(&self, partition: usize) -> Option<Item> {
         let Partition { tag, saved, .. } = self.partitions[partition];
-        let (partition, sent) = (partition as u32, &self.sent[partition]);
+        let (partition, sent) = (tag.index(), &self.sent[tag.index() as usize]);
         let last = Payment {
             partition,
             number: 0,

@@ -13,17 +13,22 @@ use super::growth::Grower;
 use super::{Deployment, Setup, WorkerId};
 use crate::audit::expect;
 use crate::nemesis::Nemesis;
-use crate::{Breach, SharedHistory, User, World, ms};
+use crate::{Breach, SharedHistory, Subject, User, World, ms};
 
 const WORKERS: usize = 3;
 
-pub(crate) fn play(world: &mut World, is_growing: bool) -> Result<Vec<Breach>, Breach> {
+pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
+    let is_growing = subject != Subject::Job;
     let mut nemesis = Nemesis::new(world);
     if world.rng.random() {
         nemesis.go_easy(world);
     }
     let setup = draw_setup(world);
-    let mut manager = Manager::new(world, setup);
+    let deployment = match subject {
+        Subject::Bulk => Deployment::with_bulk_input(world, setup),
+        _ => Deployment::new(world, setup),
+    };
+    let mut manager = Manager::new(world, deployment);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
 
@@ -69,8 +74,7 @@ struct Manager {
 }
 
 impl Manager {
-    fn new(world: &mut World, setup: Setup) -> Self {
-        let mut deployment = Deployment::new(world, setup);
+    fn new(world: &mut World, mut deployment: Deployment) -> Self {
         let workers = [(); WORKERS].map(|()| deployment.hire(world));
         for task in deployment.tasks() {
             deployment.assign(task, workers[world.rng.random_range(0..WORKERS)]);

@@ -65,6 +65,12 @@ fn a_job_keeps_every_promise_while_it_is_moved_to_new_shards() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_when_one_of_its_inputs_is_bulk() {
+    let branches = ["replaced by a later instance", "move made", "inputs trimmed"];
+    passes_and_reaches(Subject::Bulk, 20, &branches);
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();

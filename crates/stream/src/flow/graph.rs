@@ -30,6 +30,8 @@ pub(crate) struct Step {
     pub wake: Option<Duration>,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,
+    /// How many lanes the task's stage has in all of its tasks.
+    pub stage_lanes: usize,
     pub outbox: Outbox,
 }
 
@@ -108,6 +110,8 @@ pub(crate) enum Feed {
     Bulk,
     /// A second read of one partition, for the records that pacing has left in the log.
     Apart(Tag),
+    /// Like `Ahead`, for partitions whose events only go into windows, where order makes no difference.
+    Windowed,
 }
 
 /// A stream that the job reads.
@@ -122,6 +126,8 @@ pub(crate) struct Inlet {
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.
     pub is_awaited: bool,
+    /// Whether something before any window can tell in which order its events meet those of others.
+    pub is_order_sensitive: bool,
 }
 
 impl Inlet {
@@ -222,6 +228,19 @@ impl Graph {
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push(NamedStore { stage, name: name.into(), store, view });
+    }
+
+    /// Keeps these inlets in the feeds that their sources asked for.
+    pub fn require_order(&mut self, inlets: &[usize]) {
+        inlets.iter().for_each(|&inlet| self.inlets[inlet].is_order_sensitive = true);
+    }
+
+    /// Gives the inlets that only feed windows a feed of their own. Cursors depend on feeds, so this
+    /// goes by what the job does and not by its priorities, which an upgrade may change.
+    pub fn separate_windowed_inlets(&mut self) {
+        for inlet in self.inlets.iter_mut().filter(|it| !it.is_awaited && !it.is_order_sensitive) {
+            inlet.feed = Feed::Windowed;
+        }
     }
 
     /// The streams that a stage writes.

@@ -207,6 +207,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
     {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
+        graph.borrow_mut().require_order(&stream.origins);
         let (timers, arenas) = (Vec::new(), Vec::new());
         let mut state = State { graph, stage, clock: input.clone(), sides, timers, arenas };
         let process = make(&mut state);

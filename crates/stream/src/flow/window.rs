@@ -20,6 +20,8 @@ use crate::{Data, Key, Keyed, Stream, Time, millis};
 const PIECES: usize = 16;
 const PIECE_PERIOD: Duration = Duration::from_millis(125);
 const MIN_PIECE_ROWS: usize = 512;
+/// So many rows from all partitions together are no wall, so a job with few has larger pieces.
+const MIN_STAGE_PIECE_ROWS: usize = 16 << 10;
 
 /// The aggregate of one key's events in one window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +166,8 @@ impl Pace {
     fn allows(&mut self, step: &mut Step, backlog: usize) -> bool {
         if step.now >= self.next {
             self.next = step.now + PIECE_PERIOD;
-            self.rows = MIN_PIECE_ROWS.max(backlog / PIECES);
+            self.rows =
+                MIN_PIECE_ROWS.max(MIN_STAGE_PIECE_ROWS / step.stage_lanes).max(backlog / PIECES);
         }
         if self.rows == 0 {
             step.wake_at(self.next);

@@ -6,6 +6,7 @@
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
 mod backlog;
+mod bulk;
 mod commit;
 mod divergence;
 mod inputs;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
+pub(crate) use bulk::Scope;
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
 use inputs::{Input, Inputs};
@@ -122,6 +124,7 @@ pub(crate) struct Task {
     lanes: Vec<Lane>,
     step: Step,
     inputs: Inputs,
+    may_defer_windowed: bool,
     pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
@@ -142,6 +145,8 @@ impl Task {
         wiring.check(definition)?;
         let (stages, number) = wiring.locate(index);
         let partitions = wiring.layout.stages[stages.start].partitions_of(number);
+        let stage = &wiring.layout.stages[stages.start];
+        let stage_lanes = if stages.start == 0 { stage.partitions() } else { stage.tasks } as usize;
         let mut lanes = Vec::new();
         for stage in stages {
             for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
@@ -175,8 +180,7 @@ impl Task {
             let sending = lanes.iter().filter(|lane| lane.stage == it.from);
             let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
             if let (false, Some(grain)) = (sent.is_empty(), grain) {
-                let (clock, announced) = (Clock::least(sent), Time::MIN);
-                announcers.push(Announcer { tag, sender: number, clock, grain, announced });
+                announcers.push(Announcer::new(tag, number, Clock::least(sent), grain));
                 let [senders, receivers] =
                     [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
                 wait = wait.max(stagger(number, senders, receivers));
@@ -200,6 +204,7 @@ impl Task {
                 fuel: 0,
                 wake: None,
                 stagger: wait,
+                stage_lanes,
                 outbox,
             },
             markers: Markers::new(wiring.changelog(index)),
@@ -208,6 +213,7 @@ impl Task {
             meter: Meter::default(),
             origin: None,
             suspect: None,
+            may_defer_windowed: bulk::may_defer_windowed(&lanes),
             wiring,
             lanes,
             inputs,

@@ -34,20 +34,30 @@ pub(super) fn stagger(sender: u32, senders: u32, receivers: u32) -> Duration {
 pub(super) struct Announcer {
     pub tag: Tag,
     /// The task's number in its stage.
-    pub sender: u32,
+    sender: u32,
     /// The least of its lanes' clocks.
-    pub clock: Clock,
-    pub grain: Time,
-    pub announced: Time,
+    clock: Clock,
+    grain: Time,
+    /// What the clock showed after the last turn, rounded down to the grain.
+    reached: Time,
+    announced: Time,
 }
 
 impl Announcer {
+    pub fn new(tag: Tag, sender: u32, clock: Clock, grain: Time) -> Self {
+        Self { tag, sender, clock, grain, reached: Time::MIN, announced: Time::MIN }
+    }
+
+    pub fn read_clock(&mut self) {
+        self.reached = floor(self.clock.get(), self.grain);
+    }
+
     pub fn has_news(&self) -> bool {
-        floor(self.clock.get(), self.grain) > self.announced
+        self.reached > self.announced
     }
 
     pub fn announce(&mut self) -> Part {
-        self.announced = floor(self.clock.get(), self.grain);
+        self.announced = self.reached;
         let mut data = Vec::new();
         put(&mut data, &(self.sender, self.announced));
         Part { tag: self.tag, count: 1, data: data.into() }

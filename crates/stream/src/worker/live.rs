@@ -5,9 +5,10 @@ use std::time::Duration;
 use tagline_batch::Unpacker;
 use tagline_log::{AppendError, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey};
 
+use super::linger::{BATCH_BYTES, Linger};
 use super::link::Link;
 use crate::flow::Feed;
-use crate::task::{Fault, Overlap, Task};
+use crate::task::{Fault, Overlap, Scope, Task};
 
 /// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
 const WINDOW_BYTES: usize = 512 << 10;
@@ -18,6 +19,10 @@ struct Reading {
     /// Whether it started at the task's cursor, and not at the oldest slices retained.
     is_resumed: bool,
     overlap: Overlap,
+    /// When to take what the session has for it, if the session may have something.
+    take_at: Option<Duration>,
+    /// Only a feed of bulk input has one.
+    linger: Option<Linger>,
 }
 
 pub(super) struct Live {
@@ -37,16 +42,47 @@ impl Live {
         self.has_joined = true;
     }
 
+    /// Notes that a read has slices, or that one which lingers has gathered a whole batch.
+    pub fn handle_readable(
+        &mut self,
+        now: Duration,
+        link: &mut Link<'_>,
+        task: &Task,
+        read: ReadKey,
+    ) {
+        let Some(reading) = self.readings.iter_mut().find(|it| it.read == read) else { return };
+        reading.take_at = Some(match (&mut reading.linger, reading.take_at) {
+            (Some(linger), None) => {
+                link.session.await_bytes(read, BATCH_BYTES);
+                linger.start(now, task.until_window_end())
+            }
+            _ => now,
+        });
+    }
+
+    /// Has the next turn take whatever the session holds.
+    pub fn stop_lingering(&mut self, now: Duration) {
+        self.readings.iter_mut().flat_map(|it| &mut it.take_at).for_each(|at| *at = now);
+    }
+
+    /// When the task next needs an ordinary turn, unless the session has news for it first.
+    pub fn due(&self, task: &Task) -> Option<Duration> {
+        let takes =
+            self.readings.iter().filter_map(|it| it.take_at.filter(|_| task.wants(it.feed)));
+        takes.chain(task.due()).min()
+    }
+
     pub fn turn(
         &mut self,
         now: Duration,
+        scope: Scope,
         link: &mut Link<'_>,
         task: &mut Task,
         writer: WriterKey,
         unpacker: &mut Unpacker,
     ) -> Result<(), Fault> {
-        self.refill(link, task)?;
-        task.turn(now, unpacker)?;
+        self.refill(now, link, task)?;
+        task.turn(now, scope, unpacker)?;
         if task.poll_regrouped() {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
@@ -61,19 +97,25 @@ impl Live {
                 unreachable!("a marker is always a sound record, but {error}");
             }
         }
-        self.refill(link, task)
+        self.refill(now, link, task)
     }
 
-    fn refill(&mut self, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
+    fn refill(&mut self, now: Duration, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
         for reading in &mut self.readings {
-            if !task.wants(reading.feed) {
+            if reading.take_at.is_none_or(|at| at > now) || !task.wants(reading.feed) {
                 continue;
             }
             match link.session.take(reading.read) {
-                Ok(None) => {}
+                Ok(None) => reading.take_at = None,
                 Ok(Some(batch)) => {
                     reading.overlap.confirm(&batch.slices, task)?;
                     task.offer(reading.feed, batch.slices);
+                    // One take can make more slices ready without an event. An ordinary feed takes
+                    // until it gets nothing, and one that lingers asks for the event.
+                    if reading.linger.is_some() {
+                        reading.take_at = None;
+                        link.session.await_bytes(reading.read, 0);
+                    }
                 }
                 // One cursor covers many tags, and some may have been trimmed before the job
                 // started. The task skips what it has had, and notices a real gap by its offsets.
@@ -98,5 +140,6 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
     let spec = ReadSpec { from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
     let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
-    Reading { feed, read: link.read(spec), is_resumed, overlap }
+    let linger = task.is_bulk(feed).then(Linger::default);
+    Reading { feed, read: link.read(spec), is_resumed, overlap, take_at: None, linger }
 }

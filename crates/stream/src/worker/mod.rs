@@ -4,7 +4,9 @@
 //! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
 //! runs the same.
 
+mod bulk_queue;
 mod janitor;
+mod linger;
 mod link;
 mod live;
 mod pulse;
@@ -22,6 +24,7 @@ use tagline_batch::Unpacker;
 use tagline_control::{Duties, JobId, TaskId, TaskReport};
 use tagline_log::{Event, Session};
 
+use bulk_queue::BulkQueue;
 use janitor::Janitor;
 use link::{Link, Owners};
 pub use pulse::Pulse;
@@ -30,6 +33,7 @@ use runner::{Recipe, Runner, recipe};
 pub use supervisor::{Supervisor, ThreadId};
 
 use crate::Definition;
+use crate::task::Scope;
 
 /// How often holds and trims are sent, and lag is measured.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -50,6 +54,7 @@ pub struct Worker {
     owners: Owners,
     /// Tasks that have work.
     ready: Rota,
+    bulk: BulkQueue,
     /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
     /// at a time, when nothing else is ready.
     building: VecDeque<TaskId>,
@@ -74,6 +79,7 @@ impl Worker {
             runners: BTreeMap::new(),
             owners: Owners::default(),
             ready: Rota::default(),
+            bulk: BulkQueue::default(),
             building: VecDeque::new(),
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
@@ -102,6 +108,7 @@ impl Worker {
             runner.stop(&mut Link { session, owners, task });
             self.reported.remove(&task);
             self.reports.remove(&task);
+            self.bulk.remove(task);
         }
         let mut recipes = BTreeMap::<JobId, Recipe>::new();
         for (&task, &duty) in &duties.tasks {
@@ -135,8 +142,16 @@ impl Worker {
         self.notice_lost_connections(session);
         if let Some(task) = self.owners.of(event) {
             let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
+            let was_steady = runner.is_steady();
             runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
-            self.wake(task);
+            // A saved marker or the first slice of a bulk batch seldom gives a task anything to do.
+            match was_steady && runner.is_steady() {
+                true => self.schedule(now, task),
+                false => {
+                    self.wake(task);
+                    self.review(task);
+                }
+            }
         } else if let Event::Answered { call, result } = event {
             let ends = self.janitor.handle_answer(*call, result, session);
             for ends in ends.chunk_by(|a, b| a.task == b.task) {
@@ -171,16 +186,26 @@ impl Worker {
             && let Some(task) = self.building.pop_front()
         {
             self.built_at = now;
-            self.turn(now, session, task);
+            self.turn(now, session, task, Scope::Urgent);
         }
+        let has_urgent_work = !self.ready.is_empty();
         for _ in 0..TURNS_PER_CALL {
             let Some(task) = self.ready.pop() else { break };
             match self.runners.get(&task).is_some_and(Runner::is_building) {
                 true => self.building.push_back(task),
-                false => self.turn(now, session, task),
+                false => self.turn(now, session, task, Scope::Urgent),
             }
         }
-        !(self.ready.is_empty() && self.building.is_empty())
+        for _ in 0..self.bulk.allowance(now, has_urgent_work) {
+            let Some(task) = self.bulk.next(now) else { break };
+            self.turn(now, session, task, Scope::All);
+            let runner = self.runners.get_mut(&task);
+            if !runner.as_ref().is_some_and(|runner| runner.has_bulk_work()) {
+                runner.into_iter().for_each(|runner| runner.is_queued_for_bulk = false);
+                self.bulk.finish();
+            }
+        }
+        !(self.ready.is_empty() && self.building.is_empty() && self.bulk.is_empty())
     }
 
     /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
@@ -196,14 +221,28 @@ impl Worker {
         }
     }
 
-    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId) {
+    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId, scope: Scope) {
         let Some(runner) = self.runners.get_mut(&task) else { return };
-        runner.is_queued = false;
+        runner.is_queued &= scope != Scope::Urgent;
+        let was_steady = runner.is_steady();
         let link = &mut Link { session, owners: &mut self.owners, task };
         self.pulse.note(Some(task));
-        let due = runner.turn(now, link, &mut self.unpacker);
+        runner.turn(now, scope, link, &mut self.unpacker);
         self.pulse.note(None);
-        match due {
+        if !(was_steady && runner.is_steady()) {
+            self.review(task);
+        }
+        self.schedule(now, task);
+    }
+
+    /// Queues the task for the turns that it needs, or sets its alarm.
+    fn schedule(&mut self, now: Duration, task: TaskId) {
+        let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) else { return };
+        if !runner.is_queued_for_bulk && runner.has_bulk_work() {
+            runner.is_queued_for_bulk = true;
+            self.bulk.push(now, task);
+        }
+        match runner.due(now) {
             Some(due) if due <= now => self.wake(task),
             Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
                 runner.alarm = Some(due);
@@ -211,7 +250,6 @@ impl Worker {
             }
             _ => {}
         }
-        self.review(task);
     }
 
     /// When [`Worker::work`] should be called next, if nothing comes from the network first.

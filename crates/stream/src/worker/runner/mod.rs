@@ -31,7 +31,7 @@ use super::live::Live;
 use super::replay::Replay;
 use crate::Definition;
 use crate::plan::Wiring;
-use crate::task::{Fault, Origin, Task};
+use crate::task::{Fault, Origin, Scope, Task};
 use rollback::UnsavedWork;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -92,6 +92,7 @@ pub(super) struct Runner {
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,
     pub is_queued: bool,
+    pub is_queued_for_bulk: bool,
 }
 
 impl Runner {
@@ -112,6 +113,7 @@ impl Runner {
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
             is_queued: false,
+            is_queued_for_bulk: false,
         }
     }
 
@@ -126,6 +128,15 @@ impl Runner {
 
     pub fn is_swamped(&self) -> bool {
         self.task.as_ref().is_some_and(Task::is_swamped)
+    }
+
+    pub fn has_bulk_work(&self) -> bool {
+        self.task.as_ref().is_some_and(Task::has_bulk_work)
+    }
+
+    /// Whether it runs and has committed. While that lasts, only sweeps change its report.
+    pub fn is_steady(&self) -> bool {
+        matches!(self.state, State::Running(..)) && self.report.markers > 0
     }
 
     pub fn report(&self) -> &TaskReport {
@@ -151,7 +162,8 @@ impl Runner {
                 self.state = state;
                 self.stop(link);
                 let fresh = Self::new(self.recipe.clone(), self.report.revision, duty);
-                *self = Self { is_queued: self.is_queued, ..fresh };
+                let Self { is_queued, is_queued_for_bulk, .. } = *self;
+                *self = Self { is_queued, is_queued_for_bulk, ..fresh };
             }
         }
     }
@@ -192,6 +204,10 @@ impl Runner {
                     task.count(now, &mut self.report);
                 }
             }
+            (&Event::Readable(read), State::Running(live, _)) => {
+                let task = self.task.as_ref().expect("a running task is in memory");
+                live.handle_readable(now, link, task, read);
+            }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 // A standby has only the last moments to fetch, and the leader has them first.
@@ -228,14 +244,15 @@ impl Runner {
         }
     }
 
-    /// Does a little work, and says when there is more. A panic fails this task and no other.
+    /// Does a little work. A panic fails this task and no other.
     pub fn turn(
         &mut self,
         now: Duration,
+        scope: Scope,
         link: &mut Link<'_>,
         unpacker: &mut Unpacker,
-    ) -> Option<Duration> {
-        match catch_unwind(AssertUnwindSafe(|| self.advance(now, link, unpacker))) {
+    ) {
+        match catch_unwind(AssertUnwindSafe(|| self.advance(now, scope, link, unpacker))) {
             Ok(Ok(())) => {}
             // A replay that a trim has overtaken was only slow, or began on a replica that was. An
             // instance may have been replaced without knowing, which fencing again will show.
@@ -249,13 +266,17 @@ impl Runner {
             Ok(Err(fault)) => self.fail(now, link, fault.to_string()),
             Err(panic) => self.fail(now, link, format!("panicked: {}", message(&*panic))),
         }
+    }
+
+    /// When it next needs an ordinary turn, unless the session has news for it first.
+    pub fn due(&self, now: Duration) -> Option<Duration> {
         match &self.state {
             State::Waiting(until) => Some(*until),
             State::Stopped(_) => None,
             State::Following(replay, _) | State::Fencing(replay) | State::Restoring(replay, _) => {
                 replay.has_backlog().then_some(now)
             }
-            State::Running(..) => self.task.as_ref().and_then(Task::due),
+            State::Running(live, _) => live.due(self.task.as_ref()?),
         }
     }
 
@@ -270,6 +291,7 @@ impl Runner {
     fn advance(
         &mut self,
         now: Duration,
+        scope: Scope,
         link: &mut Link<'_>,
         unpacker: &mut Unpacker,
     ) -> Result<(), Fault> {
@@ -306,7 +328,13 @@ impl Runner {
                 self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
-                live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
+                // Bulk input that came before a connection broke must be judged with the rest.
+                let mut scope = scope;
+                if self.unsaved.is_in_doubt() {
+                    live.stop_lingering(now);
+                    scope = Scope::All;
+                }
+                live.turn(now, scope, link, task, self.writer.expect("it has fenced"), unpacker)?;
                 if self.unsaved.note_turn(now, task.slices_consumed()) {
                     tracing::info!(task = ?link.task, "reading unsaved input again");
                     self.restart(now, link);
