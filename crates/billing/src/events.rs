@@ -84,6 +84,7 @@ impl Budget {
 }
 
 /// A heartbeat, or else the event that `rest` makes of the other fields.
+#[inline(always)]
 fn timed<T>(
     message: &Message<'_>,
     ts: Field<'_>,

@@ -1,23 +1,39 @@
 //! A quick reader for the JSON that nearly every event is: one flat object of strings without
 //! escapes and of whole numbers. It judges nothing else, and leaves that to the full parser.
 
-/// Shows `visit` each name and the JSON text of its value. Gives `None`, perhaps after some
-/// visits, unless all of `text` is such an object.
+/// A number of this many digits fits in 63 bits.
+const MAX_DIGITS: usize = 18;
+
+/// The value of a field.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Value<'a> {
+    /// A string that needed no escapes, without its quotes.
+    Plain(&'a str),
+    Whole(u64),
+    /// The JSON text of any value. Only the full parser gives these.
+    Json(&'a str),
+}
+
+/// Shows `visit` each name and its value. Gives `None`, perhaps after some visits, unless all of
+/// `text` is such an object.
 #[inline(always)]
-pub fn read<'a>(text: &'a str, mut visit: impl FnMut(&[u8], &'a str)) -> Option<()> {
+pub fn read<'a>(text: &'a str, mut visit: impl FnMut(&[u8], Value<'a>)) -> Option<()> {
     let bytes = text.as_bytes();
     let mut at = past(b'{', bytes, 0)?;
     loop {
         let name = past(b'"', bytes, at)?;
         let name = name..string_end(bytes, name)?;
         let start = skip_spaces(bytes, past(b':', bytes, name.end + 1)?);
-        let end = match bytes.get(start)? {
-            b'"' => string_end(bytes, start + 1)? + 1,
-            b'0' => start + 1,
-            b'1'..=b'9' => start + bytes[start..].iter().position(|it| !it.is_ascii_digit())?,
+        let (value, end) = match bytes.get(start)? {
+            b'"' => {
+                let quote = string_end(bytes, start + 1)?;
+                (Value::Plain(text.get(start + 1..quote)?), quote + 1)
+            }
+            b'0' => (Value::Whole(0), start + 1),
+            b'1'..=b'9' => whole_number(bytes, start)?,
             _ => return None,
         };
-        visit(&bytes[name], &text[start..end]);
+        visit(&bytes[name], value);
         match past(b',', bytes, end) {
             Some(next) => at = next,
             None => return (past(b'}', bytes, end)? == bytes.len()).then_some(()),
@@ -25,7 +41,18 @@ pub fn read<'a>(text: &'a str, mut visit: impl FnMut(&[u8], &'a str)) -> Option<
     }
 }
 
-#[inline]
+/// The number that the digits at `start` make, and where they end.
+#[inline(always)]
+fn whole_number(bytes: &[u8], start: usize) -> Option<(Value<'static>, usize)> {
+    let (mut number, mut at) = (0_u64, start);
+    while let digit @ b'0'..=b'9' = *bytes.get(at)? {
+        number = number.wrapping_mul(10).wrapping_add(u64::from(digit - b'0'));
+        at += 1;
+    }
+    (at - start <= MAX_DIGITS).then_some((Value::Whole(number), at))
+}
+
+#[inline(always)]
 fn skip_spaces(bytes: &[u8], mut at: usize) -> usize {
     while bytes.get(at) == Some(&b' ') {
         at += 1;
@@ -34,14 +61,17 @@ fn skip_spaces(bytes: &[u8], mut at: usize) -> usize {
 }
 
 /// What follows `mark`, if that comes next.
-#[inline]
+#[inline(always)]
 fn past(mark: u8, bytes: &[u8], at: usize) -> Option<usize> {
+    if bytes.get(at) == Some(&mark) {
+        return Some(at + 1);
+    }
     let at = skip_spaces(bytes, at);
     (*bytes.get(at)? == mark).then_some(at + 1)
 }
 
 /// Where the closing quote is, if no escape or control character comes first.
-#[inline]
+#[inline(always)]
 fn string_end(bytes: &[u8], mut at: usize) -> Option<usize> {
     const ONES: u64 = u64::MAX / 0xff;
     // Sets the top bit of the first of eight bytes that is below the limit, and of none before it.
@@ -72,8 +102,7 @@ mod tests {
 
     #[test]
     fn whatever_it_takes_the_full_parser_reads_alike() {
-        let sound =
-            r#"{"bid_id":"9f86d081884c7d65", "é" : "añb","price":0,"ts":1800000000123,"x":"y"}"#;
+        let sound = r#"{"bid_id":"9f86d081884c7d65", "é" : "añb","price":0,"n":999999999999999999,"ts":1800000000123,"x":"y"}"#;
         let strays: Vec<char> = "\"\\{}[]:, \t\n\0\x1f\x7f019.-+eEé".chars().collect();
         let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
         for _ in 0..100_000 {
@@ -85,9 +114,16 @@ mod tests {
                 text.splice(gone, rng.random_bool(0.7).then_some(stray));
             }
             let (text, mut ours) = (String::from_iter(text), BTreeMap::new());
-            if read(&text, |name, value| _ = ours.insert(name.to_vec(), value)).is_some() {
+            let json = |value| match value {
+                Value::Plain(text) => format!("\"{text}\""),
+                Value::Whole(number) => number.to_string(),
+                Value::Json(_) => unreachable!(),
+            };
+            if read(&text, |name, value| _ = ours.insert(name.to_vec(), json(value))).is_some() {
                 let full: BTreeMap<String, &RawValue> = serde_json::from_str(&text).expect(&text);
-                assert!(full.into_iter().map(|(name, it)| (name.into_bytes(), it.get())).eq(ours));
+                assert!(
+                    full.into_iter().map(|(name, it)| (name.into_bytes(), it.to_string())).eq(ours)
+                );
                 taken += 1;
             }
         }

@@ -10,13 +10,13 @@ use serde_json::value::RawValue;
 use tagline_stream::Message;
 
 use crate::events::Id;
-use crate::flat;
+use crate::flat::{self, Value};
 
-/// A field's name, and its JSON text if the object has it.
+/// A field's name, and its value if the object has it.
 #[derive(Clone, Copy)]
 pub struct Field<'a> {
     name: &'static str,
-    text: Option<&'a str>,
+    value: Option<Value<'a>>,
 }
 
 /// The fields with these names, of the object that is the message's value.
@@ -27,16 +27,22 @@ pub fn fields<'a, const N: usize>(
 ) -> Result<[Field<'a>; N], String> {
     let value = message.value.filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
     let text = str::from_utf8(value).map_err(|_| "the value is not UTF-8")?;
-    let mut fields = names.map(|name| Field { name, text: None });
-    let note = |name: &[u8], text| {
-        if let Some(at) = names.iter().position(|it| it.as_bytes() == name) {
-            fields[at].text = Some(text);
-        }
-    };
+    let mut values = [None; N];
+    let quickly = flat::read(
+        text,
+        #[inline(always)]
+        |name, value| {
+            if let Some(at) = names.iter().position(|it| it.as_bytes() == name) {
+                values[at] = Some(value);
+            }
+        },
+    );
+    let mut fields = std::array::from_fn(|at| Field { name: names[at], value: values[at] });
     // The full parser sets again whatever the quick one had found before it gave up.
-    flat::read(text, note).map_or_else(|| parse(text, &mut fields), Ok).map(|()| fields)
+    quickly.map_or_else(|| parse(text, &mut fields), Ok).map(|()| fields)
 }
 
+#[cold]
 fn parse<'a>(text: &'a str, fields: &mut [Field<'a>]) -> Result<(), String> {
     let mut parser = serde_json::Deserializer::from_str(text);
     let parsed = parser.deserialize_map(Object(fields)).and_then(|()| parser.end());
@@ -44,27 +50,41 @@ fn parse<'a>(text: &'a str, fields: &mut [Field<'a>]) -> Result<(), String> {
     parsed.map_err(|error| format!("not one JSON object: see column {}", error.column()))
 }
 
-impl<'a> Field<'a> {
-    fn text(self) -> Result<&'a str, String> {
-        self.text.ok_or_else(|| format!("{} is missing", self.name))
-    }
-
+impl Field<'_> {
+    #[inline]
     pub fn is_true(self) -> bool {
-        self.text == Some("true")
+        matches!(self.value, Some(Value::Json("true")))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(self, max: u64) -> Result<u64, String> {
-        // Signed, because `-0` is an integer in range.
-        let number = self.text()?.parse::<i64>().ok().and_then(|it| u64::try_from(it).ok());
+        let number = match self.value {
+            Some(Value::Whole(number)) => Some(number),
+            // Signed, because `-0` is an integer in range.
+            Some(Value::Json(text)) => text.parse::<i64>().ok().and_then(|it| it.try_into().ok()),
+            _ => None,
+        };
         let number = number.filter(|&number| number <= max);
-        number.ok_or_else(|| format!("{} is not an integer from 0 to {max}", self.name))
+        number.ok_or_else(|| self.error(format_args!("an integer from 0 to {max}")))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn id(self) -> Result<Id, String> {
-        let id = short_string(self.text()?).filter(|id| !id.is_empty());
-        id.ok_or_else(|| format!("{} is not a string of 1 to 64 bytes", self.name))
+        let id = match self.value {
+            Some(Value::Plain(text)) => Id::from(text).ok(),
+            Some(Value::Json(text)) => short_string(text),
+            _ => None,
+        };
+        let id = id.filter(|id| !id.is_empty());
+        id.ok_or_else(|| self.error(format_args!("a string of 1 to 64 bytes")))
+    }
+
+    #[cold]
+    fn error(self, expected: fmt::Arguments<'_>) -> String {
+        match self.value {
+            None => format!("{} is missing", self.name),
+            Some(_) => format!("{} is not {expected}", self.name),
+        }
     }
 }
 
@@ -82,7 +102,7 @@ impl<'a> Visitor<'a> for Object<'_, 'a> {
         while let Some((name, value)) = map.next_entry::<&RawValue, &RawValue>()? {
             let Some(name) = short_string(name.get()) else { continue };
             if let Some(field) = self.0.iter_mut().find(|field| *field.name == *name) {
-                field.text = Some(value.get());
+                field.value = Some(Value::Json(value.get()));
             }
         }
         Ok(())
@@ -90,7 +110,6 @@ impl<'a> Visitor<'a> for Object<'_, 'a> {
 }
 
 /// The string that sound JSON text stands for, if it is one of at most 64 bytes.
-#[inline]
 fn short_string(text: &str) -> Option<Id> {
     match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(plain) if !plain.contains('\\') => Id::from(plain).ok(),

@@ -48,13 +48,16 @@ impl Clock {
         Self(Rc::new(Dial { time: None, grain: Cell::new(0), parents }))
     }
 
+    #[inline]
     pub fn get(&self) -> Time {
-        match &self.0.time {
-            Some(time) => time.get(),
-            None => self.0.parents.iter().map(Self::get).min().unwrap_or(Time::MAX),
-        }
+        self.0.time.as_ref().map_or_else(|| self.least_of_parents(), Cell::get)
     }
 
+    fn least_of_parents(&self) -> Time {
+        self.0.parents.iter().map(Self::get).min().unwrap_or(Time::MAX)
+    }
+
+    #[inline]
     pub fn raise(&self, to: Time) {
         let time = self.0.time.as_ref().expect("only a clock's owner raises it");
         time.set(time.get().max(to));

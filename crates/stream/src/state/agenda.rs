@@ -17,7 +17,10 @@ pub(crate) struct Agenda<K, V> {
     /// Every occupied slot. Not logged: it is rebuilt from the keys.
     due: BTreeMap<Time, VecDeque<u32>>,
     len: usize,
+    /// The last entry's encoded due time and key.
     key: Vec<u8>,
+    /// That time, and the length of its encoding. Most entries have the time of the one before.
+    last_due: Option<(Time, usize)>,
     keys: PhantomData<K>,
 }
 
@@ -28,6 +31,7 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
             due: BTreeMap::new(),
             len: 0,
             key: Vec::new(),
+            last_due: None,
             keys: PhantomData,
         }
     }
@@ -48,8 +52,14 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
 
     #[inline]
     pub fn entry(&mut self, due: Time, key: &K) -> &mut V {
-        self.key.clear();
-        put(&mut self.key, &due);
+        match self.last_due {
+            Some((last, bytes)) if last == due => self.key.truncate(bytes),
+            _ => {
+                self.key.clear();
+                put(&mut self.key, &due);
+                self.last_due = Some((due, self.key.len()));
+            }
+        }
         let key_start = self.key.len();
         put(&mut self.key, key);
         let slot = self.slots.find(&self.key).unwrap_or_else(|| {

@@ -140,6 +140,7 @@ impl<V> Slots<V> {
         self.index.find(hash(key), |slot| self.key(slot) == key)
     }
 
+    #[inline]
     pub fn key(&self, slot: u32) -> &[u8] {
         self.slot(slot).key()
     }
@@ -148,6 +149,7 @@ impl<V> Slots<V> {
         &self.slot(slot).entry.as_ref().expect("the slot is occupied").1
     }
 
+    #[inline]
     pub fn value_mut(&mut self, slot: u32) -> &mut V {
         self.touch(slot);
         self.slot_mut(slot).value_mut()
@@ -169,6 +171,7 @@ impl<V> Slots<V> {
         value
     }
 
+    #[inline]
     fn touch(&mut self, slot: u32) {
         if !std::mem::replace(&mut self.slot_mut(slot).dirty, true) {
             self.dirty.push(slot);

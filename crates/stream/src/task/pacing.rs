@@ -29,6 +29,8 @@ const LEEWAY_MS: Time = 60_000;
 pub(super) struct Pacing {
     /// Each partition that has a second feed.
     backlogs: Table<Tag, Backlog>,
+    /// False only if there are none, which spares every slice some lookups.
+    may_have_backlogs: bool,
     /// Each feed that is blocked until more of this partition's backlog has been processed.
     blocked: BTreeMap<Feed, Tag>,
     /// Whether a partition has gained or lost its second feed in this turn.
@@ -37,7 +39,12 @@ pub(super) struct Pacing {
 
 impl Pacing {
     pub fn new() -> Self {
-        Self { backlogs: Table::new(), blocked: BTreeMap::new(), has_changed_feeds: false }
+        Self {
+            backlogs: Table::new(),
+            may_have_backlogs: true,
+            blocked: BTreeMap::new(),
+            has_changed_feeds: false,
+        }
     }
 
     pub fn store(&self) -> SharedStore {
@@ -45,15 +52,18 @@ impl Pacing {
     }
 
     /// The partitions that have a second feed.
-    pub fn apart(&self) -> Vec<Tag> {
+    pub fn apart(&mut self) -> Vec<Tag> {
         let mut tags = Vec::new();
         self.backlogs.for_each(|tag, _| tags.push(tag));
+        self.may_have_backlogs = !tags.is_empty();
         tags
     }
 
     /// Notes that a tag has been processed up to `offset`.
     pub fn note_processed(&mut self, tag: Tag, offset: u64) {
-        if let Some(mut backlog) = self.backlogs.get_mut(&tag) {
+        if self.may_have_backlogs
+            && let Some(mut backlog) = self.backlogs.get_mut(&tag)
+        {
             backlog.advance_to(offset);
             self.blocked.retain(|_, awaited| *awaited != tag);
         }
@@ -112,6 +122,9 @@ impl Task {
     ) -> Result<Admission, Fault> {
         let tag = slice.tag;
         let Some(paced) = self.paced(tag) else { return Ok(WHOLE) };
+        if !self.pacing.may_have_backlogs && !self.must_wait(paced) {
+            return Ok(WHOLE);
+        }
         // A decoder that panics here must not be blamed on the record before.
         self.origin = None;
         if feed == Feed::Apart(tag) {
@@ -135,6 +148,7 @@ impl Task {
         {
             let watermark = self.inlet(paced).clock.get();
             self.pacing.backlogs.insert(&tag, Backlog::starting_at(offset, watermark));
+            self.pacing.may_have_backlogs = true;
             self.pacing.has_changed_feeds |= waiting.is_none();
             return self.defer(paced, slice, unpacker);
         }
