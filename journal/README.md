@@ -57,6 +57,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
+- [bulk-in-tasks.md](bulk-in-tasks.md): input that only feeds windows is processed late, and in batches
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [thrift.md](thrift.md): entries go at once to one follower only
 - [stampede.md](stampede.md): what a takeover does to the tasks around it

@@ -304,7 +304,7 @@ fn an_input_that_only_feeds_windows_is_bulk_and_any_other_is_urgent_unless_the_j
         (streams.map(|name| catalog.priority(catalog.stream(name).unwrap())), release)
     };
     let ((derived, first), (stated, second)) = (start(false), start(true));
-    assert_eq!(derived, [Priority::Bulk, Priority::Urgent, Priority::Normal]);
-    assert_eq!(stated, [Priority::Bulk, Priority::Normal, Priority::Normal]);
+    assert_eq!(derived, [Priority::Bulk, Priority::Urgent, Priority::Urgent]);
+    assert_eq!(stated, [Priority::Bulk, Priority::Normal, Priority::Urgent]);
     assert_eq!(first.check_successor(&second), Ok(()));
 }
