@@ -1,6 +1,7 @@
 """What a sick machine or a careless operator does to one process. Those that use strace need the right to trace."""
 
 import contextlib
+import itertools
 import os
 import resource
 import shutil
@@ -77,12 +78,15 @@ class Ailments:
             twin.kill()
 
     def lose_control(self):
-        """Two of the control shard's three stop. If every other shard keeps a majority, charges must go on."""
+        """A majority of the control shard stops. If every other shard keeps its own, charges must go on."""
         control, *others = self.cluster.status()["shards"]
-        pairs = [set(control["replicas"]) - {spared} for spared in control["replicas"]]
-        pair = min(pairs, key=lambda pair: sum(pair <= set(shard["replicas"]) for shard in others))
-        harmless = not any(pair <= set(shard["replicas"]) for shard in others)
-        with self.cluster.dead(*(f"node-{id_}" for id_ in pair)):
+
+        def harmed(nodes):
+            return sum(2 * len(set(nodes) & set(shard["replicas"])) > len(shard["replicas"]) for shard in others)
+
+        victims = min(itertools.combinations(control["replicas"], len(control["replicas"]) // 2 + 1), key=harmed)
+        harmless = not harmed(victims)
+        with self.cluster.dead(*(f"node-{id_}" for id_ in victims)):
             time.sleep(4)
             charged = len(self.history.rows("charges"))
             if harmless:

@@ -1,5 +1,6 @@
 """Promises that the documents make in one sentence each, and that no run can see. TAGLINE names the program."""
 
+import collections
 import contextlib
 import json
 import re
@@ -141,7 +142,9 @@ class SmallPrint(Billing):
         def spread(without=None):
             status = self.cluster.status()
             racks = {node["id"]: node["rack"] for node in status["nodes"]}
-            return all(len({racks[id_] for id_ in shard["in_sync"] if id_ != without}) == len(shard["replicas"]) == 3 for shard in status["shards"])
+            counts = [sorted(collections.Counter(racks[id_] for id_ in shard["in_sync"] if id_ != without).values()) for shard in status["shards"]]
+            sizes = [len(shard["replicas"]) for shard in status["shards"]]
+            return counts[0] == [1, 2, 2] and all(count == [1, 1, 1] for count in counts[1:]) and sizes == list(map(sum, counts))
 
         wait_for("a replica on each rack", spread)
         with self.cluster.dead("node-1"):

@@ -9,6 +9,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
+- [clean-stops.md](clean-stops.md): a replica that was stopped cleanly returns beside a dead peer
 - [cluster-identity.md](cluster-identity.md): a random id, agreed before any node runs, and checked before a folder is written
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster

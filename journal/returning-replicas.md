@@ -17,7 +17,7 @@ The design asked for both. Only the second is built, because an empty disk is ju
 that path runs at every start, so it cannot rot. It also makes `--create` harmless on a wiped founder.
 
 The price is availability. In a group of three a restarted replica needs *both* peers. If one is gone for good, an operator has to
-vouch for the disk. `status` says so.
+vouch for the disk. `status` says so. A [clean stop](clean-stops.md) has since been made an exception.
 
 ## Details that turned out to matter
 

@@ -12,6 +12,7 @@ use crate::{Catalog, Edit, Rejection, Reply, Request};
 
 /// How long a request is retried.
 const PATIENCE: Duration = Duration::from_secs(10);
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 /// Reads and changes a cluster's catalog. Clones share a connection.
@@ -89,6 +90,23 @@ impl Admin {
             catalog.filter(|it| it.version >= version)
         })
         .await
+    }
+
+    /// The error for a job that was not found. It says that there is none only if the controller
+    /// agrees, since any other catalog may be old.
+    pub async fn job_not_found(&self, name: &str) -> AdminError {
+        let ask = async {
+            let controller = self.client.leader(ShardId::CONTROL).await.ok()?;
+            self.ask(controller, &Request::Catalog).await
+        };
+        match timeout(CONFIRM_PATIENCE, ask).await {
+            Ok(Some(Reply::Catalog { catalog, controller: true }))
+                if catalog.job(name).is_none() =>
+            {
+                Rejection::UnknownJob(name.into()).into()
+            }
+            _ => AdminError::Unavailable,
+        }
     }
 
     /// Waits until every task of a job that has been started is processing input.

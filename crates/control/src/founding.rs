@@ -51,6 +51,17 @@ impl FromStr for Founder {
     }
 }
 
+/// How many replicas the control shard should have, given those of a data shard and the rack of each
+/// node that could hold one. Five outlast a dead node and a crashed one together. But they are no
+/// gain if three of them would share a rack, where three replicas need not.
+pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a str>) -> usize {
+    let mut sizes = BTreeMap::<_, usize>::new();
+    racks.for_each(|rack| *sizes.entry(rack).or_default() += 1);
+    let most_on_a_rack = if sizes.len() < 3 { 5 } else { 2 };
+    let room: usize = sizes.values().map(|&size| size.min(most_on_a_rack)).sum();
+    if data == 3 && room >= 5 { 5 } else { data }
+}
+
 /// The control shard and so many data shards on these founders: each shard's replicas on as many
 /// racks as possible, and replicas and preferred leaders spread evenly.
 pub fn genesis(
@@ -75,6 +86,8 @@ pub fn genesis(
     (0..=shards).for_each(|shard| loads[leader_of(shard)] += 1);
     let mut place = |shard: u16| {
         let mut chosen = vec![leader_of(shard)];
+        let control = || control_replicas(replicas, ring.iter().map(|it| it.rack.as_str()));
+        let replicas = if shard == 0 { control() } else { replicas };
         while chosen.len() < replicas {
             let onward = (0..ring.len()).map(|step| (chosen[0] + step) % ring.len());
             let mates =

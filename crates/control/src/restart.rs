@@ -1,7 +1,8 @@
 //! Restarting processes in turn: a log node's farewell, and knowing when the next may go.
 //!
-//! A restarted replica neither votes nor acknowledges until both of its peers have answered. So
-//! stopping a second node too early stops their shards until that one is back.
+//! A restarted replica neither votes nor acknowledges until both of its peers have answered, or the
+//! one that witnessed its clean stop. So stopping a second node too early stops their shards until
+//! that one is back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,11 +20,13 @@ const POLL: Duration = Duration::from_millis(20);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// How long it then goes on telling clients who leads.
 const LINGER: Duration = Duration::from_millis(200);
+/// How long its replicas then have to leave word with a peer.
+const WITNESS_LIMIT: Duration = Duration::from_secs(1);
 /// A replica has caught up if it is no further behind than this.
 const BEHIND: Duration = Duration::from_millis(200);
 
 impl Admin {
-    /// Has a log node hand over all that it leads, and returns when it had best stop.
+    /// Has a log node hand over all that it leads and leave its groups. It should then stop.
     pub async fn step_down(&self, node: NodeId) {
         let leads = async || match self.client().inquire(node, Inquiry::StepDown).await {
             Ok(Reply::Status(status)) => status.replicas.iter().any(|it| it.role == Role::Leader),
@@ -37,6 +40,22 @@ impl Admin {
         };
         if timeout(HANDOVER_LIMIT + LINGER, farewell).await.is_err() {
             tracing::warn!("stopping, although not every shard has found another leader");
+        }
+        let waits = async || match self.client().inquire(node, Inquiry::PrepareToStop).await {
+            Ok(Reply::Status(status)) => {
+                status.replicas.iter().any(|it| !it.waiting_for.is_empty())
+            }
+            _ => false,
+        };
+        let witnessed = async {
+            while waits().await {
+                sleep(POLL).await;
+            }
+        };
+        if timeout(WITNESS_LIMIT, witnessed).await.is_err() {
+            tracing::warn!(
+                "stopping, although some replicas will need both of their peers to return"
+            );
         }
     }
 

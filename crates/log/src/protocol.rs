@@ -119,6 +119,10 @@ pub enum Inquiry {
     /// replica that cannot [decode](crate::Halt::Undecodable) that entry, and to which no peer
     /// offers a later state, and it lapses after ten seconds. Gets [`Reply::Status`].
     Skip(ShardId, u64),
+    /// Says that the node is about to stop. Its replicas leave their groups in such a way that each
+    /// can return with only one of two peers up. They return by themselves if the node still runs
+    /// after five seconds. Gets [`Reply::Status`], in which none waits for a peer once that is done.
+    PrepareToStop,
 }
 
 /// The outcome of an [`Inquiry`].

@@ -32,10 +32,11 @@ impl Screen {
         let refusal = match &request {
             Request::Ping | Request::Credit(..) | Request::Unsubscribe(_) => None,
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
-            Request::Inquire(id, Inquiry::Vouch | Inquiry::StepDown | Inquiry::Skip(..)) => {
-                (!self.account.is_administrator())
-                    .then_some(Response::Reply(*id, Reply::Owner(None)))
-            }
+            Request::Inquire(
+                id,
+                Inquiry::Vouch | Inquiry::StepDown | Inquiry::PrepareToStop | Inquiry::Skip(..),
+            ) => (!self.account.is_administrator())
+                .then_some(Response::Reply(*id, Reply::Owner(None))),
             Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),
             Request::Nudge(id, stamp) => {
                 return Screened::Passed(Request::Nudge(*id, horizon().min(*stamp)));

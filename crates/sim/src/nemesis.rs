@@ -24,7 +24,7 @@ const VOUCH_AFTER: Duration = ms(4000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 17] = [
+const FAULTS: [(Fault, u32); 19] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -42,6 +42,8 @@ const FAULTS: [(Fault, u32); 17] = [
     (Nemesis::roll_back, 4),
     (Nemesis::move_shard, 3),
     (Nemesis::destroy, 1),
+    (Nemesis::stop_cleanly, 4),
+    (Nemesis::restart_beside_a_dead_peer, 4),
 ];
 
 /// The end of a fault.
@@ -61,6 +63,8 @@ pub(crate) struct Nemesis {
     longest: Duration,
     next_fault: Duration,
     reliefs: Vec<(Duration, Relief)>,
+    /// The later steps of faults that have several.
+    sequels: Vec<(Duration, Fault, NodeId)>,
     /// When each stopped node is started again.
     restarts: BTreeMap<NodeId, Duration>,
     backups: BTreeMap<NodeId, DiskSnapshot>,
@@ -89,6 +93,7 @@ impl Nemesis {
             longest,
             next_fault: world.up_to(ms(600)),
             reliefs: Vec::new(),
+            sequels: Vec::new(),
             restarts: BTreeMap::new(),
             backups: BTreeMap::new(),
         }
@@ -105,6 +110,12 @@ impl Nemesis {
             let victim = self.victim(world);
             if let Ok(&(fault, _)) = self.faults.choose_weighted(&mut world.rng, |it| it.1) {
                 fault(self, world, victim);
+            }
+        }
+        let now = world.now();
+        for (_, fault, node) in Vec::from_iter(self.sequels.extract_if(.., |it| it.0 <= now)) {
+            if self.operator.survivors(world).any(|survivor| survivor == node) {
+                fault(self, world, node);
             }
         }
         self.relieve(world, world.now());
@@ -205,6 +216,42 @@ impl Nemesis {
     fn crash(&mut self, world: &mut World, node: NodeId) {
         let how = if world.rng.random() { Stop::Kill } else { Stop::PowerCut };
         world.stop(node, how);
+    }
+
+    /// Whatever happens to its disk afterwards, its peers may take the word that it left.
+    fn stop_cleanly(&mut self, world: &mut World, node: NodeId) {
+        world.mark(node, "fault: stopping cleanly", "");
+        world.step_down(node);
+        let (leave_at, leaving_time) = (world.now() + world.up_to(ms(300)), world.up_to(ms(150)));
+        self.sequels.push((leave_at, |_, world, node| world.prepare_to_stop(node), node));
+        let ends: [Fault; 4] = [Self::crash, Self::crash, Self::wipe, Self::roll_back];
+        let end = *ends.choose(&mut world.rng).expect("there are ends");
+        self.sequels.push((leave_at + leaving_time, end, node));
+        // Its witness must not show the same record to the life after next.
+        if world.rng.random_bool(0.4) {
+            let again = leave_at + leaving_time + world.up_to(ms(1500));
+            self.sequels.push((again, Self::roll_back, node));
+        }
+    }
+
+    fn restart_beside_a_dead_peer(&mut self, world: &mut World, node: NodeId) {
+        let others = self.operator.survivors(world).filter(|&other| other != node);
+        let Some(peer) = others.choose(&mut world.rng) else { return };
+        let back_at = world.now() + ms(500) + world.up_to(ms(2000));
+        if world.rng.random() {
+            self.crash(world, peer);
+            self.restarts.insert(peer, back_at);
+        } else {
+            let earlier = self.reliefs.len();
+            self.isolate(world, peer);
+            self.reliefs[earlier..].iter_mut().for_each(|(due, _)| *due = back_at);
+        }
+        self.stop_cleanly(world, node);
+        // Amid other faults, few such restarts would get as far as the witness's answer.
+        if world.rng.random() {
+            self.next_fault = world.now() + ms(700);
+            self.restarts.insert(node, world.now() + ms(500));
+        }
     }
 
     fn crash_all(&mut self, world: &mut World, victim: NodeId) {

@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use tagline_log::{NodeId, Placement, ShardId};
 
+use crate::founding::control_replicas;
 use crate::{Catalog, Change, NodeBeat};
 
 /// A node that has been silent for longer is given nothing new.
 const FRESH: Duration = Duration::from_secs(2);
+/// No node has this id.
+const NOBODY: NodeId = NodeId(0);
 /// How often shards are looked at.
 const ROUND: Duration = Duration::from_millis(500);
 
@@ -66,10 +69,12 @@ impl Healer {
         let tidy = || {
             survey
                 .evacuation()
+                .or_else(|| survey.wider_control_shard())
                 .or_else(|| survey.better_leader())
                 .or_else(|| survey.better_replica())
         };
-        let step = survey.replacement().or_else(|| quiet.then(tidy)?);
+        let repair = survey.narrower_control_shard().or_else(|| survey.replacement());
+        let step = repair.or_else(|| quiet.then(tidy)?);
         self.is_content = quiet && step.is_none();
         let (shard, place) = step?;
         tracing::info!(%shard, replicas = ?place.replicas, leaving = ?place.leaving, "placing");
@@ -130,6 +135,41 @@ impl<'a> Survey<'a> {
             let new = self.spare(place, old).filter(|_| alive > place.replicas.len() / 2)?;
             Some((shard, replaced(place, old, new)))
         })
+    }
+
+    fn is_usable(&self, node: NodeId) -> bool {
+        !self.dead.contains(&node) && !self.is_draining(node)
+    }
+
+    fn control_replicas(&self) -> usize {
+        let usable = self.catalog.nodes.iter().filter(|&(&id, _)| self.is_usable(id));
+        control_replicas(self.catalog.data_replicas(), usable.map(|(_, node)| node.rack.as_str()))
+    }
+
+    fn wider_control_shard(&self) -> Option<(ShardId, Placement)> {
+        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
+        let lacking =
+            self.control_replicas().checked_sub(place.replicas.len()).filter(|&it| it > 0);
+        for _ in 0..lacking? {
+            place.replicas.push(self.spare(&place, NOBODY)?);
+        }
+        Some((ShardId::CONTROL, place))
+    }
+
+    /// With too few nodes left, it keeps the best of its replicas. All of those must be alive.
+    fn narrower_control_shard(&self) -> Option<(ShardId, Placement)> {
+        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
+        let surplus =
+            place.replicas.len().checked_sub(self.control_replicas()).filter(|&it| it > 0);
+        for _ in 0..surplus? {
+            let fault = |&id: &NodeId| {
+                (!self.is_usable(id), !self.fresh.contains(&id), self.rack_mates(&place, id, id))
+            };
+            let worst = place.replicas.iter().copied().max_by_key(fault)?;
+            place.replicas.retain(|&id| id != worst);
+            place.leaving.push(worst);
+        }
+        place.replicas.iter().all(|id| self.fresh.contains(id)).then_some((ShardId::CONTROL, place))
     }
 
     fn is_draining(&self, node: NodeId) -> bool {

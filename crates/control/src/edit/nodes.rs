@@ -8,6 +8,11 @@ use super::Rejection;
 use crate::{Catalog, Change, Node, WorkerId};
 
 impl Catalog {
+    /// How many replicas a data shard has. The control shard may have more, while there is room.
+    pub(crate) fn data_replicas(&self) -> usize {
+        self.shards.values().next_back().map_or(1, |place| place.replicas.len())
+    }
+
     pub(super) fn add_node(&self, id: NodeId, node: &Node) -> Result<Change, Rejection> {
         let mut others = self.nodes.iter();
         let clash = others.find(|&(&other, it)| (other == id) != (it.address == node.address));
@@ -24,7 +29,7 @@ impl Catalog {
     pub(super) fn drain(&self, id: u32, drain: bool) -> Result<Change, Rejection> {
         let is_node = self.nodes.contains_key(&NodeId(id));
         let others = self.nodes.keys().filter(|it| it.0 != id && !self.draining.contains(&it.0));
-        let needed = self.shards.values().map(|place| place.replicas.len()).max().unwrap_or(0);
+        let needed = self.data_replicas();
         if !is_node && !self.workers.contains_key(&WorkerId(id)) {
             Err(Rejection::InvalidNode(format!("there is no node or worker {id}")))
         } else if is_node && drain && others.count() < needed {

@@ -22,6 +22,8 @@ pub struct Status {
     pub controller: Option<NodeId>,
     /// Whether it may yet move tasks or replicas, although nothing more happens.
     pub is_placing: bool,
+    /// Whether any node had the catalog. If not, workers, jobs and tasks are missing from this.
+    pub has_catalog: bool,
     /// Log nodes, then workers.
     pub nodes: Vec<NodeStatus>,
     /// The control shard, then the data shards.

@@ -60,12 +60,11 @@ impl Admin {
         let (nodes, sightings) = admin.call_roll(&topology).await;
         let best = sightings.iter().max_by_key(|(_, it)| (it.catalog_version, it.controller));
         let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
+        let has_catalog = catalog.is_some();
         let catalog =
             catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
-        (
-            Survey::new(catalog.clone(), nodes, sightings).into_status(self.client().cluster()),
-            catalog,
-        )
+        let survey = Survey::new(catalog.clone(), nodes, sightings);
+        (survey.into_status(self.client().cluster(), has_catalog), catalog)
     }
 
     /// What each node says of itself and of the workers, if it is not much slower than most.
@@ -113,7 +112,7 @@ impl Survey {
         Self { catalog, nodes, pids, controller, is_placing, beats }
     }
 
-    fn into_status(self, cluster: &log::ClusterIdentity) -> Status {
+    fn into_status(self, cluster: &log::ClusterIdentity, has_catalog: bool) -> Status {
         let (mut jobs, mut tasks) = (Vec::new(), Vec::new());
         for job in self.catalog.jobs.values() {
             let own = self.tasks(job);
@@ -143,13 +142,18 @@ impl Survey {
         }
         let shards: Vec<_> =
             self.catalog.shards.iter().map(|(&id, it)| self.shard(id, it)).collect();
+        let mut warnings = self.warnings(&shards);
+        if !has_catalog {
+            warnings.push("the catalog cannot be read, so workers and jobs are not shown".into());
+        }
         Status {
+            has_catalog,
             cluster: cluster.name.clone(),
             cluster_id: cluster.id.to_string(),
             controller: self.controller,
             is_placing: self.is_placing,
             nodes: self.processes(),
-            warnings: self.warnings(&shards),
+            warnings,
             shards,
             jobs,
             tasks,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_control::{Catalog, Edit, Node};
-use tagline_log::NodeId;
+use tagline_log::{NodeId, ShardId};
 
 use crate::world::{World, millis};
 
@@ -12,10 +12,19 @@ fn replicas_per_node(catalog: &Catalog) -> Vec<usize> {
     catalog.nodes.keys().copied().map(holds).collect()
 }
 
+/// Eleven shards of three replicas and one of five, on six nodes.
+fn assert_even(catalog: &Catalog) {
+    let mut counts = replicas_per_node(catalog);
+    counts.sort_unstable();
+    assert_eq!(counts, [6, 6, 6, 6, 7, 7]);
+}
+
 fn assert_on_three_racks(catalog: &Catalog) {
-    for place in catalog.shards.values() {
+    let usable = catalog.nodes.len() - catalog.draining.len();
+    for (&shard, place) in &catalog.shards {
         let racks: BTreeSet<_> = place.replicas.iter().map(|id| &catalog.nodes[id].rack).collect();
-        assert_eq!((racks.len(), place.holders().count()), (3, 3));
+        let replicas = if shard == ShardId::CONTROL && usable >= 5 { 5 } else { 3 };
+        assert_eq!((racks.len(), place.holders().count()), (3, replicas));
     }
 }
 
@@ -24,7 +33,7 @@ fn a_new_cluster_is_even_and_stays_as_it_is() {
     let mut world = World::new(0);
     world.run(millis(60_000));
     assert_on_three_racks(&world.catalog);
-    assert_eq!(replicas_per_node(&world.catalog), [6; 6]);
+    assert_even(&world.catalog);
     assert_eq!(world.catalog.topology_version(), 1);
 }
 
@@ -36,12 +45,12 @@ fn a_node_that_stays_dead_is_replaced_on_its_rack_and_used_again_when_it_returns
     assert_eq!(world.catalog.topology_version(), 1);
     world.run(millis(15_000));
     assert_on_three_racks(&world.catalog);
-    assert_eq!(replicas_per_node(&world.catalog), [6, 0, 6, 6, 12, 6]);
+    assert_eq!(replicas_per_node(&world.catalog), [7, 0, 6, 6, 12, 7]);
 
     world.live_nodes.insert(NodeId(2), node);
     world.run(millis(30_000));
     assert_on_three_racks(&world.catalog);
-    assert_eq!(replicas_per_node(&world.catalog), [6; 6]);
+    assert_even(&world.catalog);
     let mut leads = BTreeMap::new();
     for place in world.catalog.shards.values().skip(1) {
         *leads.entry(place.replicas[0]).or_insert(0) += 1;
@@ -87,5 +96,27 @@ fn nodes_can_be_drained_until_each_shard_needs_all_that_are_left() {
 
     (1..=3).for_each(|id| _ = world.edit(Edit::Drain(id, false)).unwrap());
     world.run(millis(60_000));
-    assert_eq!(replicas_per_node(&world.catalog), [6; 6]);
+    assert_even(&world.catalog);
+}
+
+#[test]
+fn the_control_shard_has_five_replicas_only_while_five_nodes_live() {
+    let mut world = World::new(0);
+    let holders = |world: &World| world.catalog.shards[&ShardId::CONTROL].holders().count();
+    let dead = [NodeId(2), NodeId(3)].map(|id| (id, world.live_nodes.remove(&id).unwrap()));
+    world.run(millis(60_000));
+    assert_eq!(holders(&world), 3);
+    world.live_nodes.extend(dead);
+    world.run(millis(60_000));
+    assert_eq!(holders(&world), 5);
+}
+
+#[test]
+fn the_control_shard_stays_at_three_where_five_would_put_a_majority_on_one_rack() {
+    let control = |racks: &str| {
+        let founder = |(id, rack)| format!("{id}=host:{id}@{rack}").parse().unwrap();
+        let founders = Vec::from_iter((1..).zip(racks.chars()).map(founder));
+        tagline_control::genesis(&founders, 4, 3).unwrap().shards[&ShardId::CONTROL].replicas.len()
+    };
+    assert_eq!(["aaabc", "aabbc", "aaaaa", "abcd"].map(control), [3, 5, 5, 3]);
 }

@@ -97,6 +97,11 @@ impl Node {
                 self.context.shuns_lead_until = self.context.ticks + STEP_DOWN_TICKS;
                 Reply::Status(self.status())
             }
+            Inquiry::PrepareToStop => {
+                let cx = &mut self.context;
+                self.replicas.values_mut().for_each(|replica| replica.prepare_to_stop(cx));
+                Reply::Status(self.status())
+            }
             Inquiry::Skip(shard, index) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.order_skip(index, &self.context);

@@ -56,6 +56,9 @@ fn senders_term(message: &RaftMessage) -> u64 {
 impl Replica {
     /// Gives a message to Raft, unless this replica must not act on it.
     pub(super) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
+        if self.stopping.is_some() {
+            return;
+        }
         if message.msg_type != MessageType::MsgHeartbeatResponse {
             self.wake();
         }
@@ -122,7 +125,7 @@ impl Replica {
     }
 
     /// Whether its log has every committed entry that it may ever have acknowledged.
-    fn is_sound(&self) -> bool {
+    pub(super) fn is_sound(&self) -> bool {
         self.standing.is_cleared() && self.log_end() >= self.standing.floor()
     }
 
@@ -275,8 +278,17 @@ impl Replica {
             let is_sound = self.is_sound() || self.standing.is_vouched;
             let has_lost = self.standing.lost.is_some();
             let topology_version = cx.topology.version;
-            let report =
-                Report { term, is_leader, is_sound, has_lost, end, members, topology_version };
+            let stop = self.stop_record_for(to, cx.me);
+            let report = Report {
+                term,
+                is_leader,
+                is_sound,
+                has_lost,
+                end,
+                members,
+                topology_version,
+                stop,
+            };
             self.send(to, Message::Report { round, report }, cx);
         }
     }
@@ -295,7 +307,7 @@ impl Replica {
 
     /// Ends the wait for peers, on an operator's word.
     pub fn vouch(&mut self, cx: &mut Context) {
-        if !self.is_sound() {
+        if !self.is_sound() && self.stopping.is_none() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
             self.standing.vouch();
             self.conclude_poll(cx);

@@ -11,12 +11,15 @@ impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
+            self.witness.note_life(from, letter.from);
             self.patience.note_restart(from, cx.me);
             self.probation.note_restart(from);
             self.comparison.is_due = true;
         }
         match letter.message {
             _ if !letter.message.is_in_range() => {}
+            _ if self.stopping.is_some() && letter.to != Some(self.life) => {}
+            _ if self.stopping.is_some() => self.handle_while_stopping(from, &letter.message, cx),
             Message::Poll { round, least_term } => self.answer_poll(from, round, least_term, cx),
             Message::Introduce => {}
             _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),
@@ -33,6 +36,8 @@ impl Replica {
                 self.handle_trims(applied, trims, &retired, cx)
             }
             _ if !self.standing.is_cleared() => {}
+            Message::Stopping { record, token } => self.record_stop(from, record, token, cx),
+            Message::StopToken(_) | Message::StopRecorded => {}
             Message::Receiving => self.note_presence(from),
             Message::Straining => self.handle_straining(from, cx),
             Message::Snapshot { term, checkpoint } => {

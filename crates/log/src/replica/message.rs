@@ -84,6 +84,14 @@ pub(crate) enum Message {
     },
     /// From a quiescent follower that has reason to doubt its leader.
     Wake,
+    /// From a replica that is stopping, to its witness.
+    Stopping {
+        record: StopRecord,
+        token: Option<u64>,
+    },
+    /// The token that the witness wants the record sent again with.
+    StopToken(u64),
+    StopRecorded,
 }
 
 impl Letter {
@@ -108,7 +116,8 @@ impl Message {
             Self::Keepalive { term: 0, .. } => return false,
             Self::Keepalive { term, commit, .. } => Some(*term.max(commit)),
             Self::Poll { least_term, .. } => Some(*least_term),
-            Self::Report { report, .. } => Some(report.term),
+            Self::Report { report, .. } => Some(report.term).max(report.stop.map(|it| it.term)),
+            Self::Stopping { record, .. } => Some(record.term),
             _ => None,
         };
         highest < Some(MAX_COUNT)
@@ -127,6 +136,17 @@ pub(crate) struct Report {
     pub end: LogEnd,
     pub members: Members,
     pub topology_version: u64,
+    /// Set if the sender witnessed the clean stop of the asker's last life.
+    pub stop: Option<StopRecord>,
+}
+
+/// Bounds all that a replica had voted for and acknowledged when it stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StopRecord {
+    pub term: u64,
+    pub end: LogEnd,
+    /// The [`Members::changes`] of its group.
+    pub changes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! deal with things going wrong, and [`quiescence`] with nothing going on.
 
 mod audience;
+mod clean_stop;
 mod clock_reader;
 mod comparison;
 mod copier;
@@ -32,6 +33,7 @@ use std::collections::{BTreeMap, VecDeque};
 use raft::{RawNode, StateRole};
 use rand::RngExt;
 
+use clean_stop::{Stopping, Witness};
 use comparison::Comparison;
 use copier::Copier;
 use feed::Feed;
@@ -59,6 +61,8 @@ pub(crate) struct Replica {
     /// The life in which each peer was last heard.
     lives: BTreeMap<NodeId, Life>,
     standing: Standing,
+    stopping: Option<Stopping>,
+    witness: Witness,
     raft: RawNode<Tail>,
     /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
     election_ticks: usize,
@@ -115,6 +119,8 @@ impl Replica {
             life,
             lives: BTreeMap::new(),
             standing: Standing::new(cx.me, lost),
+            stopping: None,
+            witness: Witness::default(),
             raft,
             election_ticks: election::draw_timeout(cx),
             patience: Patience::default(),
@@ -149,6 +155,7 @@ impl Replica {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.release_held(|_| true, cx);
         self.fit_windows();
+        self.tick_stopping(cx);
         self.tick_standing(cx);
         if self.standing.is_cleared() {
             self.tick_quiescence(cx);
@@ -239,7 +246,10 @@ impl Replica {
             learners: members.learners.clone(),
             applied: self.applied.index,
             changed_index: self.changed_index,
-            waiting_for: self.standing.waiting_for(members, cx.placement(self.shard)),
+            waiting_for: match &self.stopping {
+                Some(stopping) => stopping.waiting_for().into_iter().collect(),
+                None => self.standing.waiting_for(members, cx.placement(self.shard)),
+            },
             damaged: self.copier.damaged(),
             producer_table_percent: self.state.producer_table_percent(),
             halt: self.halted.as_ref().map(|halted| halted.reason),

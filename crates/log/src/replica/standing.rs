@@ -4,7 +4,8 @@
 //! votes and acknowledgements. It stays out of Raft until enough peers have answered a fresh poll
 //! to cover every majority that it may have been in. From then on it treats their highest term as
 //! voted in, and backs no log, not even its own, that is behind the best one reported.
-//! An empty disk is only a very old one.
+//! An empty disk is only a very old one. After a [clean stop](super::clean_stop), the answer of its
+//! witness is enough.
 //!
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
@@ -101,7 +102,11 @@ impl Standing {
 
     pub fn handle_tick(&mut self, own: LogEnd) {
         self.poll.age_ticks = self.poll.age_ticks.saturating_add(1);
-        if !self.poll.is_open && own < self.floor() && self.poll.age_ticks >= REPOLL_TICKS {
+        if self.is_cleared
+            && !self.poll.is_open
+            && own < self.floor()
+            && self.poll.age_ticks >= REPOLL_TICKS
+        {
             self.poll_again(0);
         }
     }
@@ -119,8 +124,11 @@ impl Standing {
         if !is_over {
             let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
-            if is_hasty || !self.has_enough(voters, placement, heard_leader) {
+            if is_hasty {
                 return None;
+            }
+            if !self.has_enough(voters, placement, heard_leader) {
+                return self.conclude_by_witness(term);
             }
             // A leader that has not answered may still be counting an earlier life's
             // acknowledgement towards an entry that none of the others had. So end its term.
@@ -147,6 +155,24 @@ impl Standing {
             self.abstain_through = term + u64::from(may_have_voted);
             term
         })
+    }
+
+    /// Clears the replica if a peer knows how its last life ended. Later polls need everyone: only
+    /// they can show that an end which nobody reaches was never committed.
+    fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
+        let reports = self.poll.reports.values();
+        let stop = reports.clone().find_map(|report| report.stop);
+        let stop = stop.filter(|_| !self.is_cleared && self.lost.is_none())?;
+        tracing::info!("a peer witnessed its clean stop, so the other is not waited for");
+        self.reported = reports.map(|report| report.end).fold(stop.end, LogEnd::max);
+        self.poll = Poll { round: self.poll.round, ..Poll::default() };
+        (self.is_cleared, self.abstain_through) = (true, reported_term.max(stop.term));
+        Some(self.abstain_through)
+    }
+
+    /// Takes the replica out of Raft for the rest of this life.
+    pub fn withdraw(&mut self) {
+        (self.is_cleared, self.poll.is_open) = (false, false);
     }
 
     /// Takes an operator's word that the peers that do not answer have nothing that this disk has

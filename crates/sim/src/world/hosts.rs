@@ -182,6 +182,12 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
+    /// Has a node's replicas leave their groups, as the last step before a planned stop.
+    pub fn prepare_to_stop(&mut self, id: NodeId) {
+        let request = Request::Inquire(RequestId(0), Inquiry::PrepareToStop);
+        self.tell_node(id, Input::Request(CONSOLE, request));
+    }
+
     /// Tells a node that long work is coming, as a huge frame would.
     pub fn strain(&mut self, id: NodeId) {
         self.tell_node(id, Input::Strain);

@@ -3,7 +3,7 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 16] = [
+const LOG_BRANCHES: [&str; 17] = [
     "catching up from a snapshot",
     "slices are damaged",
     "may have lost is made up for",
@@ -14,6 +14,7 @@ const LOG_BRANCHES: [&str; 16] = [
     "exited because its disk failed",
     "all nodes lose power",
     "disk wiped",
+    "witnessed its clean stop",
     "disk rolled back",
     "repeats not stored again",
     "zombies refused",

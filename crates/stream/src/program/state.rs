@@ -1,7 +1,7 @@
 //! Showing a job's committed state.
 
 use anyhow::Context;
-use tagline_control::{Admin, Rejection};
+use tagline_control::Admin;
 use tagline_log::Position;
 
 use crate::Definition;
@@ -31,7 +31,9 @@ impl StateArgs {
     pub async fn show(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
         let Self { name, key, stage, at, json } = self;
         let catalog = admin.catalog().await?;
-        let job = catalog.job(&name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
+        let Some(job) = catalog.job(&name) else {
+            return Err(admin.job_not_found(&name).await.into());
+        };
         let code = &job.plan.release.code;
         let find = |version| Definition::find(definitions, &code.kind, version);
         let definition = find(Some(code.version)).or_else(|| find(None));

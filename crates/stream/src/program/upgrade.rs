@@ -87,7 +87,10 @@ impl UpgradeArgs {
 
 async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     let catalog = admin.catalog().await?;
-    Ok(Job::clone(catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.into()))?))
+    match catalog.job(name) {
+        Some(job) => Ok(Job::clone(job)),
+        None => Err(admin.job_not_found(name).await.into()),
+    }
 }
 
 fn replacement(job: &Job, release: Release) -> Edit {

@@ -1,7 +1,7 @@
 //! `tagline job`: starting, upgrading, watching and stopping jobs.
 
 use tagline_control::status::JobStatus;
-use tagline_control::{Admin, Edit, Rejection};
+use tagline_control::{Admin, AdminError, Edit};
 use tagline_stream::program::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
@@ -45,8 +45,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
         Action::Upgrade(job) => line(job.upgrade(&admin, JOBS).await?)?,
         Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
-        Action::List { json: true } => output::json(&admin.status().await.jobs)?,
-        Action::List { json: false } => print_jobs(&admin.status().await.jobs)?,
+        Action::List { json } => match admin.status().await {
+            status if !status.has_catalog => return Err(AdminError::Unavailable.into()),
+            status if json => output::json(&status.jobs)?,
+            status => print_jobs(&status.jobs)?,
+        },
         Action::Show { name, json } => show(&admin, &name, json).await?,
         Action::State(args) => line(args.show(&admin, JOBS).await?)?,
         Action::Stop { name } => {
@@ -90,8 +93,9 @@ fn lag(records: u64, paced: u64) -> String {
 
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
     let mut status = admin.status().await;
-    let job = status.jobs.iter().find(|job| job.name == name);
-    let job = job.ok_or_else(|| Rejection::UnknownJob(name.into()))?;
+    let Some(job) = status.jobs.iter().find(|job| job.name == name) else {
+        return Err(admin.job_not_found(name).await.into());
+    };
     status.tasks.retain(|task| task.job == name);
     if json {
         return Ok(output::json(&serde_json::json!({ "job": job, "tasks": status.tasks }))?);

@@ -146,14 +146,14 @@ async fn with_the_control_shard_down_status_answers_and_other_shards_go_on() {
     cluster.cli().run(&["log", "append", "--tag", "notes", "before"]).unwrap();
     let status = admin.status().await;
     let (control, data) = (&status.shards[0].replicas, &status.shards[1].replicas);
-    // Two of the control shard's three, leaving shard 1 its majority.
+    // Three of the control shard's five, leaving shard 1 its majority.
     let mut frozen = control.clone();
     frozen.sort_by_key(|id| data.contains(id));
-    let frozen: Vec<_> = frozen[..2].iter().map(|id| log_node(&cluster, id.0)).collect();
+    let frozen: Vec<_> = frozen[..3].iter().map(|id| log_node(&cluster, id.0)).collect();
     frozen.iter().for_each(|it| it.pause().unwrap());
 
     let status = status_when(&admin, "there is no controller", |status| {
-        status.shards[0].leader.is_none() && status.nodes.iter().filter(|it| it.up).count() == 4
+        status.shards[0].leader.is_none() && status.nodes.iter().filter(|it| it.up).count() == 3
     });
     let survivor = status.await.nodes.into_iter().find(|it| it.up).unwrap();
     let cli = Cli::new(TAGLINE, survivor.address);
@@ -189,4 +189,41 @@ async fn edits_made_while_controllers_are_killed_are_each_made_once() {
             .await;
     }
     assert_eq!(admin.catalog().await.unwrap().streams.len(), 900);
+}
+
+#[tokio::test]
+async fn with_one_node_dead_the_other_two_are_restarted_in_turn_and_need_no_operator() {
+    let mut cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    status_when(&admin, "all are in sync", is_whole).await;
+    let [first, second, third] = [1, 2, 3].map(|id| log_node(&cluster, id));
+    kill(third).await;
+    let has_two = |status: &Status| {
+        status.shards.iter().all(|shard| shard.leader.is_some() && shard.in_sync.len() == 2)
+    };
+    for node in [second, first] {
+        status_when(&admin, "two nodes serve", has_two).await;
+        let command = node.command_line().unwrap();
+        node.terminate().unwrap();
+        eventually("it stops", async || node.has_ended().then_some(())).await;
+        cluster.spawn(&command).unwrap();
+    }
+    status_when(&admin, "two nodes serve", has_two).await;
+    cluster.cli().run(&["log", "append", "--tag", "notes", "again"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_read_the_catalog_does_not_say_that_there_is_no_such_job() {
+    let mut cluster = cluster(3, &[]);
+    let show = format!("job show billing --cluster {}", cluster.address());
+    assert!(refusal(&show).contains("there is no job named billing"));
+    let nodes = [3, 2, 1].map(|id| log_node(&cluster, id));
+    let mut command = Vec::new();
+    for node in nodes {
+        command = kill(node).await;
+    }
+    cluster.spawn(&command).unwrap();
+    eventually("node 1 answers", async || cluster.cli().status().ok()).await;
+    assert!(refusal(&show).contains("the controller does not answer"));
+    assert!(refusal(&show.replace("show billing", "list")).contains("does not answer"));
 }

@@ -60,7 +60,9 @@ impl Cluster {
         local.cli().run(&[&["stream", "create", TOPIC], options].concat()).unwrap();
         let is_settled = |status: &Status| {
             let mut shards = status.shards.iter();
-            shards.all(|it| it.in_sync.len() == 3 && it.leader == it.wanted.first().copied())
+            shards.all(|it| {
+                it.in_sync.len() == it.wanted.len() && it.leader == it.wanted.first().copied()
+            })
         };
         let status = local.cli().wait_until("leaders have settled", PATIENCE, is_settled).unwrap();
         let addresses = status.nodes.into_iter().map(|node| node.address).collect();

@@ -85,17 +85,23 @@ impl<'a> Crash<'a> {
         })
     }
 
-    /// Of two replicas of the control shard that leave every data shard its majority.
+    /// Of a majority of the control shard that leaves every data shard its own.
     fn of_control_shard(status: &'a Status) -> Result<Self> {
         let (control, data) = status.shards.split_first().context("the cluster has no shards")?;
-        let pairs =
-            control.replicas.iter().flat_map(|&a| control.replicas.iter().map(move |&b| [a, b]));
-        let is_spared = |pair: &[u64; 2]| {
-            data.iter().all(|shard| !pair.iter().all(|node| shard.replicas.contains(node)))
+        let subset = |bits: u32| {
+            let chosen = control.replicas.iter().enumerate().filter(|(at, _)| bits >> at & 1 == 1);
+            Vec::from_iter(chosen.map(|(_, &id)| id))
         };
-        let pair = pairs.filter(|[a, b]| a < b).find(is_spared);
-        let pair = pair.context("a data shard would go down too; try --log-nodes 6 --shards 2")?;
-        let victims = pair.iter().filter_map(|&id| status.node(Role::Log, id)).collect();
+        let is_majority = |of: &[u64], nodes: &[u64]| {
+            2 * of.iter().filter(|id| nodes.contains(id)).count() > of.len()
+        };
+        let nodes = (0..1 << control.replicas.len()).map(subset).find(|nodes| {
+            is_majority(&control.replicas, nodes)
+                && !data.iter().any(|shard| is_majority(&shard.replicas, nodes))
+        });
+        let nodes =
+            nodes.context("a data shard would go down too; try --log-nodes 6 --shards 1")?;
+        let victims = nodes.iter().filter_map(|&id| status.node(Role::Log, id)).collect();
         Ok(Self { victims, lost: vec![] })
     }
 

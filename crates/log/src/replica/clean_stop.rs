@@ -1,0 +1,159 @@
+//! Clean stops, after which a replica of three needs only one peer to come back.
+//!
+//! A returning replica must learn what it may have acknowledged and voted for, and normally only
+//! both peers together can tell it. One that is about to stop can simply say: it leaves Raft for
+//! good, and gives its last term and the end of its log to *one* peer, the witness. The witness
+//! keeps that record in memory, and shows it only to the next life that it hears from.
+//!
+//! No life can take part without the witness's answer, whether it relies on the record or on both
+//! peers. So the record is current for the life that gets it, and nothing is assumed of the disk.
+//! That holds only while the group stays the same, so a change of members voids the record.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::EntryType;
+use rand::RngExt;
+
+use super::Replica;
+use super::message::{Life, Message, StopRecord};
+use super::standing::Standing;
+use crate::NodeId;
+use crate::node::Context;
+
+/// If the process is still running after so long, the replica comes back as a new life.
+const STOP_TICKS: u64 = 500;
+
+/// The state of a replica that has left Raft, and is about to stop.
+pub(super) struct Stopping {
+    /// It is never changed. Of two witnesses, one might miss the next life.
+    witness: NodeId,
+    token: Option<u64>,
+    is_recorded: bool,
+    since_tick: u64,
+}
+
+/// The records that this replica keeps for its peers.
+#[derive(Default)]
+pub(super) struct Witness {
+    /// Rises whenever a peer is heard in another life. A record must quote it, so one that was
+    /// delayed until after its sender's next life began is refused.
+    token: u64,
+    stops: BTreeMap<NodeId, Stop>,
+}
+
+struct Stop {
+    record: StopRecord,
+    life: Life,
+    /// The first other life of that peer that was heard afterwards.
+    successor: Option<Life>,
+}
+
+impl Stopping {
+    /// The witness, until it has the record.
+    pub fn waiting_for(&self) -> Option<NodeId> {
+        Some(self.witness).filter(|_| !self.is_recorded)
+    }
+}
+
+impl Witness {
+    pub fn note_life(&mut self, peer: NodeId, life: Life) {
+        self.token += 1;
+        if let Some(stop) = self.stops.get_mut(&peer).filter(|stop| stop.life != life) {
+            stop.successor.get_or_insert(life);
+        }
+    }
+}
+
+impl Replica {
+    /// Leaves Raft, if that can make its return easier.
+    pub fn prepare_to_stop(&mut self, cx: &mut Context) {
+        if !self.is_sound_in_steady_trio(cx.me) {
+            return;
+        }
+        let peers = self.state.members.voters.iter().copied().filter(|&peer| peer != cx.me);
+        let witness = peers.min_by_key(|&it| (Some(it) != self.leader(), cx.silence_ticks(it)));
+        let witness = witness.expect("a group of three has two peers");
+        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        self.standing.withdraw();
+        self.wake();
+        self.stopping =
+            Some(Stopping { witness, token: None, is_recorded: false, since_tick: cx.ticks });
+    }
+
+    pub(super) fn tick_stopping(&mut self, cx: &mut Context) {
+        if self.stopping.take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS).is_some() {
+            (self.life, self.standing) = (Life(cx.rng.random()), Standing::new(cx.me, None));
+        }
+        self.send_stop_record(cx);
+    }
+
+    fn send_stop_record(&mut self, cx: &mut Context) {
+        let Some(Stopping { witness, token, is_recorded: false, .. }) = self.stopping else {
+            return;
+        };
+        // The next life will back no log that ends before the record's, so its own disk must not.
+        if self.unsynced.is_empty() && !self.raft.has_ready() && !self.has_pending_change() {
+            let term = self.raft.raft.term.max(self.standing.abstain_through);
+            let record =
+                StopRecord { term, end: self.log_end(), changes: self.state.members.changes };
+            self.send(witness, Message::Stopping { record, token }, cx);
+        }
+    }
+
+    /// A replica that is stopping heeds only its witness's answers.
+    pub(super) fn handle_while_stopping(
+        &mut self,
+        from: NodeId,
+        message: &Message,
+        cx: &mut Context,
+    ) {
+        let Some(stopping) = self.stopping.as_mut().filter(|it| it.witness == from) else { return };
+        match *message {
+            Message::StopRecorded => stopping.is_recorded = true,
+            Message::StopToken(token) if stopping.token < Some(token) => {
+                stopping.token = Some(token);
+                self.send_stop_record(cx);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn record_stop(
+        &mut self,
+        peer: NodeId,
+        record: StopRecord,
+        token: Option<u64>,
+        cx: &mut Context,
+    ) {
+        if token != Some(self.witness.token) {
+            self.send(peer, Message::StopToken(self.witness.token), cx);
+        } else if self.is_current(record, cx.me) {
+            let stop = Stop { record, life: self.lives[&peer], successor: None };
+            self.witness.stops.insert(peer, stop);
+            self.send(peer, Message::StopRecorded, cx);
+        }
+    }
+
+    /// How the peer's last life ended, if this replica can be sure that there was none since.
+    pub(super) fn stop_record_for(&self, peer: NodeId, me: NodeId) -> Option<StopRecord> {
+        let stop = self.witness.stops.get(&peer)?;
+        let is_for_it = stop.successor == Some(self.lives[&peer]);
+        Some(stop.record).filter(|&record| is_for_it && self.is_current(record, me))
+    }
+
+    /// Without the stopped replica, no change of members can commit unless this one has stored it.
+    fn is_current(&self, record: StopRecord, me: NodeId) -> bool {
+        self.is_sound_in_steady_trio(me) && record.changes == self.state.members.changes
+    }
+
+    fn is_sound_in_steady_trio(&self, me: NodeId) -> bool {
+        let voters = &self.state.members.voters;
+        let is_whole = self.is_sound() && self.halted.is_none() && self.lost().is_none();
+        is_whole && voters.len() == 3 && voters.contains(&me) && !self.has_pending_change()
+    }
+
+    fn has_pending_change(&self) -> bool {
+        let mut unapplied = self.raft.store().after(self.applied.index);
+        unapplied.any(|entry| entry.entry_type == EntryType::EntryConfChange)
+    }
+}

@@ -1,0 +1,137 @@
+//! A replica that stopped cleanly returns beside a dead peer, and P6 holds whatever its disk is.
+
+use tagline_log::store::MemoryDisk;
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Fate, Shape, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+
+/// Node 1 leads, so it is the witness of node 2.
+const WITNESS: NodeId = NODES[0];
+const STOPPED: NodeId = NODES[1];
+const THIRD: NodeId = NODES[2];
+
+fn stop_cleanly(stage: &mut Stage, node: NodeId) {
+    stage.step_down(node);
+    stage.wait_for("another to lead", |it| it.leader(HOME).is_some_and(|leader| leader != node));
+    stage.run_for(ms(200));
+    stage.prepare_to_stop(node);
+    stage.run_for(ms(100));
+    assert_eq!(stage.replica(node, HOME).unwrap().waiting_for, []);
+    stage.stop(node, Stop::Kill);
+}
+
+/// Has the two others save a record that the witness lacks. It then reaches only the stopped node.
+fn save_without_the_witness(stage: &mut Stage, writer: Writer) {
+    stage.isolate(WITNESS);
+    stage.save(writer, ORDERS);
+    stage.isolate(THIRD);
+    stage.stop(STOPPED, Stop::PowerCut);
+    stage.mend(WITNESS, STOPPED);
+    stage.mend(STOPPED, WITNESS);
+}
+
+#[test]
+fn with_one_node_dead_the_others_are_restarted_in_turn_again_and_again() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(THIRD, Stop::PowerCut);
+    for node in [STOPPED, WITNESS, WITNESS, STOPPED] {
+        stop_cleanly(&mut stage, node);
+        stage.run_for(ms(2000));
+        stage.start(node).unwrap();
+        stage.save(writer, ORDERS);
+    }
+    stage.start(THIRD).unwrap();
+    stage.finish();
+}
+
+#[test]
+fn it_may_come_back_empty_if_its_witness_has_all_that_it_had() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.isolate(THIRD);
+    stage.save(writer, ORDERS);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.restart(STOPPED, MemoryDisk::wipe);
+    stage.save(writer, ORDERS);
+    stage.finish();
+}
+
+#[test]
+fn on_an_old_disk_it_does_not_help_a_witness_that_lacks_a_record_to_lead() {
+    let mut stage = Stage::group(3);
+    let (writer, backup) = (stage.writer(HOME), stage.disk(STOPPED).snapshot());
+    stage.isolate(WITNESS);
+    stage.save(writer, ORDERS);
+    stage.stop(THIRD, Stop::Kill);
+    stage.mend(WITNESS, STOPPED);
+    // It hears the witness, and so picks it, but can pass no entry on.
+    stage.run_for(ms(1000));
+    stage.prepare_to_stop(STOPPED);
+    stage.run_for(ms(5));
+    stage.mend(STOPPED, WITNESS);
+    stage.run_for(ms(100));
+    assert_eq!(stage.replica(STOPPED, HOME).unwrap().waiting_for, []);
+
+    stage.restart(STOPPED, |disk| disk.restore(&backup));
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(STOPPED), Role::CatchingUp);
+    assert_eq!(stage.leader(HOME), None);
+    stage.start(THIRD).unwrap();
+    stage.finish();
+}
+
+#[test]
+fn a_copy_of_the_folder_from_the_stop_is_not_believed_after_another_life() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stop_cleanly(&mut stage, STOPPED);
+    let copy = stage.disk(STOPPED).snapshot();
+    stage.start(STOPPED).unwrap();
+    stage.wait_for("it to return", |it| it.role(STOPPED) == Role::Follower);
+    save_without_the_witness(&mut stage, writer);
+    stage.restart(STOPPED, |disk| disk.restore(&copy));
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(STOPPED), Role::Returning);
+    stage.finish();
+}
+
+#[test]
+fn only_one_peer_is_a_witness_since_the_other_may_miss_the_next_life() {
+    let mut stage = Stage::group(3);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.isolate(WITNESS);
+    stage.start(STOPPED).unwrap();
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(STOPPED), Role::Returning);
+    stage.finish();
+}
+
+#[test]
+fn a_change_of_members_while_it_is_stopped_voids_the_record() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.begin_move(&[WITNESS, STOPPED, NODES[3]]);
+    let has_changed = |it: &mut Stage| !it.replica(WITNESS, HOME).unwrap().learners.is_empty();
+    stage.wait_for("the group to change", has_changed);
+    stage.isolate(THIRD);
+    stage.start(STOPPED).unwrap();
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(STOPPED), Role::Returning);
+    stage.finish();
+}
+
+#[test]
+fn it_acknowledges_nothing_after_its_record_and_returns_if_it_is_not_stopped_after_all() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.isolate(THIRD);
+    stage.prepare_to_stop(STOPPED);
+    stage.run_for(ms(10));
+    let record = stage.append(writer, ORDERS);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.fate(record), Fate::Unknown);
+    assert!(matches!(stage.outcome(record), Fate::Saved(_)));
+    stage.finish();
+}
