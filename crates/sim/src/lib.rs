@@ -34,11 +34,15 @@ pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHis
 pub use operator::Operator;
 pub use porter::Porter;
 pub use sabotage::Bug;
-pub use tasks::{Backup, Crowd, Deployment, Needs, Setup, Starved, WorkerId, WorkerProcess};
+pub use tasks::{
+    Backup, Crowd, Deployment, Fleet, FleetReport, Needs, Setup, Starved, WorkerId, WorkerProcess,
+};
 pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Subject, Trial};
 pub use user::{Outline, User};
-pub use world::{ClientId, Party, Program, Shape, Stop, Usage, Visit, Weather, World};
+pub use world::{
+    ClientId, Packets, Party, Program, Purpose, Shape, Stop, Usage, Visit, Weather, World,
+};
 
 /// So many milliseconds.
 pub const fn ms(milliseconds: u64) -> std::time::Duration {

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tagline_sim::{Bug, Coverage, Crowd, Subject, Trial, Verbosity};
+use tagline_sim::{Bug, Coverage, Crowd, Fleet, Subject, Trial, Verbosity};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -36,6 +36,22 @@ struct Args {
     #[arg(long, value_delimiter = ',', value_name = "N,..")]
     #[arg(value_parser = clap::value_parser!(u32).range(10..=5000))]
     crowd: Vec<u32>,
+    /// Instead, put the job under load on so many machines, and count and charge for their packets.
+    #[arg(long, value_delimiter = ',', value_name = "N,..")]
+    #[arg(value_parser = clap::value_parser!(u32).range(3..=2000))]
+    machines: Vec<u32>,
+    /// With --machines: data shards.
+    #[arg(long, default_value_t = 4)]
+    shards: u16,
+    /// With --machines: the events a second for each, of which one in 50 is a click.
+    #[arg(long, default_value_t = 20_000)]
+    rate: u32,
+    /// With --machines: what a packet costs at each end, in microseconds.
+    #[arg(long, default_value_t = 50)]
+    packet_us: u64,
+    /// With --machines: for how many milliseconds the load is measured.
+    #[arg(long, default_value_t = 1000)]
+    length_ms: u64,
 }
 
 fn main() -> ExitCode {
@@ -43,6 +59,8 @@ fn main() -> ExitCode {
     let first = args.seed.unwrap_or_else(|| u64::from(rand::random::<u32>()) << 16);
     if !args.crowd.is_empty() {
         return count_crowds(&args.crowd, first);
+    } else if !args.machines.is_empty() {
+        return count_packets(&args, first);
     }
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     println!("running {} seeds from {first}", args.count);
@@ -85,6 +103,28 @@ fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
             Ok(needs) => println!("{workers} workers, seed {seed}: {needs}"),
             Err(breach) => {
                 println!("{workers} workers, seed {seed} FAILED {breach}");
+                return ExitCode::FAILURE;
+            }
+        }
+    }
+    ExitCode::SUCCESS
+}
+
+fn count_packets(args: &Args, seed: u64) -> ExitCode {
+    for &machines in &args.machines {
+        let shards = args.shards;
+        let fleet = Fleet {
+            machines,
+            shards,
+            events_per_machine: args.rate,
+            packet_time: Duration::from_micros(args.packet_us),
+            length: Duration::from_millis(args.length_ms),
+            seed,
+        };
+        match fleet.run() {
+            Ok(report) => println!("{machines} machines, {shards} shards, seed {seed}: {report}"),
+            Err(breach) => {
+                println!("{machines} machines, {shards} shards, seed {seed} FAILED {breach}");
                 return ExitCode::FAILURE;
             }
         }

@@ -21,6 +21,8 @@ const OPERATOR: Asker = Asker(0);
 
 pub(super) struct Agent {
     id: NodeId,
+    /// How its beats describe the node.
+    pub node: Node,
     session: Session,
     catalog: Catalog,
     read: ReadKey,
@@ -59,6 +61,7 @@ impl Agent {
         });
         Self {
             id,
+            node: Node::at(""),
             read: session.read(ReadSpec::new([CATALOG_TAG])),
             session,
             catalog,
@@ -84,7 +87,7 @@ impl Agent {
 
     fn beat(&mut self) {
         let (id, topology_version) = (self.id, self.session.topology().version);
-        let beat = NodeBeat { id, node: Node::at(""), topology_version, voters: Vec::new() };
+        let beat = NodeBeat { id, node: self.node.clone(), topology_version, voters: Vec::new() };
         self.session.ask(self.controller_node, encode(&Request::Node(beat)));
     }
 }

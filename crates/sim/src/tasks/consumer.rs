@@ -9,7 +9,7 @@ use tagline_control::Job;
 use tagline_log::{Order, Position, ReadKey, ReadSpec, Session, Slice, Source, Tag, Topology};
 use tagline_stream::Window;
 
-use super::job::{ENTRIES, Entry, WINDOWS};
+use super::job::{ENTRIES, Entry, Payment, WINDOWS};
 use super::tags;
 use crate::Program;
 
@@ -23,6 +23,8 @@ pub(super) struct Output {
 
 pub(super) struct Consumer {
     pub output: Output,
+    /// When each payment's entry was read.
+    pub arrivals: Vec<(Payment, Duration)>,
     session: Session,
     entries: ReadKey,
     windows: ReadKey,
@@ -39,7 +41,14 @@ impl Consumer {
                 ..ReadSpec::new(tags(job, stream))
             })
         });
-        Self { output: Output::default(), session, entries, windows, unpacker: Unpacker::new() }
+        Self {
+            output: Output::default(),
+            arrivals: Vec::new(),
+            session,
+            entries,
+            windows,
+            unpacker: Unpacker::new(),
+        }
     }
 
     /// Whether both streams account for at least so many payments.
@@ -68,9 +77,10 @@ impl Program for Consumer {
         &mut self.session
     }
 
-    fn advance(&mut self, _: Duration, _: bool) -> bool {
+    fn advance(&mut self, now: Duration, _: bool) -> bool {
         for slice in self.take(self.entries) {
-            for (at, entry) in self.rows(&slice) {
+            for (at, entry) in self.rows::<Entry>(&slice) {
+                self.arrivals.push((entry.noted.payment, now));
                 self.output.entries.insert(at, (entry, slice.position()));
             }
         }

@@ -125,7 +125,7 @@ impl Cluster {
         let setup = Setup { partitions, tasks: workers, is_ahead: true, ballast_bytes: 0 };
         let deployment = Deployment::new(&mut world, setup);
         world.client(deployment.producer).retention_period = MEASURED;
-        let workers = Vec::from_iter((0..workers).map(|_| WorkerProcess::attended(&mut world)));
+        let workers = Vec::from_iter((0..workers).map(|_| WorkerProcess::attended(&mut world, "")));
         expect(&mut world, "every node to learn of every worker", |world| {
             agents.values().all(|&it| world.client(it).catalog().workers.len() == workers.len())
         })?;

@@ -8,6 +8,7 @@ mod backup;
 mod check;
 mod consumer;
 mod crowd;
+mod fleet;
 mod growth;
 mod job;
 mod producer;
@@ -26,6 +27,7 @@ use tagline_stream::JobSpec;
 pub use backup::Backup;
 use consumer::Consumer;
 pub use crowd::{Crowd, Needs, Starved};
+pub use fleet::{Fleet, FleetReport};
 use producer::Producer;
 pub(crate) use trial::play;
 pub use worker::WorkerProcess;
@@ -77,6 +79,15 @@ impl Deployment {
             let inputs = plan.streams.iter_mut().filter(|stream| stream.name == job::PAYMENTS);
             inputs.for_each(|stream| stream.homes.rotate_left(1));
         })
+    }
+
+    /// Plans it with the tasks that it gets by default, and so many partitions for each that reads.
+    fn at_default_size(world: &mut World, partitions_per_task: u32) -> Self {
+        let catalog = Catalog::founded("simulated", world.topology(), Settings::default());
+        let plan = job::TALLY.plan(&JobSpec::default(), &catalog).expect("the defaults fit");
+        let partitions = plan.streams[0].homes.len() as u32 * partitions_per_task;
+        let tasks = plan.tasks.len() as u32;
+        Self::new(world, Setup { partitions, tasks, is_ahead: true, ballast_bytes: 0 })
     }
 
     fn planned(

@@ -24,6 +24,8 @@ pub(super) struct Producer {
     partitions: Vec<Partition>,
     publishes: BTreeMap<CallId, usize>,
     is_closed: bool,
+    /// Otherwise it sends only when it is [told to](Producer::send).
+    pub sends_on_ticks: bool,
     pub retention_period: Duration,
     next_retention: Duration,
 }
@@ -34,6 +36,7 @@ struct Partition {
     saved: usize,
     /// The batch after those. It is sent unchanged until it is saved too.
     batch: Option<Item>,
+    is_sending: bool,
 }
 
 impl Producer {
@@ -44,10 +47,11 @@ impl Producer {
             partitions: tags
                 .iter()
                 .chain(&copies)
-                .map(|&tag| Partition { tag, saved: 0, batch: None })
+                .map(|&tag| Partition { tag, saved: 0, batch: None, is_sending: false })
                 .collect(),
             publishes: BTreeMap::new(),
             is_closed: false,
+            sends_on_ticks: true,
             retention_period: ms(300),
             next_retention: Duration::ZERO,
         }
@@ -95,14 +99,16 @@ impl Producer {
         })
     }
 
-    fn send(&mut self, partition: usize) {
-        if self.publishes.values().any(|&busy| busy == partition) {
+    /// Sends a partition's next batch, unless it has one in flight.
+    pub fn send(&mut self, partition: usize) {
+        if self.partitions[partition].is_sending {
             return;
         }
         let batch = self.partitions[partition].batch.take().or_else(|| self.next_batch(partition));
         if let Some(item) = &batch {
             let call = self.session.call(item.tag.anchor(), Command::Publish(vec![item.clone()]));
             self.publishes.insert(call, partition);
+            self.partitions[partition].is_sending = true;
         }
         self.partitions[partition].batch = batch;
     }
@@ -132,10 +138,11 @@ impl Program for Producer {
         while let Some(event) = self.session.poll_event() {
             if let Event::Answered { call, result } = event {
                 let partition = self.publishes.remove(&call);
+                partition.into_iter().for_each(|it| self.partitions[it].is_sending = false);
                 result.into_iter().for_each(|answer| self.handle_answer(partition, answer));
             }
         }
-        if is_tick {
+        if is_tick && self.sends_on_ticks {
             (0..self.partitions.len()).for_each(|partition| self.send(partition));
         }
         if now >= self.next_retention {

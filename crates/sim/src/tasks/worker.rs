@@ -40,11 +40,12 @@ impl WorkerProcess {
     }
 
     /// Starts a worker that gets its duties from the controller.
-    pub(super) fn attended(world: &mut World) -> WorkerId {
+    pub(super) fn attended(world: &mut World, host: &str) -> WorkerId {
         let (id, now) = (world.launch(Self::new), world.now());
         let member = tagline_control::Worker {
             name: format!("worker-{}", id.number()),
             incarnation: id.number() as u64,
+            host: host.into(),
             codes: vec![TALLY.code()],
             ..Default::default()
         };

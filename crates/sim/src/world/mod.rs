@@ -6,6 +6,7 @@
 mod census;
 mod clients;
 mod hosts;
+mod machines;
 mod network;
 mod wiretap;
 
@@ -23,6 +24,8 @@ use clients::Client;
 pub use clients::{ClientId, Program, Visit};
 pub use hosts::Stop;
 use hosts::{Host, Input};
+use machines::Machines;
+pub use machines::{Packets, Purpose};
 use network::Network;
 pub use network::Weather;
 pub(crate) use wiretap::Fences;
@@ -86,6 +89,7 @@ pub struct World {
     /// The client that is asked each node's questions, if it has one.
     owners: BTreeMap<NodeId, usize>,
     network: Network,
+    machines: Machines,
     paused: BTreeSet<Party>,
     waking: BTreeSet<Party>,
     /// Every topology that was ever announced, oldest first.
@@ -102,16 +106,29 @@ impl World {
 
     /// The same, but its nodes behave as if they had `bug`.
     pub fn with_bug(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
-        Self::build(shape, seed, bug, true)
+        Self::build(shape, shape.genesis(), seed, bug, true)
     }
 
     /// A new cluster whose nodes have the limits of real ones, for loads that would not fit
     /// otherwise.
     pub fn full_size(shape: Shape, seed: u64) -> Self {
-        Self::build(shape, seed, None, false)
+        Self::build(shape, shape.genesis(), seed, None, false)
     }
 
-    fn build(shape: Shape, seed: u64, bug: Option<Bug>, is_cramped: bool) -> Self {
+    /// The same with shards placed as given, on nodes that count from 1.
+    pub fn with_topology(topology: Topology, seed: u64) -> Self {
+        let (nodes, shards) = (topology.nodes.len() as u32, topology.shards.len() as u16);
+        let replicas = topology.shards[&ShardId(shards - 1)].replicas.len() as u32;
+        Self::build(Shape { nodes, shards, replicas }, topology, seed, None, false)
+    }
+
+    fn build(
+        shape: Shape,
+        topology: Topology,
+        seed: u64,
+        bug: Option<Bug>,
+        is_cramped: bool,
+    ) -> Self {
         let mut world = Self {
             weather: Weather::FAIR,
             rng: StdRng::seed_from_u64(seed),
@@ -126,9 +143,10 @@ impl World {
             clients: Vec::new(),
             owners: BTreeMap::new(),
             network: Network::default(),
+            machines: Machines::default(),
             paused: BTreeSet::new(),
             waking: BTreeSet::new(),
-            topologies: vec![shape.genesis()],
+            topologies: vec![topology],
             saboteur: Saboteur::new(bug),
             wiretap: Wiretap::default(),
         };
@@ -273,7 +291,7 @@ impl World {
 
     fn wake(&mut self, party: Party) {
         if !self.paused.contains(&party) && self.waking.insert(party) {
-            let delay = self.up_to(WAKE_TIME);
+            let delay = self.up_to(WAKE_TIME) + self.machines.backlog(party, self.now);
             self.schedule(delay, Event::Wake(party));
         }
     }

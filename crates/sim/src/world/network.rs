@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use tagline_log::protocol::{Request, Response};
 use tagline_log::{ConnectionId, Envelope, NodeId};
 
-use super::{Event, Input, Party, Visit, World};
+use super::{Event, Input, Party, Purpose, Visit, World};
 use crate::ms;
 
 /// How often a connection tries again to get across a cut.
@@ -165,7 +165,14 @@ impl World {
         self.weather.latency + self.up_to(spread)
     }
 
+    fn travel_time_on(&mut self, id: ConnectionId) -> Duration {
+        let connection = self.network.connections.get(&id);
+        let is_local = connection.is_some_and(|it| self.machines.is_local(it.client, it.node));
+        if is_local { Duration::ZERO } else { self.travel_time() }
+    }
+
     pub(super) fn send_envelope(&mut self, from: NodeId, to: NodeId, envelope: Envelope) {
+        self.machines.note_message(self.now, from.into(), to.into(), Purpose::Replication);
         if self.is_cut(from, to) || self.rng.random_bool(self.weather.loss) {
             return;
         }
@@ -208,18 +215,24 @@ impl World {
 
     /// Sends a request, or with `None` hangs up.
     pub(super) fn send_request(&mut self, id: ConnectionId, request: Option<Request>) {
-        let time = self.travel_time();
-        let connection = self.network.connections.get_mut(&id);
-        if connection.is_some_and(|it| it.requests.push(self.now + time, request)) {
+        let time = self.travel_time_on(id);
+        let Some(connection) = self.network.connections.get_mut(&id) else { return };
+        let (from, to) = (Party::Client(connection.client), connection.node.into());
+        self.machines.note_message(self.now, from, to, Purpose::Other);
+        if connection.requests.push(self.now + time, request) {
             self.schedule(time, Event::Requests(id));
         }
     }
 
     /// Sends a response, or with `None` hangs up.
     pub(super) fn send_response(&mut self, id: ConnectionId, frame: impl Into<Option<Response>>) {
-        let time = self.travel_time();
+        let time = self.travel_time_on(id);
         let Some(connection) = self.network.connections.get_mut(&id) else { return };
         let frame = frame.into();
+        let is_push = matches!(frame, Some(Response::Deliver(..)));
+        let purpose = if is_push { Purpose::Pushes } else { Purpose::Other };
+        let (from, to) = (connection.node.into(), Party::Client(connection.client));
+        self.machines.note_message(self.now, from, to, purpose);
         frame.iter().for_each(|it| self.wiretap.hear_response(connection.client, it));
         if connection.responses.push(self.now + time, frame) {
             self.schedule(time, Event::Responses(id));
