@@ -68,6 +68,9 @@ pub struct Subscription {
     pub leader_only: bool,
     /// The first credit.
     pub window_bytes: u32,
+    /// Deliveries may be held back, so that the connection carries about one packet of them in each
+    /// such interval. With zero they never are.
+    pub push_interval_us: u32,
 }
 
 /// News on a subscription.

@@ -5,6 +5,7 @@
 //! stamp per shard is a complete cursor.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::trails::Trails;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
@@ -28,6 +29,9 @@ pub struct ReadSpec {
     pub source: Source,
     /// How much each shard may send that has not been taken yet.
     pub window_bytes: usize,
+    /// A node that has slices for the read more often than this gathers them into fewer packets.
+    /// It adds at most this delay, up to 100 ms, and a tick. With zero, all are sent at once.
+    pub push_interval: Duration,
 }
 
 impl ReadSpec {
@@ -40,6 +44,7 @@ impl ReadSpec {
             through: None,
             source: Source::Leader,
             window_bytes: 1 << 20,
+            push_interval: Duration::ZERO,
         }
     }
 }
@@ -191,6 +196,7 @@ impl Merge {
             through: self.spec.through.unwrap_or(Stamp::MAX),
             leader_only: self.spec.source == Source::Leader,
             window_bytes: window_bytes as u32,
+            push_interval_us: self.spec.push_interval.as_micros().try_into().unwrap_or(u32::MAX),
         })
     }
 

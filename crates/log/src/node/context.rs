@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use super::envelope::{Contents, Envelope};
+use super::push_limit::PushLimiter;
 use super::{ConnectionId, Now, Output, Route, Tuning};
 use crate::protocol::{End, RequestId, Response};
 use crate::replica::{Errand, Letter};
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub(super) outputs: VecDeque<Output>,
     pub(super) errands: FxHashMap<Ticket, (ShardId, Errand)>,
     pub(super) connections: FxHashMap<ConnectionId, Connection>,
+    pub(super) push_limiter: PushLimiter,
     pub(super) peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -133,7 +135,9 @@ impl Context {
     }
 
     pub fn respond(&mut self, connection: ConnectionId, response: Response) {
-        self.outputs.push_back(Output::Respond(connection, response));
+        if let Some(response) = self.push_limiter.hold(connection, response) {
+            self.outputs.push_back(Output::Respond(connection, response));
+        }
     }
 
     /// Tells every client that has subscribed or pinged that this node now leads `shard`.
@@ -150,6 +154,7 @@ impl Context {
         if let Some(connection) = self.connections.get_mut(&asker.connection) {
             connection.forget(asker.id);
         }
+        self.push_limiter.forget_subscription(asker.connection, asker.id);
         self.respond(asker.connection, Response::Ended(asker.id, end));
     }
 

@@ -6,6 +6,7 @@
 
 mod context;
 mod envelope;
+mod push_limit;
 mod requests;
 mod tuning;
 
@@ -138,6 +139,7 @@ impl Node {
             outputs: Default::default(),
             errands: Default::default(),
             connections: Default::default(),
+            push_limiter: Default::default(),
             peers: BTreeMap::new(),
         };
         let mut replicas = BTreeMap::new();
@@ -232,6 +234,8 @@ impl Node {
                 break;
             }
         }
+        let cx = &mut self.context;
+        cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
         // The disk is the slowest, so its work starts first.
         while let Some(job) = self.context.store.poll_job() {
             self.context.outputs.push_front(Output::Job(job));

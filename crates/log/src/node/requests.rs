@@ -1,5 +1,7 @@
 //! Clients' requests: checked here, so that nothing further in has to doubt them.
 
+use std::time::Duration;
+
 use super::{Asker, ConnectionId, Node, Output};
 use crate::protocol::{
     End, Inquiry, MAX_SUBSCRIBED_TAGS, Reply, Request, RequestId, Response, Subscription,
@@ -53,6 +55,7 @@ impl Node {
                 }
             }
             Request::Unsubscribe(id) => {
+                self.context.push_limiter.forget_subscription(connection, id);
                 let shard =
                     self.context.connections.get_mut(&connection).and_then(|it| it.forget(id));
                 if let Some(replica) = shard.and_then(|shard| self.replicas.get_mut(&shard)) {
@@ -65,6 +68,7 @@ impl Node {
 
     /// Notes that a client's connection has ended.
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.context.push_limiter.forget_connection(connection);
         let Some(gone) = self.context.connections.remove(&connection) else { return };
         for (id, (shard, _)) in gone.subscriptions {
             if let Some(replica) = self.replicas.get_mut(&shard) {
@@ -128,6 +132,8 @@ impl Node {
         }
         connection.subscribed_tags += wish.tags.len();
         connection.subscriptions.insert(asker.id, (wish.shard, wish.tags.len()));
+        let interval = Duration::from_micros(wish.push_interval_us.into());
+        self.context.push_limiter.limit(asker.connection, asker.id, interval);
         match self.replicas.get_mut(&wish.shard) {
             Some(replica) => replica.subscribe(asker, wish, &mut self.context),
             None => self.context.end_subscription(asker, End::Moved(None)),

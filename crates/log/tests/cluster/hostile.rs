@@ -111,7 +111,14 @@ async fn mangled_requests_with_good_checksums_never_stop_a_node() {
     let conversation = [
         Request::Subscribe(
             id,
-            Subscription { shard, tags, through: Stamp::MAX, leader_only: false, window_bytes: 99 },
+            Subscription {
+                shard,
+                tags,
+                through: Stamp::MAX,
+                leader_only: false,
+                window_bytes: 99,
+                push_interval_us: 99,
+            },
         ),
         Request::Nudge(id, Stamp(9)),
         Request::Credit(id, 9),
@@ -176,7 +183,8 @@ async fn receive(socket: &mut TcpStream, mut count: usize, is_counted: fn(&Respo
 
 fn subscribe(id: u64, window_bytes: u32) -> Request {
     let (shard, tags, through) = (SHARDS[0], vec![(TAG, None)], Stamp::MAX);
-    let wish = Subscription { shard, tags, through, leader_only: true, window_bytes };
+    let wish =
+        Subscription { shard, tags, through, leader_only: true, window_bytes, push_interval_us: 0 };
     Request::Subscribe(RequestId(id), wish)
 }
 

@@ -183,8 +183,14 @@ impl Trio {
     /// All that a node has of the tag, or none if it will not serve it. Offsets must be dense.
     pub fn read(&mut self, node: NodeId) -> Option<Vec<String>> {
         let (tags, through) = (vec![(TAG, None)], Stamp::MAX);
-        let wish =
-            Subscription { shard: SHARD, tags, through, leader_only: false, window_bytes: 1 << 20 };
+        let wish = Subscription {
+            shard: SHARD,
+            tags,
+            through,
+            leader_only: false,
+            window_bytes: 1 << 20,
+            push_interval_us: 0,
+        };
         let id = self.request(node, |id| Request::Subscribe(id, wish));
         self.run(10);
         self.request(node, |_| Request::Unsubscribe(id));

@@ -19,7 +19,7 @@ mod trail;
 mod turn;
 mod watermarks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -298,6 +298,13 @@ impl Task {
                 tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
             });
         events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
+    }
+
+    /// On how many shards the plan puts the tasks of earlier stages.
+    pub fn upstream_shards(&self) -> usize {
+        let (_, number) = self.wiring.locate(self.id.index);
+        let earlier = &self.wiring.job.plan.tasks[..(self.id.index - number) as usize];
+        BTreeSet::from_iter(earlier.iter().map(|task| task.home)).len()
     }
 
     /// Whether it is the first task of its stage that the plan puts on its shard.

@@ -12,6 +12,11 @@ use crate::task::{Fault, Overlap, Scope, Task};
 
 /// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
 const WINDOW_BYTES: usize = 512 << 10;
+/// The packets a second that all senders of a shuffle together may push to one thread. A packet can
+/// cost a small machine 50 µs, so this leaves it most of a core for the events in them.
+const SHUFFLE_PACKETS_PER_SECOND: u32 = 5000;
+/// Fewer nodes than this are not limited. Their commits are too few to swamp anyone.
+const MIN_LIMITED_SENDERS: usize = 10;
 
 struct Reading {
     feed: Feed,
@@ -138,8 +143,18 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let (tags, cursor) = task.subscription(feed);
     let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
-    let spec = ReadSpec { from, order, window_bytes: WINDOW_BYTES, ..ReadSpec::new(tags) };
+    let push_interval = push_interval(link, task);
+    let spec =
+        ReadSpec { from, order, window_bytes: WINDOW_BYTES, push_interval, ..ReadSpec::new(tags) };
     let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
     let linger = task.is_bulk(feed).then(Linger::default);
     Reading { feed, read: link.read(spec), is_resumed, overlap, take_at: None, linger }
+}
+
+/// Gives each node that can shuffle to the task an equal share of the packets.
+fn push_interval(link: &Link<'_>, task: &Task) -> Duration {
+    match task.upstream_shards().min(link.session.topology().nodes.len()) {
+        ..MIN_LIMITED_SENDERS => Duration::ZERO,
+        senders => Duration::from_secs(senders as u64) / SHUFFLE_PACKETS_PER_SECOND,
+    }
 }

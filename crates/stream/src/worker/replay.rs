@@ -1,6 +1,7 @@
 //! Reading a task's changelog into it: for ever as a standby, or up to a fence to take over.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tagline_log::{Cursor, Position, ReadKey, ReadSpec, Slice, Source, Stamp, Start, Tag};
 
@@ -12,6 +13,8 @@ const TURN_BYTES: usize = 128 << 10;
 /// What a replay may have on the way. A standby, for which nobody is waiting, keeps less.
 const TAKEOVER_WINDOW_BYTES: usize = 1 << 20;
 const STANDBY_WINDOW_BYTES: usize = 128 << 10;
+/// A standby needs no packet for each marker: a takeover fetches the last ones from the leader.
+const STANDBY_PUSH_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Replay {
     tag: Tag,
@@ -51,6 +54,7 @@ impl Replay {
             through,
             source,
             window_bytes: through.map_or(STANDBY_WINDOW_BYTES, |_| TAKEOVER_WINDOW_BYTES),
+            push_interval: through.map_or(STANDBY_PUSH_INTERVAL, |_| Duration::ZERO),
             ..ReadSpec::new([self.tag])
         };
         self.read = (!self.has_ended).then(|| link.read(spec));
