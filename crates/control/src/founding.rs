@@ -62,8 +62,20 @@ pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a 
     if data == 3 && room >= 5 { 5 } else { data }
 }
 
+/// How many data shards suit a cluster of so many log nodes.
+///
+/// A leader's packets hardly depend on its load, and every producer and every receiver of a shuffle
+/// talks to every leader. So a large cluster gets one shard for each *cell* of three nodes, which
+/// replicate only among themselves, and leaves five nodes for the control shard. In a
+/// small one the links are few anyway, and every node leads.
+pub fn default_shards(nodes: usize) -> u16 {
+    let cells = nodes.saturating_sub(5) / 3;
+    nodes.clamp(4, 12).max(cells).min(ShardId::MAX.0.into()) as u16
+}
+
 /// The control shard and so many data shards on these founders: each shard's replicas on as many
-/// racks as possible, and replicas and preferred leaders spread evenly.
+/// racks as possible, and replicas and preferred leaders spread evenly. While there are nodes
+/// enough, none has two replicas, and after that those that lead get a second one last.
 pub fn genesis(
     founders: &[Founder],
     shards: u16,
@@ -71,7 +83,12 @@ pub fn genesis(
 ) -> Result<Topology, FoundingError> {
     let by_address: BTreeMap<_, _> = founders.iter().map(|it| (&it.address, it)).collect();
     let by_id: BTreeMap<_, _> = by_address.into_values().map(|it| (it.id, it)).collect();
-    let ring: Vec<_> = by_id.into_values().collect();
+    // Racks take turns, so that the leaders are spread over them however the nodes are numbered.
+    let (mut ring, mut racks) = (Vec::from_iter(by_id.into_values()), BTreeMap::new());
+    let turns: BTreeMap<_, usize> = Iterator::collect(
+        ring.iter().map(|it| (it.id, *racks.entry(&it.rack).and_modify(|n| *n += 1).or_default())),
+    );
+    ring.sort_by_key(|founder| turns[&founder.id]);
     if ring.len() < founders.len() {
         return Err(FoundingError::Repeated);
     }
@@ -92,8 +109,8 @@ pub fn genesis(
             let onward = (0..ring.len()).map(|step| (chosen[0] + step) % ring.len());
             let mates =
                 |at: usize| chosen.iter().filter(|&&it| ring[it].rack == ring[at].rack).count();
-            let next =
-                onward.filter(|at| !chosen.contains(at)).min_by_key(|&at| (mates(at), loads[at]));
+            let cost = |&at: &usize| (mates(at), loads[at], at <= usize::from(shards));
+            let next = onward.filter(|at| !chosen.contains(at)).min_by_key(cost);
             let next = next.expect("there are at least as many founders as replicas");
             loads[next] += 1;
             chosen.push(next);

@@ -26,7 +26,7 @@ pub use attendant::Attendant;
 pub use catalog::*;
 pub use edit::{Edit, Rejection};
 pub use entry::Entry;
-pub use founding::{Founder, FoundingError, genesis};
+pub use founding::{Founder, FoundingError, default_shards, genesis};
 pub use growth::Movable;
 use protocol::{NodeBeat, Reply, Request, WorkerBeat};
 pub use report::*;

@@ -5,10 +5,12 @@
 //! workers have stopped coming and going. Tasks that have a worker [move](super::moves) gently.
 //!
 //! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
-//! workers there may carry up to half as much again as the mean.
+//! workers there may carry up to half as much again as the mean. Machines that only hold followers
+//! are left out of that mean. They are given the standbys, which can read from them over loopback
+//! and are beside a likely next leader.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_log::ShardId;
@@ -59,6 +61,8 @@ pub(super) struct Seat {
 /// For each shard, the workers on its preferred leader's machine, and the most that they may carry.
 pub(super) struct Nearness {
     workers: BTreeMap<ShardId, Vec<WorkerId>>,
+    /// The workers on the machines of its other replicas, if those lead nothing.
+    followers: BTreeMap<ShardId, Vec<WorkerId>>,
     pub cap: u64,
 }
 
@@ -70,13 +74,22 @@ impl Nearness {
             .iter()
             .for_each(|&id| hosts.entry(&catalog.workers[&id].host).or_default().push(id));
         let shards = catalog.shards.iter().filter(|_| catalog.settings.colocate && hosts.len() > 1);
-        let workers = shards.filter_map(|(&shard, place)| {
-            let leader = catalog.nodes.get(place.replicas.first()?)?;
-            Some((shard, hosts.get(leader.host.as_str())?.clone()))
-        });
-        let count = candidates.len().max(1) as u64;
+        let (mut workers, mut followers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&shard, place) in shards {
+            let nodes = place.replicas.iter().filter_map(|node| catalog.nodes.get(node));
+            // If the first has no worker, its machine may be dead, and the next will lead.
+            let mut beside = nodes.filter_map(|node| hosts.get(node.host.as_str()));
+            if shard != ShardId::CONTROL || catalog.shards.len() == 1 {
+                workers.extend(beside.next().map(|first| (shard, first.clone())));
+            }
+            followers.insert(shard, beside.flatten().copied().collect());
+        }
+        let leading: BTreeSet<_> = workers.values().flatten().copied().collect();
+        followers.values_mut().for_each(|all| all.retain(|worker| !leading.contains(worker)));
+        let following: BTreeSet<_> = followers.values().flatten().collect();
+        let count = (candidates.len() - following.len()).max(1) as u64;
         let cap = (total_weight * 3 / 2 / count).max(total_weight.div_ceil(count));
-        Self { workers: workers.collect(), cap }
+        Self { workers, followers, cap }
     }
 
     pub fn is_near(&self, seat: &Seat, worker: WorkerId) -> bool {
@@ -206,7 +219,8 @@ impl Placer {
             self.moves.start(scene, seats, &near, &mut pool, is_halted);
             self.is_waiting |= seats.iter().any(|seat| seat.is_outdated);
             if scene.calm || starting {
-                Self::choose_standbys(scene, seats, &candidates, job.plan.standbys as usize);
+                let wanted = job.plan.standbys as usize;
+                Self::choose_standbys(scene, seats, &near, &candidates, wanted);
             }
             seats.iter_mut().for_each(|seat| seat.warm_up(self.moves.target(seat.task)));
         }
@@ -242,7 +256,13 @@ impl Placer {
         }
     }
 
-    fn choose_standbys(scene: &Scene, seats: &mut [Seat], all: &[WorkerId], wanted: usize) {
+    fn choose_standbys(
+        scene: &Scene,
+        seats: &mut [Seat],
+        near: &Nearness,
+        all: &[WorkerId],
+        wanted: usize,
+    ) {
         let mut loads = BTreeMap::new();
         for seat in &*seats {
             seat.standbys.iter().for_each(|&it| *loads.entry(it).or_default() += seat.weight);
@@ -258,7 +278,9 @@ impl Placer {
             seat.standbys.truncate(wanted);
             while seat.standbys.len() < wanted {
                 let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);
-                let Some(standby) = pool.lightest_first().find(free) else { break };
+                let in_cell = near.followers.get(&seat.home).into_iter().flatten().copied();
+                let in_cell = in_cell.filter(|&it| pool.load(it) + seat.weight <= near.cap);
+                let Some(standby) = in_cell.chain(pool.lightest_first()).find(free) else { break };
                 pool.shift(standby, seat.weight as i64);
                 seat.standbys.push(standby);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagline_control::{Catalog, Edit, Node};
+use tagline_control::{Catalog, Edit, Founder, Node, default_shards, genesis};
 use tagline_log::{NodeId, ShardId};
 
 use crate::world::{World, millis};
@@ -116,7 +116,29 @@ fn the_control_shard_stays_at_three_where_five_would_put_a_majority_on_one_rack(
     let control = |racks: &str| {
         let founder = |(id, rack)| format!("{id}=host:{id}@{rack}").parse().unwrap();
         let founders = Vec::from_iter((1..).zip(racks.chars()).map(founder));
-        tagline_control::genesis(&founders, 4, 3).unwrap().shards[&ShardId::CONTROL].replicas.len()
+        genesis(&founders, 4, 3).unwrap().shards[&ShardId::CONTROL].replicas.len()
     };
     assert_eq!(["aaabc", "aabbc", "aaaaa", "abcd"].map(control), [3, 5, 5, 3]);
+}
+
+#[test]
+fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_all_racks() {
+    for nodes in [48_u32, 100, 220, 1000] {
+        // Each rack's nodes are numbered in a row.
+        let rack = |id: u32| (id - 1) * 8 / nodes;
+        let founder = |id| format!("{id}=host:{id}@{}", rack(id)).parse().unwrap();
+        let founders: Vec<Founder> = (1..=nodes).map(founder).collect();
+        let topology = genesis(&founders, default_shards(founders.len()), 3).unwrap();
+        let (mut holders, mut leaders_on_rack) = (BTreeSet::new(), [0; 8]);
+        for place in topology.shards.values() {
+            let racks = BTreeSet::from_iter(place.replicas.iter().map(|node| rack(node.0)));
+            assert_eq!(racks.len(), place.replicas.len());
+            assert!(place.replicas.iter().all(|&node| holders.insert(node)), "{nodes} nodes");
+            leaders_on_rack[rack(place.replicas[0].0) as usize] += 1;
+        }
+        leaders_on_rack.sort_unstable();
+        assert!(
+            leaders_on_rack[7] - leaders_on_rack[0] <= 1 && holders.len() + 4 >= founders.len()
+        );
+    }
 }

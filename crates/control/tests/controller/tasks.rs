@@ -305,6 +305,29 @@ fn tasks_sit_beside_their_leaders_up_to_half_again_the_mean_load() {
 }
 
 #[test]
+fn in_cells_tasks_run_beside_the_leader_and_their_standbys_beside_the_next_one() {
+    let mut world = World::founded(15, 4, 0);
+    for at in 0..15 {
+        world.add_worker();
+        let worker = &mut world.workers[at].worker;
+        (worker.host, worker.rack) = (format!("host-{}", at + 1), format!("rack-{}", (at + 1) % 3));
+    }
+    let mut plan = plan(24, 1);
+    plan.tasks.iter_mut().zip((1..=4).cycle()).for_each(|(task, home)| task.home = ShardId(home));
+    world.start(plan.clone()).unwrap();
+    world.run(millis(10_000));
+
+    let catalog = &world.catalog;
+    assert_eq!(catalog.assignments.len(), 24);
+    for (task, assignment) in &catalog.assignments {
+        let replicas = &catalog.shards[&plan.tasks[task.index as usize].home].replicas;
+        let workers = [assignment.worker, assignment.standbys[0]];
+        let hosts = [0, 1].map(|rank| &catalog.nodes[&replicas[rank]].host);
+        assert_eq!(workers.map(|worker| &catalog.workers[&worker].host), hosts);
+    }
+}
+
+#[test]
 fn tasks_return_to_their_leaders_after_a_failure_and_follow_the_setting() {
     let mut world = on_machines(&[1, 2, 3, 4, 5, 6], false);
     assert_eq!(world.loads(), [6; 8]);

@@ -81,9 +81,14 @@ pub fn plan(tasks: u32, standbys: u32) -> Plan {
 impl World {
     /// Six log nodes on three racks, and so many workers on four.
     pub fn new(workers: usize) -> Self {
+        Self::founded(6, 11, workers)
+    }
+
+    /// The same with any numbers of log nodes and data shards.
+    pub fn founded(nodes: u32, shards: u16, workers: usize) -> Self {
         let founder = |id: u32| format!("{id}=host:{id}@rack-{}", id % 3).parse().unwrap();
-        let founders: Vec<Founder> = (1..=6).map(founder).collect();
-        let topology = genesis(&founders, 11, 3).unwrap();
+        let founders: Vec<Founder> = (1..=nodes).map(founder).collect();
+        let topology = genesis(&founders, shards, 3).unwrap();
         let node = |it: Founder| {
             (
                 it.id,

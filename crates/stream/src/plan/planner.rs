@@ -14,10 +14,17 @@ use crate::flow::Graph;
 const DEFAULT_PARTITIONS: u32 = 4;
 /// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
 const LATER_STAGE_PERCENT: u32 = 12;
+/// From this many shards on, later stages have some to themselves. Their machines then hear from
+/// every shard of the first stage but from no producer, and consumers have few leaders to ask.
+const MIN_SHARDS_TO_DIVIDE: usize = 16;
+/// They get one shard in so many.
+const LATER_STAGE_SHARD_RATIO: usize = 4;
 
 pub(super) struct Planner<'a> {
     graph: &'a Graph,
-    shards: Vec<ShardId>,
+    /// The shards that the first stage may use, and those for the later ones.
+    first_shards: Vec<ShardId>,
+    later_shards: Vec<ShardId>,
     /// Each stream that the job uses, in the order that the plan will have.
     pub streams: BTreeMap<&'a str, Use>,
 }
@@ -47,7 +54,10 @@ impl<'a> Planner<'a> {
         match (graph.inlets.is_empty(), catalog.shards_as_planned(job)) {
             (true, _) => unfit("the job reads no stream".into()),
             (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
-            (_, shards) => Ok(Self { graph, shards, streams }),
+            (_, shards) => {
+                let (first_shards, later_shards) = divide(shards, graph.stages(), &streams);
+                Ok(Self { graph, first_shards, later_shards, streams })
+            }
         }
     }
 
@@ -94,14 +104,15 @@ impl<'a> Planner<'a> {
         partitions: Option<u32>,
         tasks: Option<u32>,
     ) -> Result<(u32, Vec<u32>), PlanError> {
-        let (stages, shards) = (self.graph.stages() as u32, self.shards.len() as u32);
+        let (stages, shards) = (self.graph.stages() as u32, self.first_shards.len() as u32);
+        let later_shards = self.later_shards.len() as u32;
         let inputs = self.widest(Access::Read).unwrap_or(0);
         if partitions.is_some_and(|it| !(1..=MAX_PARTITIONS).contains(&it)) {
             return unfit(format!("a stream has 1 to {MAX_PARTITIONS} partitions"));
         }
-        // Even a small later stage gets a task on every shard, if that leaves enough for the first.
+        // Even a small later stage gets a task on each of its shards, if that leaves enough for the first.
         let later = |tasks: u32| {
-            (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(shards).min(tasks / stages)
+            (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(later_shards).min(tasks / stages)
         };
         // By default, the fewest that give the first stage a task for each partition.
         let tasks = tasks.unwrap_or_else(|| {
@@ -164,7 +175,8 @@ impl<'a> Planner<'a> {
         let outputs = || graph.written_by(stage);
         let Some((first, homes)) = outputs().find_map(|it| Some((it, self.homes(it)?.clone())))
         else {
-            let shards = self.shards.iter().copied().take(tasks as usize);
+            let shards = if stage == 0 { &self.first_shards } else { &self.later_shards };
+            let shards = shards.iter().copied().take(tasks as usize);
             let homes: Vec<_> = shards.cycle().take(partitions as usize).collect();
             self.settle(outputs(), &homes);
             return Ok(homes);
@@ -187,6 +199,23 @@ impl<'a> Planner<'a> {
     fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
         let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
         self.streams.extend(streams.map(|name| (name, placed())));
+    }
+}
+
+/// The shards for the first stage and for the later ones. Both get all of them in a small cluster,
+/// and if an input is already on one that would be set aside.
+fn divide(
+    shards: Vec<ShardId>,
+    stages: usize,
+    streams: &BTreeMap<&str, Use>,
+) -> (Vec<ShardId>, Vec<ShardId>) {
+    let (first, later) = shards.split_at(shards.len() - shards.len() / LATER_STAGE_SHARD_RATIO);
+    let inputs = streams.values().filter(|used| used.access == Access::Read);
+    let mut input_homes = inputs.flat_map(|input| input.homes.iter().flatten());
+    let is_wanted = stages > 1 && shards.len() >= MIN_SHARDS_TO_DIVIDE;
+    match is_wanted && input_homes.all(|home| later.binary_search(home).is_err()) {
+        true => (first.to_vec(), later.to_vec()),
+        false => (shards.clone(), shards),
     }
 }
 

@@ -308,3 +308,33 @@ fn an_input_that_only_feeds_windows_is_bulk_and_any_other_is_urgent_unless_the_j
     assert_eq!(stated, [Priority::Bulk, Priority::Normal, Priority::Urgent]);
     assert_eq!(first.check_successor(&second), Ok(()));
 }
+
+/// How many shards have tasks of the first stage, of the second, and of both.
+fn shards_of_stages(spec: &JobSpec, catalog: &mut Catalog) -> [usize; 3] {
+    let plan = JOIN.plan(spec, catalog).unwrap();
+    let [first, second] = ["read", "stage1"].map(|stage| {
+        let tasks = plan.tasks.iter().filter(|task| task.name.starts_with(stage));
+        std::collections::BTreeSet::from_iter(tasks.map(|task| task.home))
+    });
+    let (input_retention, keeps_standbys, reprocess) = (None, false, false);
+    edit(
+        catalog,
+        Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys, reprocess },
+    );
+    assert_eq!(JOIN.plan(&JobSpec::default(), catalog), Ok(plan), "it resumes as it was");
+    [first.len(), second.len(), first.intersection(&second).count()]
+}
+
+#[test]
+fn in_a_large_cluster_later_stages_have_a_quarter_of_the_shards_to_themselves() {
+    assert_eq!(shards_of_stages(&spec(None, None), &mut cluster(12, &[])), [12, 11, 11]);
+    assert_eq!(shards_of_stages(&spec(None, None), &mut cluster(72, &[])), [54, 18, 0]);
+    assert_eq!(shards_of_stages(&spec(None, Some(400)), &mut cluster(72, &[])), [54, 18, 0]);
+    assert_eq!(shards_of_stages(&spec(None, Some(8)), &mut cluster(72, &[])), [4, 4, 0]);
+}
+
+#[test]
+fn inputs_that_are_already_on_every_shard_keep_their_tasks_beside_them() {
+    let mut catalog = cluster(72, &[("a", 72), ("b", 72)]);
+    assert_eq!(shards_of_stages(&spec(None, None), &mut catalog), [72, 71, 71]);
+}

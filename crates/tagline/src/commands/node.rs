@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use tagline_control::startup::Startup;
-use tagline_control::{Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, genesis};
+use tagline_control::{
+    Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, default_shards, genesis,
+};
 use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
@@ -76,9 +78,10 @@ struct Serve {
     /// Give every founder the same list. It has no effect unless all their folders are empty
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<Founder>,
-    /// With --create: how many data shards
-    #[arg(long, default_value_t = 4, requires = "create")]
-    shards: u16,
+    /// With --create: how many data shards [default: one for each founder, from 4 to 12, and
+    /// in a larger cluster about one for every three]
+    #[arg(long, requires = "create")]
+    shards: Option<u16>,
     /// With --create: copies of each shard [default: 3, or 1 with fewer founders]
     #[arg(long, requires = "create")]
     replicas: Option<usize>,
@@ -243,7 +246,8 @@ impl Serve {
         let is_told = !self.create.is_empty() || !seeds.is_empty();
         ensure!(is_told || !is_empty(&self.dir), "a new node needs --create or --join");
         let replicas = self.replicas.unwrap_or(if self.create.len() < 3 { 1 } else { 3 });
-        let first = (!self.create.is_empty()).then(|| genesis(&self.create, self.shards, replicas));
+        let shards = self.shards.unwrap_or(default_shards(self.create.len()));
+        let first = (!self.create.is_empty()).then(|| genesis(&self.create, shards, replicas));
         Ok(Startup {
             node: NodeId(self.id),
             address: node.address.clone(),
