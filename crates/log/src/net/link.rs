@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
+use super::delayed_ack::DelayedAck;
 use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
 use super::traffic::CONNECTIONS;
@@ -114,9 +115,9 @@ impl Stream {
             let socket = TcpStream::connect(address).await?;
             on_reach();
             tune(&socket)?;
-            let mut stream = match credentials.secure(socket) {
+            let mut stream = match credentials.secure(DelayedAck(socket)) {
                 Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
-                Err(socket) => Self::tcp(socket),
+                Err(socket) => Self::split(socket),
             };
             stream.greet(&Hello { login: credentials.login.clone(), ..hello.clone() }).await?;
             let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
