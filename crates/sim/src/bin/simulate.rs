@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use tagline_control::default_shards;
 use tagline_sim::{Bug, Coverage, Crowd, Fleet, Subject, Trial, Verbosity};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
@@ -40,9 +41,9 @@ struct Args {
     #[arg(long, value_delimiter = ',', value_name = "N,..")]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=2000))]
     machines: Vec<u32>,
-    /// With --machines: data shards.
-    #[arg(long, default_value_t = 4)]
-    shards: u16,
+    /// With --machines: data shards. As many as a new cluster gets, if left out.
+    #[arg(long)]
+    shards: Option<u16>,
     /// With --machines: the events a second for each, of which one in 50 is a click.
     #[arg(long, default_value_t = 20_000)]
     rate: u32,
@@ -52,6 +53,9 @@ struct Args {
     /// With --machines: for how many milliseconds the load is measured.
     #[arg(long, default_value_t = 1000)]
     length_ms: u64,
+    /// With --machines: cut the power of one rack of eight as the measuring begins.
+    #[arg(long)]
+    lose_rack: bool,
 }
 
 fn main() -> ExitCode {
@@ -112,13 +116,14 @@ fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
 
 fn count_packets(args: &Args, seed: u64) -> ExitCode {
     for &machines in &args.machines {
-        let shards = args.shards;
+        let shards = args.shards.unwrap_or(default_shards(machines as usize));
         let fleet = Fleet {
             machines,
             shards,
             events_per_machine: args.rate,
             packet_time: Duration::from_micros(args.packet_us),
             length: Duration::from_millis(args.length_ms),
+            loses_rack: args.lose_rack,
             seed,
         };
         match fleet.run() {

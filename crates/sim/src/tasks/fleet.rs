@@ -14,11 +14,13 @@ use tagline_control::{Edit, Founder, Phase, genesis};
 use tagline_log::NodeId;
 
 use super::agent::Agent;
-use super::{Deployment, WorkerProcess};
+use super::{Deployment, WorkerId, WorkerProcess};
 use crate::audit::expect;
-use crate::{Breach, Packets, World, ms};
+use crate::{Breach, ClientId, Packets, Stop, World, ms};
 
 const RACKS: u32 = 8;
+/// It is not the controller's, which stays on node 1 here.
+const LOST_RACK: u32 = 3;
 const ACCOUNTS: u32 = 9000;
 const ZIPF_EXPONENT: f64 = 1.1;
 const EVENTS_PER_CLICK: f64 = 50.0;
@@ -30,6 +32,9 @@ const ONE_WAY: Duration = ms(1);
 const RUN_IN: Duration = ms(500);
 /// Event time runs so much slower than the clock, which makes a window a minute long.
 const SLOWDOWN: u32 = 240;
+
+/// What one machine runs.
+type Processes = (NodeId, ClientId<Agent>, WorkerId);
 
 /// One run under steady load.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +49,8 @@ pub struct Fleet {
     pub packet_time: Duration,
     /// For how long it is measured.
     pub length: Duration,
+    /// Whether one rack of eight loses its power as the measuring begins.
+    pub loses_rack: bool,
     /// Decides everything else.
     pub seed: u64,
 }
@@ -60,11 +67,18 @@ pub struct FleetReport {
 impl Fleet {
     /// Makes the run. Fails if any output is wrong, or the job stalls.
     pub fn run(self) -> Result<FleetReport, Breach> {
-        let (mut world, deployment) = self.start()?;
+        let (mut world, deployment, processes) = self.start()?;
         world.charge_for_packets(self.packet_time);
         let mut load = Load::new(self, &mut world, &deployment);
         load.run(&mut world, &deployment, RUN_IN);
         world.take_packets();
+        for (node, agent, worker) in processes {
+            if self.loses_rack && node.0 % RACKS == LOST_RACK {
+                world.stop(node, Stop::PowerCut);
+                world.kill(agent);
+                world.kill(worker);
+            }
+        }
         let measured_from = world.now();
         load.run(&mut world, &deployment, self.length);
         let mut machines = Vec::from_iter(world.take_packets().into_values());
@@ -88,7 +102,7 @@ impl Fleet {
         deployment.finish(&mut world).pop().map_or(Ok(FleetReport { machines, latencies }), Err)
     }
 
-    fn start(self) -> Result<(World, Deployment), Breach> {
+    fn start(self) -> Result<(World, Deployment, Vec<Processes>), Breach> {
         let founder = |id| Founder {
             id: NodeId(id),
             address: format!("machine-{id}:1"),
@@ -130,7 +144,8 @@ impl Fleet {
             workers.iter().map(running).sum::<usize>() == deployment.job.plan.tasks.len()
         })?;
         world.run_for(ms(300));
-        Ok((world, deployment))
+        let processes = agents.into_iter().zip(workers).map(|((id, agent), it)| (id, agent, it));
+        Ok((world, deployment, processes.collect()))
     }
 }
 

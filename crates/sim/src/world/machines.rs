@@ -24,7 +24,7 @@ pub enum Purpose {
     Pushes,
     /// Calls, answers, credit, pings and beats.
     Other,
-    /// TCP's acknowledgement of a packet that was followed by another before any reply.
+    /// TCP's acknowledgement of every second packet in a row that has had no reply.
     BareAcks,
 }
 
@@ -37,8 +37,15 @@ pub(super) struct Machines {
     /// The node on whose machine each client runs.
     clients: FxHashMap<usize, NodeId>,
     machines: FxHashMap<NodeId, Machine>,
-    /// Who last sent on each connection, and when.
-    last_packets: FxHashMap<(Party, Party), (Party, Duration)>,
+    connections: FxHashMap<(Party, Party), Connection>,
+}
+
+#[derive(Default)]
+struct Connection {
+    /// Who sent the last packet, and when.
+    last: Option<(Party, Duration)>,
+    /// How many that party has sent since the other did.
+    unanswered: u64,
 }
 
 #[derive(Default)]
@@ -68,12 +75,15 @@ impl Machines {
     pub fn note_message(&mut self, now: Duration, from: Party, to: Party, purpose: Purpose) {
         let Some(packet_time) = self.packet_time else { return };
         let ends = [from, to].map(|party| self.of(party));
-        let last = self.last_packets.insert((from.min(to), from.max(to)), (from, now));
+        let connection = self.connections.entry((from.min(to), from.max(to))).or_default();
+        let last = connection.last.replace((from, now));
         if ends[0] == ends[1] || last == Some((from, now)) {
             return;
         }
         let purpose = if ends.contains(&None) { Purpose::Clients } else { purpose };
-        let ack = last.filter(|&(sender, _)| sender == from).map(|_| Purpose::BareAcks);
+        let is_reply = last.is_none_or(|(sender, _)| sender != from);
+        connection.unanswered = if is_reply { 1 } else { connection.unanswered + 1 };
+        let ack = connection.unanswered.is_multiple_of(2).then_some(Purpose::BareAcks);
         for node in ends.into_iter().flatten() {
             let machine = self.machines.entry(node).or_default();
             for purpose in ack.into_iter().chain([purpose]) {

@@ -5,6 +5,7 @@ mod clocks;
 mod crowd;
 mod holes;
 mod moves;
+mod packets;
 mod planted;
 mod quiescence;
 mod restores;
