@@ -143,6 +143,11 @@ impl PackedSlices {
         self.packed.is_empty()
     }
 
+    /// About how many bytes they take in a message.
+    pub(crate) fn encoded_bytes(&self) -> usize {
+        self.packed.len() + self.large.iter().map(Bytes::len).sum::<usize>()
+    }
+
     /// The stamp of the last slice that was pushed.
     pub(crate) fn last_stamp(&self) -> Option<Stamp> {
         self.last.as_ref().map(|last| last.mark.stamp)

@@ -69,7 +69,7 @@ impl PushLimiter {
         let mut interval = Duration::ZERO;
         if let Response::Deliver(id, delivery) = &response {
             interval = link.intervals.get(id).copied().unwrap_or_default();
-            link.held_bytes += delivery.slices.iter().map(|slice| slice.weight()).sum::<usize>();
+            link.held_bytes += delivery.slices.encoded_bytes();
         }
         if link.held.is_empty() {
             self.pending.push(connection);
