@@ -38,7 +38,7 @@ struct Cutting {
     mark: WriteMark,
     /// The making of its tables, between steps. Each log gets its own, which dies with that log's
     /// segments and keeps no others.
-    filings: Vec<Box<Rewrite>>,
+    filings: Vec<Rewrite>,
     tables: Vec<Arc<Table>>,
 }
 
@@ -97,6 +97,11 @@ impl Cuts {
         self.cut_need = self.cut_need.max(CutNeed::Eventually);
     }
 
+    /// False until a cut of this opening is saved.
+    pub fn may_write(&self) -> bool {
+        self.saved_progress.is_some()
+    }
+
     pub fn hasten_cut(&mut self) {
         self.cut_need = self.cut_need.max(CutNeed::Soon);
     }
@@ -112,7 +117,7 @@ impl Cuts {
 
     /// Takes back a filing that has steps to go.
     pub fn resume_filing(&mut self, filing: Box<Rewrite>) {
-        self.cutting.as_mut().expect("only a cut is filed").filings.push(filing);
+        self.cutting.as_mut().expect("only a cut is filed").filings.push(*filing);
     }
 }
 
@@ -135,7 +140,7 @@ impl Store {
     pub(super) fn stream_limit(&self) -> Option<WriteMark> {
         let is_behind = |saved| self.cuts_since(saved) >= MAX_CUTS_BEHIND;
         let cutting = self.cuts.cutting.as_ref()?;
-        self.cuts.saved_progress.is_none_or(is_behind).then_some(cutting.mark)
+        self.cuts.saved_progress.is_some_and(is_behind).then_some(cutting.mark)
     }
 
     pub(super) fn tick_cuts(&mut self) {
@@ -198,7 +203,7 @@ impl Store {
         }
         let filings = runs.into_values().map(|runs| {
             let (number, trims) = (self.next_table(), self.shards.trims());
-            Box::new(Rewrite::new(number, Vec::new(), runs, trims, &self.config))
+            Rewrite::new(number, Vec::new(), runs, trims, &self.config)
         });
         let (filings, mark) = (filings.collect(), self.logs.wal.written);
         self.cuts.cutting = Some(Cutting { cut, mark, filings, tables: Vec::new() });
@@ -218,10 +223,16 @@ impl Store {
     pub(super) fn next_cut_chore(&mut self) -> Option<Chore> {
         if !self.upkeep.is_resting
             && let Some(cutting) = &mut self.cuts.cutting
-            && cutting.mark <= self.logs.wal.synced
+            && cutting.mark <= self.logs.synced
         {
             let (cut, tables) = (cutting.cut.clone(), cutting.tables.clone());
-            return Some(cutting.filings.pop().map_or_else(|| self.save(cut, tables), Chore::File));
+            return Some(
+                cutting
+                    .filings
+                    .pop()
+                    .map(Box::new)
+                    .map_or_else(|| self.save(cut, tables), Chore::File),
+            );
         }
         // A full disk can hold up a cut, but not this, which is what makes room.
         if std::mem::take(&mut self.cuts.is_save_due) && self.cuts.has_unsaved_changes {
@@ -283,7 +294,7 @@ impl Store {
 
         let mut needed = manifest.files();
         let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filings);
-        needed.extend(filing.chain(&self.upkeep.rewrite).map(|rewrite| rewrite.file()));
+        needed.extend(filing.chain(self.upkeep.rewrite.as_deref()).map(|rewrite| rewrite.file()));
         needed.extend(cuts.cutting.iter().flat_map(|it| &it.tables).map(|table| table.file()));
         let is_needed = |file| match file {
             FileName::LossNote | FileName::Aside(..) | FileName::Manifest(_) => true,

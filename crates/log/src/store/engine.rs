@@ -160,7 +160,7 @@ impl Store {
 
     /// Every write at or below this is durable.
     pub fn synced(&self) -> WriteMark {
-        self.logs.wal.synced
+        self.logs.synced
     }
 
     /// Offers a shard's state after an entry of its log, to be saved with the next cut. Every
@@ -308,7 +308,7 @@ impl Store {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
         self.logs.wal.witness_if_quiet(self.now, || self.shards.standings());
-        self.reads.wake(self.logs.wal.synced);
+        self.reads.wake(self.logs.synced);
         self.tick_upkeep(elapsed);
         self.tick_cuts();
         self.tick_track();
@@ -319,10 +319,9 @@ impl Store {
         if self.has_failed {
             return None;
         }
-        let limit = self.stream_limit().into_iter().chain(self.logs.wal_limit()).min();
-        let limits = [limit].into_iter().chain(std::iter::repeat(None));
-        let batch = (self.logs.all_mut().zip(limits))
-            .find_map(|(log, limit)| log.poll(limit, &mut self.folder));
+        let limit = self.stream_limit();
+        let batch =
+            self.cuts.may_write().then(|| self.logs.poll(limit, &mut self.folder)).flatten();
         let work = batch
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
@@ -341,12 +340,8 @@ impl Store {
         match done.0 {
             _ if self.has_failed => {}
             Outcome::Written(batch, Ok(())) => {
-                self.logs.holding(batch.segment()).handle_synced(
-                    self.now,
-                    *batch,
-                    &mut self.folder,
-                );
-                self.reads.wake(self.logs.wal.synced);
+                self.logs.handle_synced(self.now, *batch, &mut self.folder);
+                self.reads.wake(self.logs.synced);
             }
             Outcome::Written(batch, Err(Setback::NoRoom(_))) => {
                 self.logs.holding(batch.segment()).handle_refused(*batch)

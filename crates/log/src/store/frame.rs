@@ -16,7 +16,8 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, LogEnd};
+use super::page::Place;
+use super::{Ballot, FileName, LogEnd};
 use crate::{Mark, ShardId, Stamp, Tag};
 
 const LENGTHS_BYTES: usize = 8;
@@ -103,6 +104,12 @@ impl Label {
 }
 
 impl Head {
+    /// Where its data is, if that is in a value log.
+    pub fn value(&self) -> Option<Place> {
+        let &Self::Pointer { address, len, .. } = self else { return None };
+        Some(Place::at(FileName::Segment, address, len))
+    }
+
     /// Appends all of a frame but its data.
     pub fn encode(&self, data_len: usize, output: &mut Vec<u8>) {
         let start = output.len();

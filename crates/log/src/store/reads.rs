@@ -190,7 +190,7 @@ impl Store {
                 Question::Seek(..) => Reply::Found(None),
             };
             self.answer(query, nothing);
-        } else if needs <= self.logs.wal.synced {
+        } else if needs <= self.logs.synced {
             self.reads.ready.push_back(query);
         } else {
             self.reads.waiting.push((needs, query));

@@ -86,6 +86,7 @@ fn recover(
         shards: manifest.restore(config.block_slices),
         extents: &mut manifest.extents,
         next_batch: from.batch,
+        unproven: None,
         newest_batch: manifest.witness.next_batch,
         witness: &mut manifest.witness,
     };
@@ -97,11 +98,17 @@ fn recover(
         let first = if last_segment == from.segment { from.page } else { 0 };
         replay.scan(&pages, file, first, (len / u64::from(pages.page_bytes)) as u32)?;
     }
+    let mut next_values = manifest.cut.values_at;
+    for next in &mut next_values {
+        let mut last_segment = next.segment;
+        for (&file, _) in files.range(segments_from(next.segment)) {
+            pages.disk.sync(file)?;
+            last_segment = file.number();
+        }
+        *next = Boundary::at_start_of(last_segment + 1);
+    }
+    replay.finish_scan(&pages)?;
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
-    let next_values = manifest.cut.values_at.map(|at| {
-        let last = files.range(segments_from(at.segment)).next_back();
-        Boundary::at_start_of(last.map_or(at.segment, |(file, _)| file.number()) + 1)
-    });
     if replay.has_lost_track() {
         remains::leave_note(&*pages.disk)?;
         files.insert(FileName::LossNote, 0);
@@ -196,6 +203,7 @@ fn read_log(pages: &Pages, log: &mut RaftLog) -> io::Result<RecoveredShard> {
 /// The valid pages at the start of a batch.
 struct Found {
     number: u64,
+    file: FileName,
     first_page: u32,
     payload: Vec<u8>,
 }
@@ -205,6 +213,8 @@ struct Replay<'a> {
     extents: &'a mut BTreeMap<u32, u32>,
     /// The first batch that has not been applied.
     next_batch: u64,
+    /// That batch, if it is whole, until it is known that its values were synced too.
+    unproven: Option<Found>,
     /// The highest batch of which any label is valid. All before it were synced.
     newest_batch: u64,
     /// The latest one so far from beyond the batches that were applied.
@@ -220,22 +230,29 @@ impl Replay<'_> {
             for (page, content) in range.clone().zip(pages.read(file, range, &mut buffer)?) {
                 let label = content.label.map(Label::from_bits);
                 self.newest_batch = self.newest_batch.max(label.map_or(0, |label| label.batch));
+                if let Some(proven) =
+                    self.unproven.take_if(|batch| batch.number < self.newest_batch)
+                {
+                    self.apply(pages, &proven);
+                }
                 let Some((label, payload)) = label.zip(content.payload) else {
                     current.take().inspect(|found| self.hear(found, false));
                     continue;
                 };
                 if label.is_first {
-                    current =
-                        Some(Found { number: label.batch, first_page: page, payload: vec![] });
+                    current = Some(Found {
+                        number: label.batch,
+                        file,
+                        first_page: page,
+                        payload: vec![],
+                    });
                 }
                 let Some(found) = &mut current else { continue };
                 found.payload.extend_from_slice(payload);
                 match current.take_if(|_| label.is_last) {
                     // To apply its first frames, and then the next batch, would leave a hole.
                     Some(found) if !frame::is_decodable(&found.payload) => self.hear(&found, false),
-                    Some(found) if found.number == self.next_batch => {
-                        self.apply(pages, file, &found)
-                    }
+                    Some(found) if found.number == self.next_batch => self.unproven = Some(found),
                     Some(found) => self.hear(&found, true),
                     None => {}
                 }
@@ -245,12 +262,23 @@ impl Replay<'_> {
         Ok(())
     }
 
-    fn apply(&mut self, pages: &Pages, file: FileName, batch: &Found) {
+    /// Applies the last batch, unless one of its values is torn.
+    fn finish_scan(&mut self, pages: &Pages) -> io::Result<()> {
+        let Some(last) = self.unproven.take() else { return Ok(()) };
+        let values =
+            Vec::from_iter(frame::frames(&last.payload).filter_map(|(head, _)| head.value()));
+        if last.number < self.newest_batch || pages.fetch(&values)?.iter().all(Option::is_some) {
+            self.apply(pages, &last);
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, pages: &Pages, batch: &Found) {
+        let file = batch.file;
         for (head, data) in frame::frames(&batch.payload) {
             let offset = batch.first_page * pages.payload_bytes() + data.start as u32;
             let place = Place { file, offset, len: data.len() as u32 };
-            if let Head::Pointer { address, len, .. } = head {
-                let value = Place::at(FileName::Segment, address, len);
+            if let Some(value) = head.value() {
                 let end_page = pages.count_for((value.offset + value.len) as usize);
                 self.extents.insert(value.file.number(), end_page);
             }

@@ -5,8 +5,9 @@
 //! entries that will die at about the same time. Each key's entries fill segments of their own,
 //! which die whole. The write-ahead log gets only a pointer.
 //!
-//! A pointer is written only after its value is synced. A restart therefore still depends on the
-//! write-ahead log alone: it never has to search a value log, and never finds a torn value.
+//! A batch of the write-ahead log and the values that it points to are written side by side, and
+//! count as one group commit: none of it is synced until all is, and only then is the next batch
+//! written. So a restart never searches a value log, and has to check only the last batch's values.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,9 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::WriteMark;
+use super::folder::Folder;
 use super::frame::{Head, Standings};
 use super::page::{Pages, Place};
-use super::stream::{Boundary, Stream};
+use super::stream::{Batch, Boundary, Stream};
 
 /// With more busy keys than this, some share a log, and their entries may have to be copied.
 pub(super) const VALUE_LOGS: usize = 6;
@@ -59,6 +61,8 @@ pub(super) struct Logs {
     values: Vec<ValueLog>,
     /// For each value that is not synced: the last write before its pointer, and the value's own.
     unsynced: VecDeque<(WriteMark, WriteMark)>,
+    /// The end of the last batch of the write-ahead log that is synced along with its values.
+    pub synced: WriteMark,
 }
 
 struct ValueLog {
@@ -78,7 +82,8 @@ impl Logs {
         let stream = |next| Stream::new(pages.clone(), segment_bytes, next);
         let value_log =
             |next| ValueLog { stream: stream(next), key: None, used_at: Duration::ZERO };
-        Self { wal: stream(wal), values: values.map(value_log).into(), unsynced: VecDeque::new() }
+        let (wal, values) = (stream(wal), values.map(value_log).into());
+        Self { synced: wal.synced, wal, values, unsynced: VecDeque::new() }
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Stream> {
@@ -113,15 +118,26 @@ impl Logs {
         place
     }
 
-    /// How far the write-ahead log may be written, if a pointer in it has to wait for its value.
-    pub fn wal_limit(&mut self) -> Option<WriteMark> {
-        while let Some(&(before_pointer, value)) = self.unsynced.front() {
-            if self.holding(value.segment()).synced < value {
-                return Some(before_pointer);
-            }
+    /// The next batch to write, of any log. The write-ahead log goes no further than `limit`.
+    pub fn poll(&mut self, limit: Option<WriteMark>, folder: &mut Folder) -> Option<Batch> {
+        let value = self.values.iter_mut().find_map(|log| log.stream.poll(None, folder));
+        value.or_else(|| (self.synced == self.wal.synced).then(|| self.wal.poll(limit, folder))?)
+    }
+
+    pub fn handle_synced(&mut self, now: Duration, batch: Batch, folder: &mut Folder) {
+        self.holding(batch.segment()).handle_synced(now, batch, folder);
+        while let Some(&(_, value)) = self.unsynced.front()
+            && self.holding(value.segment()).synced >= value
+        {
             self.unsynced.pop_front();
         }
-        None
+        if self
+            .unsynced
+            .front()
+            .is_none_or(|&(before_pointer, _)| before_pointer >= self.wal.synced)
+        {
+            self.synced = self.wal.synced;
+        }
     }
 
     /// Ends the batches that the value logs are gathering, and says where their next will start.
