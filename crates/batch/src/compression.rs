@@ -84,6 +84,15 @@ impl Output {
     }
 }
 
+/// What is known of a payload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// It is as a client sent it.
+    Unchecked,
+    /// It has been validated, and the log's own checksums have guarded it since.
+    Validated,
+}
+
 /// How much a streaming codec is asked for at a time.
 const STEP_BYTES: usize = 128 << 10;
 
@@ -98,6 +107,7 @@ impl Decompressor {
         &'a mut self,
         compression: Compression,
         payload: &'a [u8],
+        trust: Trust,
     ) -> Result<&'a [u8], BatchError> {
         self.output.len = 0;
         match compression {
@@ -105,7 +115,7 @@ impl Decompressor {
             Compression::None => return Ok(payload),
             Compression::Gzip => self.gzip(payload),
             Compression::Snappy => self.snappy(payload),
-            Compression::Lz4 => lz4::decompress(payload, &mut self.output),
+            Compression::Lz4 => lz4::decompress(payload, trust, &mut self.output),
             Compression::Zstd => self.zstd(payload),
         }?;
         Ok(self.output.written())

@@ -6,7 +6,7 @@
 use lz4_flex::block::{self, CompressTable};
 use twox_hash::XxHash32;
 
-use crate::compression::Output;
+use crate::compression::{Output, Trust};
 use crate::{BatchError, Compression};
 
 const BAD: BatchError = BatchError::Undecodable(Compression::Lz4);
@@ -91,7 +91,7 @@ fn descriptor_checksum(descriptor: &[u8]) -> u8 {
     (XxHash32::oneshot(0, descriptor) >> 8) as u8
 }
 
-pub fn decompress(bytes: &[u8], output: &mut Output) -> Result<(), BatchError> {
+pub fn decompress(bytes: &[u8], trust: Trust, output: &mut Output) -> Result<(), BatchError> {
     let mut frame = Frame::open(bytes)?;
     while let Some(next) = frame.next_block()? {
         let len = match next {
@@ -105,6 +105,9 @@ pub fn decompress(bytes: &[u8], output: &mut Output) -> Result<(), BatchError> {
             }
         };
         output.advance(len)?;
+    }
+    if trust == Trust::Validated {
+        return Ok(());
     }
     frame.take_checksum(CONTENT_CHECKSUM, output.written())?;
     let size_agrees = frame.content_size.is_none_or(|it| it == output.written().len() as u64);

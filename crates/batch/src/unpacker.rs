@@ -1,6 +1,6 @@
 //! Opening batches: decompression into one reused buffer, and full validation.
 
-use crate::compression::Decompressor;
+use crate::compression::{Decompressor, Trust};
 use crate::{Batch, BatchError, Compression, Records, lz4};
 
 /// The most that one batch's records may take once decompressed.
@@ -28,16 +28,24 @@ impl Unpacker {
         Self::default()
     }
 
-    /// The batch's records. The CRC is not checked.
+    /// The records of a batch that has been validated. Its CRC and lz4's checksum are not checked again.
     pub fn records<'a>(&'a mut self, batch: Batch<'a>) -> Result<Records<'a>, BatchError> {
-        let payload = self.decompressor.decompress(batch.compression()?, batch.payload())?;
+        let payload = self.decompressor.decompress(
+            batch.compression()?,
+            batch.payload(),
+            Trust::Validated,
+        )?;
         Ok(Records::new(batch, payload))
     }
 
     /// Checks everything that any reader relies on.
     pub fn validate(&mut self, batch: Batch<'_>) -> Result<Validated, BatchError> {
         batch.check_header()?;
-        let payload = self.decompressor.decompress(batch.compression()?, batch.payload())?;
+        let payload = self.decompressor.decompress(
+            batch.compression()?,
+            batch.payload(),
+            Trust::Unchecked,
+        )?;
         let mut max_timestamp_ms = i64::MIN;
         for record in Records::new(batch, payload) {
             let record = record?;

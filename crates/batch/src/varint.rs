@@ -1,18 +1,18 @@
 //! The zigzag integers, and the byte strings prefixed by them, of which records are made.
 
 /// Takes an integer off the front of `input`.
-#[inline]
+#[inline(always)]
 pub fn take_i64(input: &mut &[u8]) -> Option<i64> {
     take_zigzag::<10>(input)
 }
 
 /// Takes an integer that must be written as a 32-bit one.
-#[inline]
+#[inline(always)]
 pub fn take_i32(input: &mut &[u8]) -> Option<i32> {
     take_zigzag::<5>(input)?.try_into().ok()
 }
 
-#[inline]
+#[inline(always)]
 fn take_zigzag<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<i64> {
     let mut bits = 0;
     for index in 0..MAX_BYTES {
@@ -27,7 +27,7 @@ fn take_zigzag<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<i64> {
 }
 
 /// Takes a byte string, which is null if its length is -1.
-#[inline]
+#[inline(always)]
 pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     match take_i32(input)? {
         -1 => Some(None),

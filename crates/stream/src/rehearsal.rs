@@ -251,6 +251,14 @@ impl Rehearsal {
         self.log.values().flat_map(|tail| &tail.slices)
     }
 
+    /// The first task, with all of its input offered.
+    #[cfg(test)]
+    pub(crate) fn into_first_task(mut self) -> Task {
+        let mut reader = self.tasks.swap_remove(0);
+        self.offer(&mut reader);
+        reader.task
+    }
+
     fn tag(&self, stream: &str, partition: u32) -> Tag {
         let tag = self.wiring.job.tag(stream, partition);
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))

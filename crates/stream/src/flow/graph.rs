@@ -14,7 +14,7 @@ use tagline_log::Tag;
 use super::stored_type::StoredType;
 use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
-use crate::task::Outbox;
+use crate::task::{Origin, Outbox};
 use crate::time::Clock;
 use crate::{Data, Message, Params, Priority, Time};
 
@@ -22,6 +22,8 @@ use crate::{Data, Message, Params, Priority, Time};
 pub(crate) struct Step {
     /// The event time of whatever is being pushed.
     pub time: Time,
+    /// The record that it came from.
+    pub origin: Option<Origin>,
     /// The worker's monotonic time. It may affect only when things happen.
     pub now: Duration,
     /// How much more work fits in this turn, in units of about one event.

@@ -6,6 +6,7 @@ mod graph;
 mod job;
 mod join;
 mod keyed;
+mod pane_folder;
 mod process;
 mod session;
 mod shuffle;

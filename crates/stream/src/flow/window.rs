@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::graph::{Feed, Operator, Outlet, Step};
+use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
 use crate::time::{Clock, floor, gcd};
 use crate::{Data, Key, Keyed, Stream, Time, millis};
@@ -65,9 +66,11 @@ impl<K: Key, T: 'static> Keyed<K, T> {
     ) -> Stream<(K, A)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
         let pace = self.shuffle.map(|_| Pace::default());
-        let panes = self.stream.fold(name, width, pace, move |agenda, end, time, event| {
-            add(agenda.entry(end, &key_of(&event)), time, event);
-        });
+        let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
+        let folder = Rc::new(RefCell::new(PaneFolder::new(agenda.clone(), width, key_of, add)));
+        stream.graph.borrow_mut().operators.push((stream.stage, folder.clone()));
+        stream.outlet.attach(move |step, event| folder.borrow_mut().push(step, event));
+        let panes = stream.emit_when_due(agenda, &name, width, pace);
         let keyed = panes.key_by(|(key, _): &(K, A)| key.clone());
         Keyed { shuffle: self.shuffle.map(|_| Feed::Bulk), ..keyed }.shuffled()
     }
@@ -94,7 +97,10 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
         let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
-        let windows = panes.fold(name.into(), width, None, move |agenda, _, time, (key, pane)| {
+        let agenda = Rc::new(RefCell::new(Agenda::new()));
+        let windows = panes.emit_when_due(agenda.clone(), name, width, None);
+        panes.outlet.attach(move |step, (key, pane)| {
+            let (mut agenda, time) = (agenda.borrow_mut(), step.time);
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
                 merge(agenda.entry(end, &key), &pane);
@@ -115,16 +121,16 @@ impl<K: Key, T: 'static> Windowed<K, T> {
 }
 
 impl<T: 'static> Stream<T> {
-    /// Has `add` put each event, given the end of its pane and its time, in an agenda of which
-    /// each entry is emitted when it is due. Entries must be due at multiples of `width`.
-    fn fold<K: Key, A: Data + Default>(
-        self,
-        name: String,
+    /// The entries of an agenda that is filled from this stream, each emitted when it is due. Entries
+    /// must be due at multiples of `width`.
+    fn emit_when_due<K: Key, A: Data + Default>(
+        &self,
+        agenda: Rc<RefCell<Agenda<K, A>>>,
+        name: &str,
         width: Time,
         pace: Option<Pace>,
-        add: impl Fn(&mut Agenda<K, A>, Time, Time, T) + 'static,
     ) -> Stream<(K, A)> {
-        let (input, agenda) = (self.clock.clone(), Rc::new(RefCell::new(Agenda::new())));
+        let input = self.clock.clone();
         input.demand(width);
         let output = Clock::behind(vec![input.clone()]);
         let next = Stream { clock: output.clone(), origins: Vec::new(), ..self.sibling() };
@@ -132,12 +138,8 @@ impl<T: 'static> Stream<T> {
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();
         let (kind, view) = (format!("panes of {width} ms"), Agenda::view(agenda.clone()));
-        graph.keep::<K, A>((self.stage, &kind, &name), agenda.clone(), view);
+        graph.keep::<K, A>((self.stage, &kind, name), agenda, view);
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
-        self.outlet.attach(move |step, event| {
-            let end = floor(step.time, width).saturating_add(width);
-            add(&mut agenda.borrow_mut(), end, step.time, event);
-        });
         next
     }
 }

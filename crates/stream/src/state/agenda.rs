@@ -1,13 +1,16 @@
 //! Entries that fall due in event time: timers, and windows that are still open.
 
+use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::marker::PhantomData;
 use std::rc::Rc;
 
+use super::index::hash;
+use super::key_batch::{EncodedKey, KeyBatch};
 use super::slots::Slots;
 use super::{Store, View};
-use crate::encoding::{Misfit, put, recall};
+use crate::encoding::{Misfit, put, recall, take};
 use crate::read_back::assert_readable;
 use crate::{Data, Time};
 
@@ -17,10 +20,7 @@ pub(crate) struct Agenda<K, V> {
     /// Every occupied slot. Not logged: it is rebuilt from the keys.
     due: BTreeMap<Time, VecDeque<u32>>,
     len: usize,
-    /// The last entry's encoded due time and key.
     key: Vec<u8>,
-    /// That time, and the length of its encoding. Most entries have the time of the one before.
-    last_due: Option<(Time, usize)>,
     keys: PhantomData<K>,
 }
 
@@ -31,14 +31,13 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
             due: BTreeMap::new(),
             len: 0,
             key: Vec::new(),
-            last_due: None,
             keys: PhantomData,
         }
     }
 
     pub fn view(agenda: Rc<RefCell<Self>>) -> View {
         Box::new(move |viewer| {
-            let slots = &agenda.borrow().slots;
+            let slots = &RefCell::borrow(&agenda).slots;
             for slot in slots.occupied() {
                 let (due, key): (Time, K) = recall(slots.key(slot));
                 viewer.show(&key, Some(due), slots.value(slot));
@@ -52,24 +51,38 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
 
     #[inline]
     pub fn entry(&mut self, due: Time, key: &K) -> &mut V {
-        match self.last_due {
-            Some((last, bytes)) if last == due => self.key.truncate(bytes),
-            _ => {
-                self.key.clear();
-                put(&mut self.key, &due);
-                self.last_due = Some((due, self.key.len()));
-            }
-        }
-        let key_start = self.key.len();
-        put(&mut self.key, key);
-        let slot = self.slots.find(&self.key).unwrap_or_else(|| {
-            assert_readable(key, &self.key[key_start..]);
-            let slot = self.slots.insert(&self.key, V::default());
+        let mut bytes = std::mem::take(&mut self.key);
+        bytes.clear();
+        put(&mut bytes, &(due, key));
+        let slot = self.slot_for(EncodedKey { due, hash: hash(&bytes), bytes: &bytes }, || key);
+        self.key = bytes;
+        self.slots.value_mut(slot)
+    }
+
+    /// Brings the entries of these keys into the cache.
+    pub fn prefetch(&self, keys: &mut KeyBatch) {
+        self.slots.prefetch(keys.hash_all());
+    }
+
+    /// As [`Agenda::entry`]. The key itself is needed only if it is new.
+    #[inline]
+    pub fn encoded_entry(&mut self, encoded: EncodedKey<'_>, key: impl FnOnce() -> K) -> &mut V {
+        let slot = self.slot_for(encoded, key);
+        self.slots.value_mut(slot)
+    }
+
+    #[inline]
+    fn slot_for<Q: Borrow<K>>(&mut self, encoded: EncodedKey<'_>, key: impl FnOnce() -> Q) -> u32 {
+        let EncodedKey { due, hash, bytes } = encoded;
+        self.slots.find_hashed(hash, bytes).unwrap_or_else(|| {
+            let mut key_bytes = bytes;
+            take::<Time>(&mut key_bytes).expect("a key starts with its due time");
+            assert_readable::<K>(key().borrow(), key_bytes);
+            let slot = self.slots.insert(bytes, V::default());
             self.due.entry(due).or_default().push_back(slot);
             self.len += 1;
             slot
-        });
-        self.slots.value_mut(slot)
+        })
     }
 
     /// The earliest due time that `watermark` has reached.

@@ -151,6 +151,13 @@ impl Index {
         part.find(hash, is_it).map(|(at, place)| part.buckets[at].handles[place])
     }
 
+    /// Reads from the first bucket that a search for this hash will, and gives something of it.
+    #[inline]
+    pub fn touch(&self, hash: u64) -> u32 {
+        let buckets = &self.parts[self.part(hash)].buckets;
+        buckets[hash as usize & (buckets.len() - 1)].passed
+    }
+
     /// Removes this very handle, and says whether it was there.
     #[inline]
     pub fn remove(&mut self, hash: u64, handle: u32) -> bool {

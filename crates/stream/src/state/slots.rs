@@ -11,6 +11,7 @@
 //! Slots are in order, and each is given as the step from the one before, which is often one byte.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
 use super::Store;
 use super::index::{Index, hash};
@@ -137,7 +138,21 @@ impl<V> Slots<V> {
 
     #[inline]
     pub fn find(&self, key: &[u8]) -> Option<u32> {
-        self.index.find(hash(key), |slot| self.key(slot) == key)
+        self.find_hashed(hash(key), key)
+    }
+
+    #[inline]
+    pub fn find_hashed(&self, hash: u64, key: &[u8]) -> Option<u32> {
+        self.index.find(hash, |slot| self.key(slot) == key)
+    }
+
+    /// Reads the buckets of these hashes, and then the slots that they point to. Within each pass no
+    /// read depends on another, so their cache misses overlap.
+    pub fn prefetch(&self, hashes: &[u64]) {
+        black_box(hashes.iter().fold(0, |all, &hash| all ^ self.index.touch(hash)));
+        let slots = hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true));
+        let slots = slots.map(|slot| self.slot(slot));
+        black_box(slots.fold(0, |all, slot| all ^ slot.bytes ^ u32::from(slot.entry.is_some())));
     }
 
     #[inline]

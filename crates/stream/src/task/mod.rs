@@ -133,8 +133,6 @@ pub(crate) struct Task {
     cadence: Cadence,
     pinning: Pinning,
     meter: Meter,
-    /// The record that is being processed.
-    origin: Option<Origin>,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
 }
@@ -200,6 +198,7 @@ impl Task {
             id: TaskId { job: wiring.job.id, index },
             step: Step {
                 time: Time::MIN,
+                origin: None,
                 now: Duration::ZERO,
                 fuel: 0,
                 wake: None,
@@ -211,7 +210,6 @@ impl Task {
             cadence: Cadence::new(lanes[0].graph.marker_interval),
             pinning: Pinning::default(),
             meter: Meter::default(),
-            origin: None,
             suspect: None,
             may_defer_windowed: bulk::may_defer_windowed(&lanes),
             wiring,
@@ -366,7 +364,7 @@ impl Task {
 
     /// The record that was being processed when the task failed, and how to say so.
     pub fn culprit(&self) -> Option<(Origin, String)> {
-        self.origin.map(|it| (it, format!("{} offset {}", self.name_of(it.tag), it.offset)))
+        self.step.origin.map(|it| (it, format!("{} offset {}", self.name_of(it.tag), it.offset)))
     }
 
     fn name_of(&self, tag: Tag) -> String {

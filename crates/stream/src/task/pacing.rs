@@ -126,7 +126,7 @@ impl Task {
             return Ok(WHOLE);
         }
         // A decoder that panics here must not be blamed on the record before.
-        self.origin = None;
+        self.step.origin = None;
         if feed == Feed::Apart(tag) {
             return Ok(self.admit_from_backlog(slice));
         }

@@ -62,7 +62,7 @@ impl Task {
                 }
             }
         }
-        self.origin = None;
+        self.step.origin = None;
         self.regroup_if_needed();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
@@ -133,10 +133,10 @@ impl Task {
 
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
-        let (step, origin) = (&mut self.step, &mut self.origin);
+        let step = &mut self.step;
         step.outbox.writable.clone_from(&lane.writable);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
-        *origin = Some(Origin { tag, shard, offset });
+        step.origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
                 let inlet = &mut lane.graph.inlets[inlet];
@@ -147,7 +147,7 @@ impl Task {
                     .take((start - mark.offset) as usize)
                     .try_for_each(|it| it.map(drop))?;
                 while offset < end && !step.outbox.is_full() {
-                    *origin = Some(Origin { tag, shard, offset });
+                    step.origin = Some(Origin { tag, shard, offset });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
                     (inlet.push)(step, &Message { key, value, partition, offset, logged });
@@ -159,7 +159,7 @@ impl Task {
                 let (shuffle, mut events) = (&mut lane.graph.shuffles[shuffle], &slice.data[..]);
                 (mark.offset..start).try_for_each(|_| (shuffle.receive)(None, &mut events))?;
                 while offset < end && !step.outbox.is_full() {
-                    *origin = Some(Origin { tag, shard, offset });
+                    step.origin = Some(Origin { tag, shard, offset });
                     (shuffle.receive)(Some(step), &mut events)?;
                     offset += 1;
                 }

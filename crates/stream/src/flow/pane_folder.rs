@@ -1,0 +1,93 @@
+//! Folding events into their panes a few dozen at a time, so that the lookups of their keys overlap.
+//!
+//! Events wait here only within a turn. The folder is advanced before the operator that closes its
+//! panes, and so before any watermark passes them or any marker is made.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::graph::{Operator, Step};
+use crate::state::{Agenda, KeyBatch};
+use crate::task::Origin;
+use crate::time::floor;
+use crate::{Data, Key, Time};
+
+/// More cache misses than a core can have under way, in less memory than its first cache has.
+const BATCH_EVENTS: usize = 32;
+
+pub(super) struct PaneFolder<K, T, A, F> {
+    panes: Rc<RefCell<Agenda<K, A>>>,
+    width: Time,
+    key_of: Rc<dyn Fn(&T) -> K>,
+    add: F,
+    /// Each with its time, and the record that is to blame if `add` panics.
+    events: Vec<(T, Time, Option<Origin>)>,
+    keys: KeyBatch,
+}
+
+impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F> {
+    pub fn new(
+        panes: Rc<RefCell<Agenda<K, A>>>,
+        width: Time,
+        key_of: Rc<dyn Fn(&T) -> K>,
+        add: F,
+    ) -> Self {
+        Self { panes, width, key_of, add, events: Vec::new(), keys: KeyBatch::default() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, step: &mut Step, event: T) {
+        let end = floor(step.time, self.width).saturating_add(self.width);
+        self.keys.push(end, &(self.key_of)(&event));
+        self.events.push((event, step.time, step.origin));
+        if self.events.len() == BATCH_EVENTS {
+            self.advance(step);
+        }
+    }
+}
+
+impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneFolder<K, T, A, F> {
+    fn advance(&mut self, step: &mut Step) {
+        if self.events.is_empty() {
+            return;
+        }
+        let (mut panes, current) = (self.panes.borrow_mut(), step.origin);
+        panes.prefetch(&mut self.keys);
+        for (key, (event, time, origin)) in self.keys.iter().zip(self.events.drain(..)) {
+            step.origin = origin;
+            (self.add)(panes.encoded_entry(key, || (self.key_of)(&event)), time, event);
+        }
+        self.keys.clear();
+        step.origin = current;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+    use std::time::Duration;
+
+    use tagline_batch::Unpacker;
+
+    use crate::task::Scope;
+    use crate::{Definition, Job, Rehearsal, Sink, Source};
+
+    fn fussy(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
+        let add = |_: &mut u8, number| assert_ne!(number, 7);
+        let windows = numbers.tumbling(Duration::from_secs(1)).aggregate("none", add, |_, _| {});
+        windows.write(Sink::json("windows"));
+    }
+
+    #[test]
+    fn a_panic_in_an_aggregate_is_blamed_on_its_own_record_although_later_ones_were_read() {
+        for records in [10, 100] {
+            let mut job = Rehearsal::new(Definition::new("fussy", fussy));
+            (0..records).for_each(|number| job.send("numbers", "", &number));
+            let mut task = job.into_first_task();
+            let turn = || task.turn(Duration::ZERO, Scope::All, &mut Unpacker::new());
+            assert!(catch_unwind(AssertUnwindSafe(turn)).is_err());
+            assert_eq!(task.culprit().unwrap().1, "numbers partition 0 offset 7");
+        }
+    }
+}
