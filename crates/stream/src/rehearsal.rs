@@ -259,6 +259,12 @@ impl Rehearsal {
         reader.task
     }
 
+    /// The tasks' clock, which moves only when all of them wait for it.
+    #[cfg(test)]
+    pub(crate) fn now(&self) -> Duration {
+        self.now
+    }
+
     fn tag(&self, stream: &str, partition: u32) -> Tag {
         let tag = self.wiring.job.tag(stream, partition);
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))

@@ -325,3 +325,27 @@ impl Merge {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Mark;
+
+    #[test]
+    fn a_reader_that_awaits_bytes_is_told_once_they_have_come_or_the_read_has_failed() {
+        let (shard, tag) = (ShardId(1), Tag::local(ShardId(1), 7, 0));
+        let mut merge = Merge::new(ReadSpec { order: Order::Ahead, ..ReadSpec::new([tag]) });
+        let deliver = |merge: &mut Merge, offset| {
+            let mark = Mark { stamp: Stamp(offset + 1), offset, count: 1, ..Mark::default() };
+            let slice = Slice { tag, shard, mark, data: vec![0; 1000].into() };
+            merge.accept(shard, Delivery::default(), vec![slice]);
+            merge.is_readable()
+        };
+        merge.awaited_bytes = 3000;
+        assert_eq!([0, 1, 2].map(|offset| deliver(&mut merge, offset)), [false, false, true]);
+        assert_eq!(merge.take().unwrap().unwrap().slices.len(), 3);
+        assert!(deliver(&mut merge, 3), "a take ends the wait");
+        (merge.awaited_bytes, merge.failure) = (3000, Some(ReadError::Forbidden));
+        assert!(merge.is_readable());
+    }
+}

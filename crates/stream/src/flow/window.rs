@@ -204,3 +204,35 @@ impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
         self.output.raise(watermark);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Definition, Job, JobSpec, Rehearsal, Sink, Source};
+
+    fn count(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
+        numbers.tumbling(Duration::from_secs(1)).count("counts").write(Sink::json("counts"));
+    }
+
+    /// How long the job takes to finish a window in which one partition had 9,000 keys.
+    fn time_to_close(partitions: u32) -> Duration {
+        let spec = JobSpec { partitions: Some(partitions), tasks: Some(2), ..JobSpec::default() };
+        let mut job = Rehearsal::with(Definition::new("count", count), &spec).unwrap();
+        let values = Vec::from_iter((0..9_000).map(|number: u32| number.to_string()));
+        job.set_log_time(0);
+        job.send_batch("numbers", 0, values.iter().map(|value| (None, Some(value.as_bytes()))));
+        job.run();
+        let start = job.now();
+        job.set_log_time(1_000);
+        (0..partitions).for_each(|it| job.send_batch("numbers", it, [(None, Some(&b"0"[..]))]));
+        assert_eq!(job.take_records("counts").len(), 9_000);
+        job.now() - start
+    }
+
+    #[test]
+    fn a_pane_is_sent_in_pieces_only_if_the_job_has_many_partitions_that_could_swamp_the_log() {
+        assert!(time_to_close(1) < Duration::from_secs(1));
+        assert!(time_to_close(64) > Duration::from_secs(2));
+    }
+}
