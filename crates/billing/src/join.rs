@@ -64,7 +64,7 @@ impl Join {
         Self {
             attribution,
             // Every impression goes in here, and `Packed` has its own tests of being read back.
-            held: state.expiring("impressions").without_read_back(),
+            held: state.expiring("impressions").without_read_back().on_demand(),
             waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
         }
@@ -150,6 +150,10 @@ impl Process for Join {
             Either::Left(impression) => self.on_impression(id, impression, out),
             Either::Right(click) => self.on_click(id, click.click_id, out),
         }
+    }
+
+    fn prefetch(&mut self, id: &Id, _: &Self::In) {
+        self.held.prefetch(&pack(id));
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

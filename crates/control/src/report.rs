@@ -65,6 +65,8 @@ pub struct TaskReport {
     pub latencies: Latencies,
     /// What it would take to log all its state.
     pub state_bytes: u64,
+    /// Its share of its worker's memory, with what the process needs on its behalf.
+    pub memory_bytes: u64,
     /// When the figures above were taken, by a clock of the worker's that is good only for rates.
     pub counted_at_ms: u64,
     /// How many input records it has yet to process.

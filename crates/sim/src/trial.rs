@@ -31,6 +31,8 @@ pub enum Subject {
     Growth,
     /// The same again, with a second input that is processed late and in batches.
     Bulk,
+    /// A job whose workers have next to no memory, and caches that fail. Some seeds grow too.
+    State,
 }
 
 /// A run that has yet to be made.
@@ -69,7 +71,8 @@ impl Trial {
         let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
         // Only a cluster with a data shard of its own can grow.
-        let shards = shards + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk));
+        let shards = shards
+            + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk | Subject::State));
         let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
         world.narrate(self.verbosity);
 
@@ -77,7 +80,9 @@ impl Trial {
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
-            Subject::Job | Subject::Growth | Subject::Bulk => tasks::play(&mut world, self.subject),
+            Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
+                tasks::play(&mut world, self.subject)
+            }
         }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

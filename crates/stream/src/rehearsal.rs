@@ -1,6 +1,7 @@
 //! Running a job in memory, for its unit tests.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,8 +14,9 @@ use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag,
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
+use crate::state::Unavailable;
 use crate::task::{Fault, Part, Scope, Task};
-use crate::{Definition, JobSpec, PlanError, Time};
+use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
 /// The rehearsal's one shard.
 const SHARD: ShardId = ShardId::CONTROL;
@@ -56,6 +58,7 @@ pub struct Rehearsal {
     now: Duration,
     logged: Time,
     unpacker: Unpacker,
+    memory: Memory,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -77,6 +80,17 @@ struct Tail {
     slices: VecDeque<Slice>,
     end_offset: u64,
     total_bytes: u64,
+}
+
+/// Gives a task all that it has asked for of its changelog.
+fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), Fault> {
+    while let Some(fetch) = task.poll_fetch() {
+        let slices = &log[&task.changelog()].slices;
+        let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
+        let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
+        task.supply(fetch, &Vec::from_iter(wanted.cloned()))?;
+    }
+    Ok(())
 }
 
 impl Rehearsal {
@@ -108,9 +122,18 @@ impl Rehearsal {
             now: Duration::ZERO,
             logged: FIRST_LOGGED,
             unpacker: Unpacker::new(),
+            memory: Memory::unlimited(),
         };
         rehearsal.crash();
         Ok(rehearsal)
+    }
+
+    /// Has a job that has not run yet keep its state as `memory` says. With
+    /// [tiny sizes](crate::Sizes::TINY), even a short test's state is fetched on demand after a crash.
+    pub fn with_memory(mut self, memory: Memory) -> Self {
+        self.memory = memory;
+        self.crash();
+        self
     }
 
     /// Sets the log's clock, for the records that are sent from now on. At first it is in 2096.
@@ -186,8 +209,14 @@ impl Rehearsal {
         for reader in &mut tasks {
             self.offer(reader);
             let task = &mut reader.task;
-            task.turn(self.now, scope, &mut self.unpacker)
-                .unwrap_or_else(|fault| panic!("{fault}"));
+            supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
+            let turn =
+                catch_unwind(AssertUnwindSafe(|| task.turn(self.now, scope, &mut self.unpacker)));
+            let turn = turn.unwrap_or_else(|panic| match panic.downcast_ref::<Unavailable>() {
+                Some(why) => panic!("{why}"),
+                None => resume_unwind(panic),
+            });
+            turn.unwrap_or_else(|fault| panic!("{fault}"));
             if let Some(marker) = task.poll_marker(self.now) {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });
@@ -203,7 +232,9 @@ impl Rehearsal {
                 self.offer(reader);
             }
         }
-        let due = |task: &Task| task.has_bulk_work().then_some(self.now).or(task.due());
+        let due = |task: &Task| {
+            (task.has_bulk_work() || task.is_fetching()).then_some(self.now).or(task.due())
+        };
         let due = tasks.iter().filter_map(|reader| due(&reader.task)).min();
         self.tasks = tasks;
         if self.stamp == before {
@@ -216,9 +247,14 @@ impl Rehearsal {
     pub fn crash(&mut self) {
         let restore = |index| -> Result<Reader, Fault> {
             let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
-            let mut changelog =
-                self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
-            changelog.try_for_each(|slice| task.replay(slice))?;
+            task.attach(&self.memory);
+            let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+            let last = changelog.clone().next_back();
+            let start = last.map(|last| task.recent_start(last)).transpose()?.flatten();
+            let mut recent = changelog.filter(|slice| Some(slice.mark.stamp) >= start);
+            recent.try_for_each(|slice| task.replay(slice))?;
+            task.fetch_indexes();
+            supply(&self.log, &mut task)?;
             task.resume(1, None)?;
             let mut reader = Reader { task, feeds: Vec::new() };
             reader.subscribe();
@@ -233,7 +269,13 @@ impl Rehearsal {
         self.tasks.iter().map(|reader| reader.task.state_bytes()).sum()
     }
 
-    /// How many bytes of changelog a [crash](Rehearsal::crash) would replay now.
+    /// About how much memory the tasks take now.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tasks.iter().map(|reader| reader.task.memory_bytes()).sum()
+    }
+
+    /// How many bytes of changelog the tasks need now, which is the most that a
+    /// [crash](Rehearsal::crash) would replay.
     pub fn changelog_bytes(&self) -> usize {
         let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
         tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()

@@ -1,10 +1,13 @@
 //! Billing from end to end on real processes, with every output judged by the oracle.
 
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Node, Role, Status, free_ports};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
@@ -200,6 +203,53 @@ fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
     let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
     assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
     assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
+}
+
+#[test]
+fn every_answer_is_right_with_no_memory_for_state_when_caches_are_deleted_and_damaged() {
+    let mut cluster =
+        LocalCluster::start(TAGLINE, &Layout { workers: 0, ..Layout::default() }).unwrap();
+    for name in ["one", "two"] {
+        let (address, dir) = (cluster.address(), cluster.home().join(name));
+        let options =
+            format!("--cluster {address} --threads 1 --memory 1MiB --dir {}", dir.display());
+        let line = [TAGLINE, "worker"].into_iter().chain(words(&options)).map(String::from);
+        cluster.spawn(&Vec::from_iter(line)).unwrap();
+    }
+    let cli = cluster.cli().clone();
+    cli.run(&words("job start billing --tasks 4 --param attribution=12s")).unwrap();
+    let line = "bench billing --json --rate 60000 --seconds 16 --attribution 12s --duplicates 0.1";
+    let mut command = bench(&cluster, line);
+    let run = std::thread::spawn(move || report(&mut command));
+    let workers = || Vec::from_iter(cli.status().unwrap().nodes_of(Role::Worker).cloned());
+    // A cache has no name, but the kernel shows the files that a process has open.
+    let caches = || {
+        let of_worker = |worker: Node| {
+            let files = std::fs::read_dir(format!("/proc/{}/fd", worker.pid)).into_iter().flatten();
+            let is_cache =
+                move |it: &PathBuf| it.read_link().is_ok_and(|it| it.starts_with(&worker.dir));
+            files.flatten().map(|file| file.path()).filter(is_cache)
+        };
+        Vec::from_iter(workers().into_iter().flat_map(of_worker))
+    };
+    let instances = || cli.status().unwrap().tasks.iter().map(|it| it.instance).sum::<u64>();
+
+    std::thread::sleep(Duration::from_secs(4));
+    workers().iter().for_each(|worker| std::fs::remove_dir_all(&worker.dir).unwrap());
+    std::thread::sleep(Duration::from_secs(3));
+    let (before, caches) = (instances(), caches());
+    assert!(!caches.is_empty());
+    for cache in caches {
+        let bytes = vec![0x55; std::fs::metadata(&cache).unwrap().len() as usize];
+        File::options().write(true).open(cache).unwrap().write_all(&bytes).unwrap();
+    }
+    cli.wait_until("the damage is noticed", Duration::from_secs(60), |_| instances() > before)
+        .unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    workers()[0].process().kill().unwrap();
+
+    let (report, success) = run.join().unwrap();
+    assert!(success, "{:#}", report["violations"]);
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub(super) const MEMORY_MS: Time = 400;
 thread_local! {
     /// The worker whose turn it is. The job signs its output with it.
     pub(super) static AUTHOR: Cell<usize> = const { Cell::new(0) };
+    /// Whether the job announces its keys on that worker.
+    pub(super) static PREFETCHES: Cell<bool> = const { Cell::new(true) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,13 @@ impl Process for Clerk {
         let recalled = self.amounts.get(&payment.recalls).map(|(amount, _)| amount);
         out.emit(Noted { payment, seen, recalled });
     }
+
+    fn prefetch(&mut self, _: &u32, payment: &Payment) {
+        if PREFETCHES.get() {
+            self.amounts.prefetch(&payment.number);
+            self.amounts.prefetch(&payment.recalls);
+        }
+    }
 }
 
 fn tally(job: &mut Job) {
@@ -105,7 +114,10 @@ fn tally(job: &mut Job) {
     let by_account = payments
         .key_by(|payment| payment.partition)
         .already_partitioned()
-        .process(|state| Clerk { seen: state.table("seen"), amounts: state.expiring("amounts") })
+        .process(|state| Clerk {
+            seen: state.table("seen"),
+            amounts: state.expiring("amounts").on_demand(),
+        })
         .key_by(|noted| noted.payment.account.unwrap_or_default());
     let post = move |account: &mut Account, noted: Noted, out: &mut Out<'_, Entry>| {
         let (count, total) = (account.count + 1, account.total + noted.payment.amount);

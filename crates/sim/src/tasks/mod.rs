@@ -5,6 +5,7 @@
 
 mod agent;
 mod backup;
+mod cache;
 mod check;
 mod consumer;
 mod crowd;
@@ -60,6 +61,8 @@ pub struct Deployment {
     /// What each living worker should be doing, which it may not have been told.
     duties: BTreeMap<WorkerId, BTreeMap<TaskId, Duty>>,
     last_claim: u64,
+    /// Set if workers have next to no memory, to the chance of each fault at each use of a cache.
+    cache_fault_chance: Option<f64>,
 }
 
 impl Deployment {
@@ -117,7 +120,15 @@ impl Deployment {
         let [payments, copies] = [job::PAYMENTS, job::COPIES].map(|stream| tags(&job, stream));
         let producer = world.launch(|it, seed| Producer::new(it, seed, payments, copies));
         let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
-        Self { catalog, job, producer, consumer, duties: BTreeMap::new(), last_claim: 0 }
+        Self {
+            catalog,
+            job,
+            producer,
+            consumer,
+            duties: BTreeMap::new(),
+            last_claim: 0,
+            cache_fault_chance: None,
+        }
     }
 
     /// The job's tasks: first those that read payments, then those that keep accounts.
@@ -127,10 +138,22 @@ impl Deployment {
 
     /// Starts a worker with no duties.
     pub fn hire(&mut self, world: &mut World) -> WorkerId {
-        let worker = world.launch(WorkerProcess::new);
+        let chance = self.cache_fault_chance;
+        let worker = world.launch(|topology, seed| WorkerProcess::new(topology, seed, chance));
         world.client(worker).name = worker.number();
         self.duties.insert(worker, BTreeMap::new());
         worker
+    }
+
+    /// Gives all workers tiny blocks of state, next to no memory, and caches that meet each kind of
+    /// fault with this chance at each use. It must come before the first is hired.
+    pub fn cramp_memory(&mut self, cache_fault_chance: f64) {
+        self.cache_fault_chance = Some(cache_fault_chance);
+    }
+
+    /// Has the job announce no keys on this worker, as if its author had forgotten to.
+    pub fn forget_to_prefetch(&self, world: &mut World, worker: WorkerId) {
+        world.client(worker).prefetches = false;
     }
 
     /// Lets a worker's tasks fail, which otherwise ends the run.

@@ -18,16 +18,22 @@ use crate::{Breach, SharedHistory, Subject, User, World, ms};
 const WORKERS: usize = 3;
 
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
-    let is_growing = subject != Subject::Job;
+    let is_growing = match subject {
+        Subject::State => world.rng.random_ratio(1, 3),
+        _ => subject != Subject::Job,
+    };
     let mut nemesis = Nemesis::new(world);
     if world.rng.random() {
         nemesis.go_easy(world);
     }
     let setup = draw_setup(world);
-    let deployment = match subject {
+    let mut deployment = match subject {
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
         _ => Deployment::new(world, setup),
     };
+    if subject == Subject::State {
+        deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
+    }
     let mut manager = Manager::new(world, deployment);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tagline_control::{Attendant, Duties, TaskId, TaskReport};
 use tagline_log::{Session, Topology};
-use tagline_stream::Worker;
+use tagline_stream::{Memory, Worker};
 
 use super::WorkerId;
-use super::job::{AUTHOR, TALLY};
+use super::cache::cramped_memory;
+use super::job::{AUTHOR, PREFETCHES, TALLY};
 use crate::{Program, World};
 
 /// Runs tasks of the simulated job.
@@ -20,20 +21,26 @@ pub struct WorkerProcess {
     pub(super) name: usize,
     /// Whether its tasks may fail. If not, a failure ends the run.
     pub(super) may_fail: bool,
+    /// Whether the job announces its keys here.
+    pub(super) prefetches: bool,
     /// Duties that it has been sent and has not acted on.
     pub(super) news: Option<Duties>,
     pub(super) reports: BTreeMap<TaskId, TaskReport>,
 }
 
 impl WorkerProcess {
-    pub(super) fn new(topology: Topology, seed: u64) -> Self {
-        let (session, worker) = (Session::new(topology, seed), Worker::new(&[TALLY]));
+    pub(super) fn new(topology: Topology, seed: u64, cache_fault_chance: Option<f64>) -> Self {
+        let memory =
+            cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
+        let (session, worker) =
+            (Session::new(topology, seed), Worker::new(&[TALLY]).with_memory(memory));
         Self {
             session,
             worker,
             attendant: None,
             name: 0,
             may_fail: false,
+            prefetches: true,
             news: None,
             reports: BTreeMap::new(),
         }
@@ -41,7 +48,7 @@ impl WorkerProcess {
 
     /// Starts a worker that gets its duties from the controller.
     pub(super) fn attended(world: &mut World, host: &str) -> WorkerId {
-        let (id, now) = (world.launch(Self::new), world.now());
+        let (id, now) = (world.launch(|it, seed| Self::new(it, seed, None)), world.now());
         let member = tagline_control::Worker {
             name: format!("worker-{}", id.number()),
             incarnation: id.number() as u64,
@@ -62,6 +69,7 @@ impl Program for WorkerProcess {
 
     fn advance(&mut self, now: Duration, _: bool) -> bool {
         AUTHOR.set(self.name);
+        PREFETCHES.set(self.prefetches);
         if let Some(duties) = self.news.take() {
             self.worker.assign(&mut self.session, &duties);
             self.reports.retain(|task, _| duties.tasks.contains_key(task));

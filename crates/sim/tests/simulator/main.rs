@@ -15,4 +15,5 @@ mod sample;
 mod sluggish;
 mod stage;
 mod stalls;
+mod state;
 mod tasks;

@@ -72,6 +72,12 @@ fn a_job_keeps_every_promise_when_one_of_its_inputs_is_bulk() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
+    let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
+    passes_and_reaches(Subject::State, 25, &branches);
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();

@@ -30,6 +30,9 @@ pub(crate) struct Step {
     pub fuel: usize,
     /// When an operator that left work undone wants to go on.
     pub wake: Option<Duration>,
+    /// How many events wait in processes for their state. Their input counts as read, so the task
+    /// must not commit until there are none.
+    pub waiting_events: usize,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,
     /// How many lanes the task's stage has in all of its tasks.

@@ -1,6 +1,7 @@
 //! Processes: a job's own logic, with state and timers.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
@@ -8,8 +9,8 @@ use crate::state::{Agenda, Arena, SharedStore, View};
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
 
-/// The fuel that freeing one chunk of expiring state takes.
-const CHUNK_FUEL: usize = 256;
+/// The fuel that dropping one block of expiring state takes.
+const BLOCK_FUEL: usize = 16;
 
 /// Logic that runs for each event of a [`Keyed`] stream, and when its timers fire.
 ///
@@ -28,6 +29,14 @@ pub trait Process: 'static {
 
     /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
     fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Announces the keys that handling this event will use in maps that are
+    /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
+    ///
+    /// It is called, perhaps more than once, before each event while some entries are still only in the
+    /// log. The event is handled once those that it named are here. Using a key that was not announced
+    /// is safe but slow: the task starts again, and reads all of its state first.
+    fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
 }
 
 /// Takes the events that a [`Process`] makes.
@@ -35,6 +44,8 @@ pub struct Out<'a, T> {
     step: &'a mut Step,
     outlet: &'a Outlet<T>,
     input: &'a Clock,
+    /// The input's watermark when the event came, if it has had to wait.
+    watermark_then: Option<Time>,
 }
 
 impl<T> Out<'_, T> {
@@ -46,7 +57,7 @@ impl<T> Out<'_, T> {
     /// The watermark of all the process's input, as of this very record. Timers and expiry follow it
     /// a little later, by an amount that depends on how busy the task is.
     pub fn watermark(&self) -> Time {
-        self.input.get()
+        self.watermark_then.unwrap_or_else(|| self.input.get())
     }
 
     /// Makes an event with the time of what is being handled.
@@ -73,6 +84,8 @@ pub enum Side {
 pub struct Timers<K> {
     agenda: Rc<RefCell<Agenda<K, ()>>>,
     clock: Clock,
+    /// What the clock showed when the event in hand came, if that has had to wait.
+    watermark_then: Rc<Cell<Option<Time>>>,
 }
 
 impl<K: Key> Timers<K> {
@@ -84,7 +97,7 @@ impl<K: Key> Timers<K> {
 
     /// The watermark that these timers follow.
     pub fn watermark(&self) -> Time {
-        self.clock.get()
+        self.watermark_then.get().unwrap_or_else(|| self.clock.get())
     }
 }
 
@@ -140,8 +153,11 @@ impl<K: Key> State<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         clock.demand(1);
         self.keep::<K, ()>("timers", name, agenda.clone(), Agenda::view(agenda.clone()));
-        self.timers.push(Timers { agenda: agenda.clone(), clock: clock.clone() });
-        Timers { agenda, clock }
+        let watermark_then = Rc::<Cell<_>>::default();
+        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), watermark_then };
+        let timers = Timers { agenda, clock, watermark_then: own.watermark_then.clone() };
+        self.timers.push(own);
+        timers
     }
 
     fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
@@ -156,10 +172,63 @@ struct Running<P: Process> {
     input: Clock,
     output: Clock,
     outlet: Outlet<P::Out>,
+    /// An event whose state is being fetched, and all that have come after it.
+    waiting: VecDeque<Waiting<P>>,
+}
+
+/// An event, with all that would have been seen of time had it been handled at once.
+struct Waiting<P: Process> {
+    key: P::Key,
+    event: P::In,
+    time: Time,
+    watermark: Time,
+    timers_watermarks: Vec<Time>,
+}
+
+impl<P: Process> Running<P> {
+    #[inline]
+    fn push(&mut self, step: &mut Step, key: P::Key, event: P::In) {
+        let is_all_here = self.arenas.iter().all(|arena| arena.borrow().is_all_here());
+        if (is_all_here || self.is_ready_for(&key, &event)) && self.waiting.is_empty() {
+            let (outlet, input) = (&self.outlet, &self.input);
+            let out = &mut Out { step, outlet, input, watermark_then: None };
+            return self.process.on_event(&key, event, out);
+        }
+        let (time, watermark) = (step.time, self.input.get());
+        let timers_watermarks = self.timers.iter().map(Timers::watermark).collect();
+        self.waiting.push_back(Waiting { key, event, time, watermark, timers_watermarks });
+        step.waiting_events += 1;
+    }
+
+    /// Whether the event's state is here. What is not is asked for.
+    fn is_ready_for(&mut self, key: &P::Key, event: &P::In) -> bool {
+        self.process.prefetch(key, event);
+        self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
+    }
+
+    /// Handles the waiting events in order, as far as their state has come.
+    fn handle_waiting(&mut self, step: &mut Step) {
+        while let Some(waiting) = self.waiting.pop_front() {
+            if !self.is_ready_for(&waiting.key, &waiting.event) {
+                return self.waiting.push_front(waiting);
+            }
+            let Waiting { key, event, time, watermark, timers_watermarks } = waiting;
+            let timers = self.timers.iter().map(|timers| &timers.watermark_then);
+            timers.clone().zip(timers_watermarks).for_each(|(it, then)| it.set(Some(then)));
+            (step.time, step.waiting_events) = (time, step.waiting_events - 1);
+            let (outlet, input, watermark_then) = (&self.outlet, &self.input, Some(watermark));
+            self.process.on_event(&key, event, &mut Out { step, outlet, input, watermark_then });
+            timers.for_each(|it| it.set(None));
+        }
+    }
 }
 
 impl<P: Process> Operator for Running<P> {
     fn advance(&mut self, step: &mut Step) {
+        self.handle_waiting(step);
+        if !self.waiting.is_empty() {
+            return;
+        }
         loop {
             let due = self.timers.iter().filter_map(|timers| {
                 Some((timers.agenda.borrow().due_by(timers.watermark())?, timers))
@@ -170,13 +239,13 @@ impl<P: Process> Operator for Running<P> {
             }
             let (key, ()) = timers.agenda.borrow_mut().pop();
             step.time = time.saturating_sub(1);
-            self.process
-                .on_timer(&key, &mut Out { step, outlet: &self.outlet, input: &self.input });
+            let (outlet, input) = (&self.outlet, &self.input);
+            self.process.on_timer(&key, &mut Out { step, outlet, input, watermark_then: None });
         }
         // Only now, so that a timer still finds whatever had not expired by its time.
         let watermark = self.input.get();
         for arena in &self.arenas {
-            while arena.borrow_mut().expire(watermark) && step.spend(CHUNK_FUEL) {}
+            while arena.borrow_mut().expire(watermark) && step.spend(BLOCK_FUEL) {}
         }
         self.output.raise(watermark);
     }
@@ -216,13 +285,13 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let output = Clock::behind(vec![input.clone()]);
         let next = Stream { clock: output.clone(), ..stream.sibling() };
         let outlet = next.outlet.clone();
-        let running = Running { process, timers, arenas, input, output, outlet };
+        let waiting = VecDeque::new();
+        let running = Running { process, timers, arenas, input, output, outlet, waiting };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
-        stream.outlet.attach(move |step, event| {
-            let Running { process, outlet, input, .. } = &mut *running.borrow_mut();
-            process.on_event(&key_of(&event), event, &mut Out { step, outlet, input });
-        });
+        let push =
+            move |step: &mut Step, event| running.borrow_mut().push(step, key_of(&event), event);
+        stream.outlet.attach(push);
         next
     }
 

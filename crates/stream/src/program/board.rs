@@ -128,6 +128,11 @@ async fn metrics(State(board): State<Board>) -> Metrics {
     page.gauge("task_instance", "Rises with each takeover", level(|it| it.instance));
     page.gauge("task_lag_records", "Input left, by the task's own word", level(|it| it.lag));
     page.gauge("task_state_bytes", "Live state, as encoded", level(|it| it.state_bytes));
+    page.gauge(
+        "task_memory_bytes",
+        "Its share of the worker's memory",
+        level(|it| it.memory_bytes),
+    );
     let watermark = |it: &Row| Some((it.labels(), it.report.watermark_ms? as f64 / 1e3));
     page.gauge("task_watermark_seconds", "Event time", running().filter_map(watermark));
     page.histogram(

@@ -4,6 +4,7 @@
 //! The `tagline` program has these for its own jobs. Any other gets them from [`main`].
 
 mod board;
+mod budget;
 mod config;
 mod serve;
 mod start;
@@ -17,6 +18,7 @@ use clap::Parser;
 use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 
+pub use budget::machine_memory_bytes;
 pub use config::parse_with_config;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use tagline_control::{Attendant, Duties, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Transport};
 use tagline_security::check_exposure;
@@ -19,8 +20,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 use super::board::Board;
+use super::budget::{Account, Gauge, machine_memory_bytes};
 use super::watchdog::{Launch, Watchdog};
-use crate::{Definition, Worker};
+use crate::state::UnnamedFile;
+use crate::{Definition, Memory, Sizes, Worker};
 
 /// Reports that may wait for the attendant. Further ones wait in their [`Worker`], merged.
 const REPORTS: usize = 1024;
@@ -37,9 +40,14 @@ pub struct WorkerArgs {
     /// Processes that are expected to fail together [default: the host's name]
     #[arg(long)]
     rack: Option<String>,
-    /// A folder that `status` shows as the worker's. All state is in the log, so it stays empty
+    /// Where state that does not fit in memory is cached. All state is in the log, so the folder may
+    /// be deleted at any time [default: the system's temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// The memory that the process keeps within, such as 4GiB [default: three quarters of the
+    /// machine's or the container's]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
     /// Threads that run tasks [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -77,6 +85,7 @@ impl WorkerArgs {
         let (board, listening) = (Board::default(), listener.as_ref().map(TcpListener::local_addr));
         let listening = listening.transpose()?.filter(|it| !it.ip().is_unspecified());
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let folder = self.dir.clone().unwrap_or_else(std::env::temp_dir);
         let worker = tagline_control::Worker {
             name: self.name.unwrap_or_else(|| format!("{host}-{}", std::process::id())),
             incarnation: rand::random(),
@@ -90,16 +99,21 @@ impl WorkerArgs {
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
         let threads = self.threads.map_or_else(cores, usize::from);
+        let gauge =
+            Gauge::new(self.memory.map_or_else(|| machine_memory_bytes() / 4 * 3, |it| it.0));
         let run = {
-            let (cluster, definitions, board) =
-                (cluster.clone(), definitions.to_vec(), board.clone());
+            let (cluster, definitions, board, gauge) =
+                (cluster.clone(), definitions.to_vec(), board.clone(), gauge.clone());
             move |Launch { runtime, duties, pulse }| {
                 // A priority belongs to one thread, so the attendant keeps its own.
                 if let Err(error) = rustix::process::nice(self.nice.into()) {
                     tracing::warn!(%error, "cannot lower a thread's priority");
                 }
-                let worker = Worker::new(&definitions).with_pulse(pulse);
-                runtime.block_on(drive(&cluster, worker, duties, reports.clone(), board.clone()));
+                let cache = Box::new(UnnamedFile::new(folder.clone()));
+                let memory = Memory::new(gauge.budget.clone(), cache, Sizes::USUAL, rand::random());
+                let worker = Worker::new(&definitions).with_pulse(pulse).with_memory(memory);
+                let (reports, account) = (reports.clone(), Account::new(gauge.clone()));
+                runtime.block_on(drive(&cluster, worker, duties, reports, board.clone(), account));
             }
         };
         let watchdog = Watchdog::start(threads, run)?;
@@ -117,6 +131,7 @@ impl WorkerArgs {
         tokio::select! {
             Some(Err(error)) = serve => Err(error.into()),
             () = Attendant::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(()),
+            failure = gauge.watch() => failure,
             failure = watchdog.watch(news, hangs, board.clone()) => failure,
         }
     }
@@ -128,6 +143,7 @@ async fn drive(
     mut duties: watch::Receiver<Duties>,
     reports: Reports,
     board: Board,
+    mut account: Account,
 ) {
     let (mut transport, mut session) = loop {
         match Transport::connect(cluster.clone()).await {
@@ -142,6 +158,7 @@ async fn drive(
         if has_changed {
             let duties = duties.borrow_and_update().clone();
             worker.assign(&mut session, &duties);
+            account.note_estimates(worker.memory_bytes());
         }
         while let Some(event) = session.poll_event() {
             worker.handle_event(now, &mut session, &event);
@@ -151,10 +168,14 @@ async fn drive(
         if duties.has_changed().is_err() {
             break;
         }
+        if worker.has_reports() {
+            account.note_estimates(worker.memory_bytes());
+        }
         while worker.has_reports()
             && let Ok(permit) = reports.try_reserve()
         {
-            let (task, report) = worker.poll_report().expect("it has one");
+            let (task, mut report) = worker.poll_report().expect("it has one");
+            report.memory_bytes = account.share(report.memory_bytes);
             board.post(task, &report);
             permit.send((task, report));
         }

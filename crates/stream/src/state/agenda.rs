@@ -128,6 +128,10 @@ impl<K, V: Data> Store for Agenda<K, V> {
         self.slots.live_bytes()
     }
 
+    fn memory_bytes(&self) -> usize {
+        self.slots.memory_bytes() + 8 * self.len + 96 * self.due.len()
+    }
+
     fn oldest(&mut self) -> Option<u64> {
         self.slots.oldest()
     }

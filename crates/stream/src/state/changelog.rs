@@ -5,22 +5,41 @@
 //! twice what it carries anyway, so there is no moment at which a snapshot is taken.
 //!
 //! ```text
-//! commit = (store + 1, delta)*, 0, reach          reach: how far back the state depends, in bytes
+//! commit = (store + 1, delta)*, 0, reach, recent
 //! ```
+//!
+//! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a later marker from
+//! which a replay gives all but what can be [fetched on demand](super::arena), or else zero.
 
-use super::SharedStore;
+use std::cell::RefMut;
+
+use tagline_log::{Position, Stamp};
+
+use super::arena::{Arena, Span};
+use super::{Memory, SharedStore, Sizes};
 use crate::encoding::{Misfit, put, put_bytes, take};
 
-/// A changelog this short is not worth shortening.
-const SLACK_BYTES: u64 = 256 << 10;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
 /// Small stores are renewed early, so that they do not hold the changelog for a large one that
 /// expires by itself. Together they add at most one part in this many.
 const SMALL_STORE_SHARE: u64 = 8;
+/// Beside a large store that is fetched on demand, the others decide how much a takeover replays. Each
+/// is then renewed after this many times its size.
+const RECENT_MULTIPLE: u64 = 24;
+
+/// A part of the changelog that one of the task's stores waits for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fetch {
+    store: usize,
+    pub span: Span,
+}
 
 pub(crate) struct Changelog {
     stores: Vec<SharedStore>,
+    /// The numbers of those that are arenas.
+    arenas: Vec<usize>,
+    sizes: Sizes,
     /// The state of the last commit can be rebuilt from any marker at or before this place.
     needed_from: u64,
     scratch: Vec<u8>,
@@ -28,14 +47,45 @@ pub(crate) struct Changelog {
     is_partial: bool,
 }
 
+/// Shows `visit` each delta of a commit with its store's number. Gives the reach, and the recent stamp.
+fn parse<'a>(
+    commit: &mut &'a [u8],
+    mut visit: impl FnMut(usize, &'a [u8]) -> Result<(), Misfit>,
+) -> Result<(u64, Stamp), Misfit> {
+    while let Some(store) = take::<usize>(commit)?.checked_sub(1) {
+        visit(store, take(commit)?)?;
+    }
+    take(commit)
+}
+
 impl Changelog {
     pub fn new(stores: Vec<SharedStore>) -> Self {
-        Self { stores, needed_from: 0, scratch: Vec::new(), is_partial: false }
+        let is_arena = |&number: &usize| stores[number].borrow_mut().as_arena().is_some();
+        let (arenas, sizes) = ((0..stores.len()).filter(is_arena).collect(), Sizes::USUAL);
+        Self { stores, arenas, sizes, needed_from: 0, scratch: Vec::new(), is_partial: false }
     }
 
     /// For replaying only a task's first store.
     pub fn of_first(store: SharedStore) -> Self {
         Self { is_partial: true, ..Self::new(vec![store]) }
+    }
+
+    /// Has stores that are still empty use a worker's budget and cache.
+    pub fn attach(&mut self, memory: &Memory) {
+        self.sizes = memory.sizes();
+        self.arenas().for_each(|mut arena| arena.attach(memory));
+    }
+
+    fn arena(&self, number: usize) -> RefMut<'_, Arena> {
+        RefMut::map(self.stores[number].borrow_mut(), |it| it.as_arena().expect("it is listed"))
+    }
+
+    pub fn arenas(&self) -> impl Iterator<Item = RefMut<'_, Arena>> {
+        self.arenas.iter().map(|&number| self.arena(number))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        self.sizes
     }
 
     pub fn needed_from(&self) -> u64 {
@@ -50,10 +100,21 @@ impl Changelog {
         self.stores.iter().map(|store| store.borrow().live_bytes()).sum()
     }
 
-    /// Writes every change since the last commit, for a marker that will be at `place`.
-    pub fn write_commit(&mut self, place: u64, out: &mut Vec<u8>) {
+    pub fn memory_bytes(&self) -> usize {
+        self.stores.iter().map(|store| store.borrow().memory_bytes()).sum()
+    }
+
+    /// Writes every change since the last commit, for a marker that will be at `place`. `start_before`
+    /// gives the place and stamp of a saved marker at or before some place.
+    pub fn write_commit(
+        &mut self,
+        place: u64,
+        out: &mut Vec<u8>,
+        start_before: impl FnOnce(u64) -> Option<(u64, Stamp)>,
+    ) {
         self.renew(place);
-        let mut oldest = place;
+        self.arenas().for_each(|mut arena| arena.prepare_commit(place));
+        let (mut oldest, mut recent) = (place, place);
         for (number, store) in (1_usize..).zip(&self.stores) {
             let mut store = store.borrow_mut();
             if store.pending_bytes() > 0 {
@@ -62,22 +123,37 @@ impl Changelog {
                 put(out, &number);
                 put_bytes(out, &self.scratch);
             }
-            oldest = oldest.min(store.oldest().unwrap_or(place));
+            let its_oldest = store.oldest();
+            let on_demand = store.as_arena().filter(|arena| arena.is_on_demand);
+            let its_recent = on_demand.map_or(its_oldest, |arena| arena.recent_from());
+            oldest = oldest.min(its_oldest.unwrap_or(place));
+            recent = recent.min(its_recent.unwrap_or(place));
         }
         self.scratch.clear();
         self.scratch.shrink_to(64 << 10);
         // A restored store may think that it needs more than the instance before it said.
         self.needed_from = self.needed_from.max(oldest);
-        put(out, &(0_usize, place - self.needed_from));
+        // An earlier instance may yet trim to anywhere before what is needed.
+        let start = (recent > self.needed_from).then(|| start_before(recent)).flatten();
+        let start = start.filter(|&(place, _)| place > self.needed_from).unwrap_or_default();
+        put(out, &(0_usize, place - self.needed_from, start.1));
     }
 
     fn renew(&mut self, place: u64) {
         let (live_bytes, stores) = (self.live_bytes(), self.stores.len() as u64);
+        let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
+        let on_demand_bytes: u64 = on_demand.map(|arena| super::Store::live_bytes(&*arena)).sum();
         let mut budget = 2 * self.pending_bytes() + BASE_RENEWAL_BYTES;
         for store in &self.stores {
             let mut store = store.borrow_mut();
             let as_small = SMALL_STORE_SHARE * stores * store.live_bytes();
-            let limit = (store.patience() * live_bytes).min(as_small) + SLACK_BYTES;
+            let mut limit = (store.patience() * live_bytes).min(as_small);
+            if store.as_arena().is_none_or(|arena| !arena.is_on_demand) {
+                let replayed_bytes = live_bytes.saturating_sub(on_demand_bytes);
+                let as_recent = RECENT_MULTIPLE * store.live_bytes();
+                limit = limit.min(as_recent.max(store.patience() * replayed_bytes));
+            }
+            limit += self.sizes.slack_bytes();
             while budget > 0 && store.oldest().is_some_and(|oldest| place - oldest > limit) {
                 budget = budget.saturating_sub(store.renew_oldest());
             }
@@ -86,15 +162,41 @@ impl Changelog {
 
     /// Applies what [`Changelog::write_commit`] wrote for `place`.
     pub fn apply(&mut self, place: u64, input: &mut &[u8]) -> Result<(), Misfit> {
-        while let Some(store) = take::<usize>(input)?.checked_sub(1) {
-            match (self.stores.get(store), take(input)?) {
-                (Some(store), delta) => store.borrow_mut().apply(place, delta)?,
-                (None, _) if self.is_partial => {}
-                (None, _) => return Err(Misfit),
-            }
-        }
-        self.needed_from = place.checked_sub(take(input)?).ok_or(Misfit)?;
+        let (reach, _) = parse(input, |store, delta| match self.stores.get(store) {
+            Some(store) => store.borrow_mut().apply(place, delta),
+            None => self.is_partial.then_some(()).ok_or(Misfit),
+        })?;
+        self.needed_from = place.checked_sub(reach).ok_or(Misfit)?;
         Ok(())
+    }
+
+    /// Notes that the commit at `place` is saved, in the markers from one position through a stamp.
+    pub fn note_saved(&self, place: u64, from: Position, through: Stamp) {
+        let span = Span { from: from.stamp, through };
+        self.arenas().for_each(|mut arena| arena.note_saved(place, from, span));
+    }
+
+    /// The marker from which a successor to this commit may replay, if that is not the oldest.
+    pub fn recent_start(mut commit: &[u8]) -> Result<Option<Stamp>, Misfit> {
+        Ok(Some(parse(&mut commit, |_, _| Ok(()))?.1).filter(|&stamp| stamp > Stamp::ZERO))
+    }
+
+    /// The next thing that a store wants read.
+    pub fn poll_fetch(&self) -> Option<Fetch> {
+        let of = |&store: &usize| Some(Fetch { store, span: self.arena(store).poll_fetch()? });
+        self.arenas.iter().find_map(of)
+    }
+
+    /// Hands a store the commits that it asked for. Says whether they had all that it needs.
+    pub fn supply(&self, fetch: Fetch, commits: &[impl AsRef<[u8]>]) -> Result<bool, Misfit> {
+        let mut deltas = Vec::new();
+        for commit in commits {
+            parse(&mut commit.as_ref(), |store, delta| {
+                deltas.extend((store == fetch.store).then_some(delta));
+                Ok(())
+            })?;
+        }
+        self.arena(fetch.store).supply(fetch.span, &deltas)
     }
 
     pub fn resume(&mut self) {

@@ -140,6 +140,10 @@ impl Default for Index {
 }
 
 impl Index {
+    pub fn memory_bytes(&self) -> usize {
+        self.parts.iter().map(|part| size_of_val(&*part.buckets)).sum()
+    }
+
     #[inline]
     fn part(&self, hash: u64) -> usize {
         self.directory[(hash >> DIRECTORY_SHIFT) as usize & (self.directory.len() - 1)] as usize
@@ -215,37 +219,6 @@ impl Index {
     }
 }
 
-/// An index of 64-bit handles that are mostly small. Those that share their upper half share an
-/// [`Index`], so each still takes four bytes, and a search tries one for each upper half in use.
-#[derive(Default)]
-pub(super) struct WideIndex(Vec<Index>);
-
-impl WideIndex {
-    #[inline]
-    pub fn find(&self, hash: u64, is_it: impl Fn(u64) -> bool) -> Option<u64> {
-        self.0.iter().enumerate().find_map(|(upper, index)| {
-            index.find(hash, |it| is_it(widen(upper, it))).map(|it| widen(upper, it))
-        })
-    }
-
-    pub fn remove(&mut self, hash: u64, handle: u64) -> bool {
-        self.0.get_mut((handle >> 32) as usize).is_some_and(|it| it.remove(hash, handle as u32))
-    }
-
-    pub fn insert(&mut self, hash: u64, handle: u64, hash_of: impl Fn(u64) -> u64) {
-        let upper = (handle >> 32) as usize;
-        if upper >= self.0.len() {
-            self.0.resize_with(upper + 1, Index::default);
-        }
-        self.0[upper].insert(hash, handle as u32, |it| hash_of(widen(upper, it)));
-    }
-}
-
-#[inline]
-fn widen(upper: usize, lower: u32) -> u64 {
-    (upper as u64) << 32 | u64::from(lower)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -261,18 +234,6 @@ mod tests {
         let has = |handle| index.find(hash_of(handle), |it| it == handle).is_some();
         assert!((0..total).all(|handle| has(handle) == (handle >= total - kept)));
         index
-    }
-
-    #[test]
-    fn handles_beyond_32_bits_are_told_apart() {
-        let hash_of = |handle: u64| hash(&handle.to_le_bytes());
-        let handles = || (0..3).flat_map(|upper| (0..10_000).map(move |it| widen(upper, it)));
-        let mut index = WideIndex::default();
-        handles().for_each(|handle| index.insert(hash_of(handle), handle, hash_of));
-        let gone = widen(1, 7);
-        assert!(index.remove(hash_of(gone), gone));
-        let has = |handle| index.find(hash_of(handle), |it| it == handle) == Some(handle);
-        assert!(handles().all(|handle| has(handle) == (handle != gone)));
     }
 
     #[test]

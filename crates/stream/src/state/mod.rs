@@ -1,4 +1,4 @@
-//! State: kept in memory, and made durable by the deltas that ride in markers.
+//! State: kept in memory or in a local cache, and made durable by the deltas that ride in markers.
 //!
 //! There is no separate snapshot. Every live entry has been written whole at some *place* in the
 //! task's changelog (a count of bytes from its start), so the changelog from the oldest such place
@@ -6,11 +6,13 @@
 //! written again, a few with each marker.
 
 mod agenda;
+mod arena;
+mod cache;
 mod changelog;
-mod chunk;
 mod expiring;
 mod index;
 mod key_batch;
+mod memory;
 mod queues;
 mod slots;
 mod table;
@@ -20,10 +22,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 pub(crate) use agenda::Agenda;
-pub(crate) use changelog::Changelog;
-pub(crate) use expiring::Arena;
+pub(crate) use arena::Arena;
+pub use cache::CacheFile;
+pub(crate) use cache::UnnamedFile;
+pub(crate) use changelog::{Changelog, Fetch};
 pub use expiring::Expiring;
 pub(crate) use key_batch::KeyBatch;
+pub(crate) use memory::Unavailable;
+pub use memory::{Budget, Memory, Sizes};
 pub use queues::Queues;
 pub use table::Table;
 pub(crate) use view::{Shown, View, Viewer};
@@ -50,6 +56,9 @@ pub(crate) trait Store {
     /// What it would take to log every live entry.
     fn live_bytes(&self) -> u64;
 
+    /// About how much memory it takes.
+    fn memory_bytes(&self) -> usize;
+
     /// The earliest place that a live entry depends on.
     fn oldest(&mut self) -> Option<u64>;
 
@@ -58,4 +67,9 @@ pub(crate) trait Store {
 
     /// How many times the task's live state may be logged after an entry before it is renewed.
     fn patience(&self) -> u64;
+
+    /// Itself, if it is of the kind whose entries need not be in memory.
+    fn as_arena(&mut self) -> Option<&mut Arena> {
+        None
+    }
 }

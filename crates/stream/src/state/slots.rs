@@ -294,6 +294,13 @@ impl<V: Data> Store for Slots<V> {
         self.live_bytes
     }
 
+    /// What values allocate is taken to be as much as they encode to.
+    fn memory_bytes(&self) -> usize {
+        let slots = self.end() as usize * size_of::<Slot<V>>() + self.index.memory_bytes();
+        let lists = 16 * self.ages.capacity() + 4 * (self.free.capacity() + self.dirty.capacity());
+        slots + lists + if std::mem::needs_drop::<V>() { self.live_bytes as usize } else { 0 }
+    }
+
     fn oldest(&mut self) -> Option<u64> {
         loop {
             let &(place, slot, edition) = self.ages.front()?;

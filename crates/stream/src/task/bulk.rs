@@ -38,7 +38,10 @@ impl Task {
     pub fn has_bulk_work(&self) -> bool {
         let has_slices =
             || self.inputs.queues.get(&Feed::Windowed).is_some_and(|it| !it.is_empty());
-        self.may_defer_windowed && has_slices() && !self.is_blocked()
+        self.may_defer_windowed
+            && has_slices()
+            && !self.is_blocked()
+            && self.step.waiting_events == 0
     }
 
     /// How much further the watermark of some bulk partition must go to pass the end of a window.

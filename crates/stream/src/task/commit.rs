@@ -72,7 +72,7 @@ impl Task {
 
     /// Notes that the oldest marker in flight was saved at this position.
     pub fn saved(&mut self, position: Position) {
-        self.markers.saved(position);
+        self.markers.saved(position, &self.changelog);
         self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
     }
 
@@ -90,7 +90,7 @@ impl Task {
     }
 
     fn commit_due(&self) -> Option<Duration> {
-        if !self.markers.has_room() {
+        if !self.markers.has_room() || self.step.waiting_events > 0 {
             return None;
         } else if self.is_blocked() {
             return Some(Duration::ZERO);

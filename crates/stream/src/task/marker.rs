@@ -12,6 +12,7 @@
 //!
 //! The kind is part of a [`Header`].
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
@@ -33,8 +34,8 @@ const DELIVERED: u8 = 4;
 const PIECE_BYTES: usize = 2 << 20;
 /// While this many markers are unsaved, the next one only grows.
 const MAX_IN_FLIGHT: usize = 2;
-/// The changelog can be trimmed in steps of about this size.
-const CHECKPOINT_BYTES: u64 = 16 << 10;
+/// The changelog can be trimmed in steps of about this many blocks of state.
+const CHECKPOINT_BLOCKS: u64 = 4;
 
 /// What a changelog slice starts with.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -79,6 +80,32 @@ pub(crate) struct Part {
 /// One record. Its first part is for the changelog.
 pub(crate) type Marker = Vec<Part>;
 
+fn step_bytes(changelog: &Changelog) -> u64 {
+    CHECKPOINT_BLOCKS * changelog.sizes().block_bytes as u64
+}
+
+/// The commit in a marker, unless it is staged.
+pub(super) fn whole_commit(slice: &Slice) -> Result<Option<&[u8]>, Misfit> {
+    let mut body = &slice.data[..];
+    Ok((take::<Header>(&mut body)?.kind() == WHOLE).then_some(body))
+}
+
+/// The commits that lie wholly within some consecutive markers.
+pub(super) fn commits_in(slices: &[Slice]) -> Result<Vec<Cow<'_, [u8]>>, Misfit> {
+    let (mut commits, mut staged) = (Vec::new(), None::<Vec<u8>>);
+    for slice in slices {
+        let mut body = &slice.data[..];
+        match (take::<Header>(&mut body)?.kind(), staged.take()) {
+            (WHOLE, _) => commits.push(body.into()),
+            (FIRST, _) => staged = Some(body.to_vec()),
+            (MIDDLE, Some(pieces)) => staged = Some([&pieces, body].concat()),
+            (LAST, Some(pieces)) => commits.push([&pieces, body].concat().into()),
+            _ => {}
+        }
+    }
+    Ok(commits)
+}
+
 /// A task's changelog tag: what has been read from it, and what is on its way there.
 pub(super) struct Markers {
     tag: Tag,
@@ -87,6 +114,10 @@ pub(super) struct Markers {
     progress: Progress,
     /// The place of the first slice that was replayed.
     replayed_from: Option<u64>,
+    /// Whether the replay leaves out what can be fetched on demand.
+    pub is_recent_only: bool,
+    /// The place and position of the first marker of the last commit that began to be saved.
+    commit_start: (u64, Position),
     /// The place and pieces of a staged commit whose last piece has not been replayed.
     staged: Option<(u64, Vec<u8>)>,
     /// The outputs of a replayed commit that no marker has delivered.
@@ -109,6 +140,8 @@ impl Markers {
             instance: 0,
             progress: Progress::default(),
             replayed_from: None,
+            is_recent_only: false,
+            commit_start: Default::default(),
             staged: None,
             undelivered: VecDeque::new(),
             saved_to: 0,
@@ -157,8 +190,6 @@ impl Markers {
         self.progress = header.progress;
         self.replayed_from.get_or_insert(place);
         self.saved_to = place;
-        self.note_saved(kind, slice.data.len() as u64, slice.position());
-        self.end = self.saved_to;
         // Pieces that anything else follows are from an instance that ended before its last.
         match (kind, self.staged.take()) {
             (WHOLE, _) => changelog.apply(place, &mut body)?,
@@ -175,6 +206,8 @@ impl Markers {
             (DELIVERED, _) => drop(self.undelivered.pop_front().ok_or(Misfit)?),
             _ => return Err(Misfit),
         }
+        self.note_saved(kind, slice.data.len() as u64, slice.position(), changelog);
+        self.end = self.saved_to;
         self.trim_point(changelog.needed_from());
         Ok(())
     }
@@ -186,8 +219,18 @@ impl Markers {
 
     /// Ends the replay, having checked that it started early enough.
     pub fn resume(&mut self, instance: u64, changelog: &Changelog) -> Result<(), Fault> {
-        if !self.has_replayed(changelog.needed_from()) {
+        let has_enough = self.is_recent_only || self.has_replayed(changelog.needed_from());
+        if !has_enough || !changelog.arenas().all(|arena| arena.is_restored()) {
             return Err(Fault::Lost(self.tag));
+        }
+        // What was not replayed must be trimmed too, as its blocks expire.
+        let mut starts = Vec::new();
+        changelog.arenas().for_each(|arena| starts.extend(arena.block_starts()));
+        starts.sort_unstable();
+        for (place, position) in starts.into_iter().rev() {
+            if self.checkpoints.front().is_some_and(|it| place + step_bytes(changelog) <= it.0) {
+                self.checkpoints.push_front((place, position));
+            }
         }
         (self.instance, self.staged) = (instance, None);
         for output in std::mem::take(&mut self.undelivered) {
@@ -202,7 +245,10 @@ impl Markers {
         let mut commit = Vec::with_capacity(changelog.pending_bytes() + 64);
         put(&mut commit, &self.header(WHOLE));
         let start = commit.len();
-        changelog.write_commit(self.end, &mut commit);
+        changelog.write_commit(self.end, &mut commit, |place| {
+            let later = self.checkpoints.partition_point(|it| it.0 <= place);
+            later.checked_sub(1).map(|at| (self.checkpoints[at].0, self.checkpoints[at].1.stamp))
+        });
         let bytes = commit.len() + outputs.iter().map(|it| it.data.len() + 16).sum::<usize>();
         let tags = || outputs.iter().map(|it| it.tag).collect::<BTreeSet<_>>().len();
         // A record has one slice for each tag. Only a commit that filled a slice can repeat a tag.
@@ -247,16 +293,21 @@ impl Markers {
     }
 
     /// Notes that the oldest marker in flight was saved at this position.
-    pub fn saved(&mut self, position: Position) {
+    pub fn saved(&mut self, position: Position, changelog: &Changelog) {
         let (kind, bytes) = self.in_flight.pop_front().expect("only appended markers are saved");
-        self.note_saved(kind, bytes, position);
+        self.note_saved(kind, bytes, position, changelog);
     }
 
-    fn note_saved(&mut self, kind: u8, bytes: u64, position: Position) {
-        let last = self.checkpoints.back();
-        let is_due = last.is_none_or(|&(place, _)| self.saved_to >= place + CHECKPOINT_BYTES);
-        if is_due && matches!(kind, WHOLE | FIRST) {
-            self.checkpoints.push_back((self.saved_to, position));
+    fn note_saved(&mut self, kind: u8, bytes: u64, position: Position, changelog: &Changelog) {
+        if matches!(kind, WHOLE | FIRST) {
+            self.commit_start = (self.saved_to, position);
+            let last = self.checkpoints.back();
+            if last.is_none_or(|&(place, _)| self.saved_to >= place + step_bytes(changelog)) {
+                self.checkpoints.push_back(self.commit_start);
+            }
+        }
+        if matches!(kind, WHOLE | LAST) {
+            changelog.note_saved(self.commit_start.0, self.commit_start.1, position.stamp);
         }
         self.saved_to += bytes;
     }

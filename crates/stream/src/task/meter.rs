@@ -11,6 +11,9 @@ use tagline_log::Stamp;
 
 use super::Task;
 
+/// About what a lane takes without any state: its graph, and its share of buffers.
+const LANE_BYTES: usize = 256 << 10;
+
 #[derive(Default)]
 pub(super) struct Meter {
     slices: u64,
@@ -54,12 +57,18 @@ impl Task {
         self.meter.slices
     }
 
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        (self.changelog.memory_bytes() + self.lanes.len() * LANE_BYTES) as u64
+    }
+
     /// Brings the report's counters up to date.
     pub fn count(&self, now: Duration, report: &mut TaskReport) {
         let Meter { records, markers, latencies, .. } = self.meter;
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
         report.paced = self.markers.progress().paced;
         report.state_bytes = self.changelog.live_bytes();
+        report.memory_bytes = self.memory_bytes();
         report.counted_at_ms = now.as_millis() as u64;
     }
 }

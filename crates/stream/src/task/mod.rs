@@ -12,6 +12,7 @@ mod divergence;
 mod inputs;
 mod marker;
 mod meter;
+mod on_demand;
 mod outbox;
 mod pacing;
 mod pins;
@@ -202,6 +203,7 @@ impl Task {
                 now: Duration::ZERO,
                 fuel: 0,
                 wake: None,
+                waiting_events: 0,
                 stagger: wait,
                 stage_lanes,
                 outbox,

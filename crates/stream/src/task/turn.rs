@@ -35,7 +35,8 @@ impl Task {
         let had_bulk_work = scope == Scope::All && self.has_bulk_work();
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
         let (mut events, mut served, mut latest_logged_ms) = (0, None, 0_u64);
-        while let Some(feed) = self.inputs.feed_after(served) {
+        let takes_input = self.step.waiting_events == 0;
+        while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
             let mut logged_before_ms = u64::MAX;
@@ -83,7 +84,7 @@ impl Task {
 
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
-        match (self.is_blocked(), self.has_work()) {
+        match (self.is_blocked() || self.step.waiting_events > 0, self.has_work()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => self.lanes.iter().filter_map(|lane| lane.wake).min(),

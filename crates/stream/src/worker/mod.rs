@@ -5,6 +5,7 @@
 //! runs the same.
 
 mod bulk_queue;
+mod fetcher;
 mod janitor;
 mod linger;
 mod link;
@@ -32,8 +33,8 @@ use rota::Rota;
 use runner::{Recipe, Runner, recipe};
 pub use supervisor::{Supervisor, ThreadId};
 
-use crate::Definition;
 use crate::task::Scope;
+use crate::{Definition, Memory};
 
 /// How often holds and trims are sent, and lag is measured.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -50,6 +51,7 @@ const BUILDING_GAP: Duration = Duration::from_millis(5);
 /// `now` is any monotonic time.
 pub struct Worker {
     definitions: Vec<Definition>,
+    memory: Memory,
     runners: BTreeMap<TaskId, Runner>,
     owners: Owners,
     /// Tasks that have work.
@@ -76,6 +78,7 @@ impl Worker {
     pub fn new(definitions: &[Definition]) -> Self {
         Self {
             definitions: definitions.to_vec(),
+            memory: Memory::unlimited(),
             runners: BTreeMap::new(),
             owners: Owners::default(),
             ready: Rota::default(),
@@ -96,6 +99,11 @@ impl Worker {
     /// Has it show its progress on `pulse`.
     pub fn with_pulse(self, pulse: Arc<Pulse>) -> Self {
         Self { pulse, ..self }
+    }
+
+    /// Has its tasks keep their state within a budget. Without this they keep all of it in memory.
+    pub fn with_memory(self, memory: Memory) -> Self {
+        Self { memory, ..self }
     }
 
     /// Makes `duties` all that it does.
@@ -126,7 +134,8 @@ impl Worker {
                     let code = &job.plan.release.code;
                     let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
                     let revision = found.map_or(0, |_| job.revision);
-                    self.runners.insert(task, Runner::new(recipe, revision, duty));
+                    let runner = Runner::new(recipe, revision, duty, self.memory.clone());
+                    self.runners.insert(task, runner);
                 }
             }
             self.reported.remove(&task);
@@ -255,6 +264,11 @@ impl Worker {
     /// When [`Worker::work`] should be called next, if nothing comes from the network first.
     pub fn next_alarm(&self) -> Duration {
         self.alarms.peek().map_or(self.next_sweep, |Reverse((at, _))| self.next_sweep.min(*at))
+    }
+
+    /// The sum of its tasks' estimates of their memory, as they last reported them.
+    pub fn memory_bytes(&self) -> u64 {
+        self.runners.values().map(|runner| runner.report().memory_bytes).sum()
     }
 
     /// Whether [`Worker::poll_report`] has something.

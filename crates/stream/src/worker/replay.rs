@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tagline_log::{Cursor, Position, ReadKey, ReadSpec, Slice, Source, Stamp, Start, Tag};
+use tagline_log::{Cursor, Position, ReadKey, ReadSpec, ShardId, Slice, Source, Stamp, Start, Tag};
 
 use super::link::Link;
 use crate::task::{Fault, Task};
@@ -24,11 +24,19 @@ pub(super) struct Replay {
     applied: Option<Position>,
     /// The read has given all that it was asked for.
     has_ended: bool,
+    /// While only the last marker is being read, to learn where to start: where to stop after that.
+    last_only: Option<Option<Stamp>>,
+}
+
+/// Where a read starts whose first slice has this stamp, on whichever shard.
+pub(super) fn starting_at(stamp: Stamp) -> Start {
+    Start::After(Cursor::after(Position { stamp: stamp.previous(), shard: ShardId(u16::MAX) }))
 }
 
 impl Replay {
     pub fn new(tag: Tag) -> Self {
-        Self { tag, read: None, queue: VecDeque::new(), applied: None, has_ended: false }
+        let queue = VecDeque::new();
+        Self { tag, read: None, queue, applied: None, has_ended: false, last_only: None }
     }
 
     pub fn applied(&self) -> Option<Position> {
@@ -46,9 +54,29 @@ impl Replay {
     /// Goes on from what has been applied. At first that is the oldest marker that is retained,
     /// which is never later than the last commit needs.
     pub fn read(&mut self, link: &mut Link<'_>, through: Option<Stamp>, source: Source) {
-        self.close(link);
-        self.has_ended = through.is_some_and(|it| it <= self.applied.unwrap_or_default().stamp);
         let from = self.applied.map_or(Start::Earliest, |it| Start::After(Cursor::after(it)));
+        self.read_from(link, from, through, source);
+    }
+
+    /// Reads the last marker, and then from where that says that the recent ones start.
+    pub fn read_recent(&mut self, link: &mut Link<'_>, last: Stamp, through: Option<Stamp>) {
+        if last == Stamp::ZERO {
+            return self.read(link, through, Source::Follower);
+        }
+        self.read_from(link, starting_at(last), Some(last), Source::Leader);
+        self.last_only = Some(through);
+    }
+
+    fn read_from(
+        &mut self,
+        link: &mut Link<'_>,
+        from: Start,
+        through: Option<Stamp>,
+        source: Source,
+    ) {
+        self.close(link);
+        self.last_only = None;
+        self.has_ended = through.is_some_and(|it| it <= self.applied.unwrap_or_default().stamp);
         let spec = ReadSpec {
             from,
             through,
@@ -65,6 +93,11 @@ impl Replay {
         let mut bytes = 0;
         while self.refill(link)? && bytes < TURN_BYTES {
             let slice = self.queue.pop_front().expect("just refilled");
+            if let Some(through) = self.last_only.take() {
+                let from = task.recent_start(&slice)?.map_or(Start::Earliest, starting_at);
+                self.read_from(link, from, through, Source::Follower);
+                continue;
+            }
             task.replay(&slice)?;
             (bytes, self.applied) = (bytes + slice.weight(), Some(slice.position()));
         }

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Expiring, Job, Out, Process, Rehearsal, Sink, Source, Table, Time};
+use tagline_stream::{
+    Budget, CacheFile, Expiring, Job, Memory, Out, Process, Rehearsal, Sink, Sizes, Source, Table,
+    Time,
+};
 
 use crate::rehearse;
 use Change::{Keep, Remove, Set};
@@ -60,18 +63,55 @@ impl Process for Stores {
             Keep => {}
         }
     }
+
+    fn prefetch(&mut self, key: &u32, _: &Swap) {
+        self.1.prefetch(key);
+    }
+}
+
+/// A cache in memory.
+#[derive(Default)]
+struct Pages(BTreeMap<u64, Vec<u8>>);
+
+impl CacheFile for Pages {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.insert(offset, bytes.to_vec());
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
+        Ok(())
+    }
+}
+
+/// The job, with no memory for blocks of state.
+fn cramped(sizes: Sizes) -> Rehearsal {
+    rehearse(stores, 1, 1).with_memory(Memory::new(
+        Budget::new(0),
+        Box::<Pages>::default(),
+        sizes,
+        7,
+    ))
 }
 
 fn stores(job: &mut Job) {
     let swaps = job.read(Source::json("in").timed_by(|swap: &Swap| swap.time));
     let keyed = swaps.key_by(|swap| swap.key).already_partitioned();
-    keyed.process(|state| Stores(state.table("t"), state.expiring("e"))).write(Sink::json("out"));
+    keyed
+        .process(|state| Stores(state.table("t"), state.expiring("e").on_demand()))
+        .write(Sink::json("out"));
 }
 
 /// Checks the job against plain maps, and gives the longest changelog that it saw.
-fn check(
+fn check(job: &mut Rehearsal, steps: Time, swap: impl FnMut(&mut SmallRng, Time) -> Swap) -> usize {
+    check_with_crashes(job, steps, 5_000, swap)
+}
+
+fn check_with_crashes(
     job: &mut Rehearsal,
     steps: Time,
+    steps_a_crash: u32,
     mut swap: impl FnMut(&mut SmallRng, Time) -> Swap,
 ) -> usize {
     let (mut table, mut expiring) = (BTreeMap::new(), BTreeMap::<_, (String, Time)>::new());
@@ -87,7 +127,7 @@ fn check(
             job.step();
             longest = longest.max(job.changelog_bytes());
         }
-        if rng.random_ratio(1, 5_000) {
+        if rng.random_ratio(1, steps_a_crash) {
             job.crash();
         }
     }
@@ -117,6 +157,47 @@ fn any_mix_of_changes_survives_crashes() {
         let expiring = Change::random(rng, 0.8, 0.9, (value, time + life));
         Swap { key, table, expiring, time }
     });
+}
+
+#[test]
+fn any_mix_of_changes_survives_crashes_when_nothing_is_in_memory_and_keys_collide() {
+    for (keys, fingerprint_bits) in [(40, 3), (300, 7), (3_000, 12), (3_000, 32)] {
+        let sizes = Sizes { block_bytes: 256, fingerprint_bits, ..Sizes::TINY };
+        let mut job = cramped(sizes);
+        // Crashes come often, so most strike a task that has not fetched everything yet.
+        check_with_crashes(&mut job, 30_000, 150, |rng, time| {
+            let bytes = if rng.random_ratio(1, 500) { 700 } else { rng.random_range(0..12) };
+            let life = [-5, 0, 300, 4_000, 4_000, 4_000, 1 << 40][rng.random_range(0..7)];
+            let (key, value) = (rng.random_range(0..keys), text(time, bytes));
+            let table = Change::random(rng, 0.3, 0.7, value.clone());
+            let expiring = Change::random(rng, 0.6, 0.8, (value, time + life));
+            Swap { key, table, expiring, time }
+        });
+    }
+}
+
+#[test]
+fn a_changelog_is_trimmed_though_no_instance_has_replayed_its_oldest_part() {
+    let mut job = cramped(Sizes { block_bytes: 1024, index_blocks: 8, ..Sizes::USUAL });
+    let longest = check_with_crashes(&mut job, 60_000, 1_000, |_, time| {
+        let expiring = Set((text(time, 100), time + 10_000));
+        Swap { key: time as u32, table: Keep, expiring, time }
+    });
+    // 1.1 MB is live, and 7 MB were written.
+    assert!(longest < 1_400_000, "{longest}");
+}
+
+#[test]
+fn an_entry_in_the_cache_takes_under_ten_bytes_of_memory() {
+    let mut job = cramped(Sizes::USUAL);
+    let before = job.memory_bytes();
+    check_with_crashes(&mut job, 200_000, u32::MAX, |_, time| Swap {
+        key: time as u32,
+        table: Keep,
+        expiring: Set((text(time, 16), 1 << 40)),
+        time,
+    });
+    assert!(job.memory_bytes() - before < 10 * 200_000, "{}", job.memory_bytes() - before);
 }
 
 #[test]

@@ -29,6 +29,9 @@ pub(super) struct Setup {
     /// Worker processes
     #[arg(long, default_value = "8", value_name = "N")]
     pub workers: Option<u16>,
+    /// The memory that each worker keeps within, such as 300MiB [default: as for `tagline up`]
+    #[arg(long, value_name = "SIZE")]
+    pub worker_memory: Option<String>,
     /// Racks
     #[arg(long, default_value_t = 3, value_name = "N")]
     pub racks: u16,
@@ -73,6 +76,7 @@ impl Setup {
             format!("--no-restart --log-nodes {} --racks {}", self.log_nodes, self.racks);
         line.extend(self.shards.map(|count| format!(" --shards {count}")));
         line.extend(self.workers.map(|count| format!(" --workers {count}")));
+        line.extend(self.worker_memory.iter().map(|size| format!(" --worker-memory {size}")));
         let workers = self.workers.unwrap_or(MOST_DEFAULT_WORKERS);
         let port = free_ports(Layout { workers, ..self.layout() }.ports())?;
         LocalCluster::start_with(tagline, port, line.split(' ').chain(more.iter().copied()))
@@ -95,6 +99,7 @@ impl Setup {
             log_nodes: 3,
             shards: Some(2),
             workers: Some(3),
+            worker_memory: None,
             racks: 3,
             tasks: 12,
             partitions: None,

@@ -1,9 +1,9 @@
 //! One duty of a worker, from its start to its end.
 //!
 //! ```text
-//! Waiting ──► Following ──► Fencing ──► Restoring ──► Running
-//!  ▲    └──── no standby ─────▲                          │
-//!  └──────────── after a failure or a refusal ───────────┘
+//! Waiting ──► Following ──► Fencing ──► Restoring ──► Indexing ──► Running
+//!  ▲    └──── no standby ─────▲                                       │
+//!  └──────────────────── after a failure or a refusal ────────────────┘
 //! ```
 //!
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
@@ -26,12 +26,14 @@ use tagline_log::{
     WriterKey, WriterSpec,
 };
 
+use super::fetcher::Fetcher;
 use super::link::Link;
 use super::live::Live;
 use super::replay::Replay;
-use crate::Definition;
 use crate::plan::Wiring;
+use crate::state::Unavailable;
 use crate::task::{Fault, Origin, Scope, Task};
+use crate::{Definition, Memory};
 use rollback::UnsavedWork;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -57,6 +59,8 @@ enum State {
     Fencing(Replay),
     /// With the last marker before the fence.
     Restoring(Replay, Option<Position>),
+    /// It has replayed, and is fetching the sealed indexes of whatever it left out.
+    Indexing,
     Running(Live, Duration),
     /// Its input is not the one that it read. Only another restore can mend that, so it tries again
     /// only once a connection has broken, and not before this time.
@@ -75,6 +79,10 @@ pub(super) struct Runner {
     duty: Duty,
     state: State,
     task: Option<Task>,
+    memory: Memory,
+    fetcher: Fetcher,
+    /// Its job uses keys that it does not announce, so it reads all of its state before it runs.
+    reads_all: bool,
     /// Outlives a failure, so that markers from before it are still saved.
     writer: Option<WriterKey>,
     backoff: Duration,
@@ -96,12 +104,15 @@ pub(super) struct Runner {
 }
 
 impl Runner {
-    pub fn new(recipe: Recipe, revision: u32, duty: Duty) -> Self {
+    pub fn new(recipe: Recipe, revision: u32, duty: Duty, memory: Memory) -> Self {
         Self {
             recipe,
             duty,
             state: State::Waiting(Duration::ZERO),
             task: None,
+            memory,
+            fetcher: Fetcher::default(),
+            reads_all: false,
             writer: None,
             backoff: FIRST_BACKOFF,
             suspect: None,
@@ -161,7 +172,8 @@ impl Runner {
             (state, _) => {
                 self.state = state;
                 self.stop(link);
-                let fresh = Self::new(self.recipe.clone(), self.report.revision, duty);
+                let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
+                let fresh = Self::new(recipe, self.report.revision, duty, memory);
                 let Self { is_queued, is_queued_for_bulk, .. } = *self;
                 *self = Self { is_queued, is_queued_for_bulk, ..fresh };
             }
@@ -180,6 +192,7 @@ impl Runner {
 
     fn discard(&mut self, link: &mut Link<'_>) {
         self.task = None;
+        self.fetcher.close(link);
         if let State::Following(_, Goal::Asked(call)) = self.state {
             link.cancel(call);
         }
@@ -188,7 +201,7 @@ impl Runner {
             | State::Fencing(mut replay)
             | State::Restoring(mut replay, _) => replay.close(link),
             State::Running(live, _) => live.close(link),
-            State::Waiting(_) | State::Stopped(_) => {}
+            State::Waiting(_) | State::Indexing | State::Stopped(_) => {}
         }
     }
 
@@ -206,13 +219,21 @@ impl Runner {
             }
             (&Event::Readable(read), State::Running(live, _)) => {
                 let task = self.task.as_ref().expect("a running task is in memory");
+                self.fetcher.handle_readable(read);
                 live.handle_readable(now, link, task, read);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
-                // A standby has only the last moments to fetch, and the leader has them first.
-                let source = replay.applied().map_or(Source::Follower, |_| Source::Leader);
-                replay.read(link, Some(fence.last.unwrap_or_default().stamp), source);
+                let last = fence.last.unwrap_or_default().stamp;
+                let starts_early = self.task.as_ref().is_some_and(Task::can_start_early);
+                match replay.applied() {
+                    // A standby has only the last moments to fetch, and the leader has them first.
+                    Some(_) => replay.read(link, Some(last), Source::Leader),
+                    None if starts_early && !self.reads_all => {
+                        replay.read_recent(link, last, Some(last))
+                    }
+                    None => replay.read(link, Some(last), Source::Follower),
+                }
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
                 self.report.higher_claim = None;
                 self.state = State::Restoring(replay, fence.last);
@@ -228,7 +249,7 @@ impl Runner {
             (Event::Ended { refusal, .. }, _) => {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
             }
-            (Event::Answered { result, .. }, State::Following(_, goal)) => {
+            (Event::Answered { result, .. }, State::Following(replay, goal)) => {
                 let info = match result {
                     Ok(Answer::Tags(infos)) => infos.first(),
                     _ => None,
@@ -239,6 +260,11 @@ impl Runner {
                     }
                     _ => Goal::Known(info.and_then(|it| it.last).unwrap_or_default().stamp),
                 };
+                if let Goal::Known(last) = *goal
+                    && self.task.as_ref().is_some_and(Task::can_start_early)
+                {
+                    replay.read_recent(link, last, None);
+                }
             }
             _ => {}
         }
@@ -264,7 +290,10 @@ impl Runner {
             }
             Ok(Err(fault @ Fault::Diverged { .. })) => self.handle_divergence(now, link, &fault),
             Ok(Err(fault)) => self.fail(now, link, fault.to_string()),
-            Err(panic) => self.fail(now, link, format!("panicked: {}", message(&*panic))),
+            Err(panic) => match panic.downcast_ref() {
+                Some(&why) => self.handle_unavailable(now, link, why),
+                None => self.fail(now, link, format!("panicked: {}", message(&*panic))),
+            },
         }
     }
 
@@ -274,17 +303,28 @@ impl Runner {
             State::Waiting(until) => Some(*until),
             State::Stopped(_) => None,
             State::Following(replay, _) | State::Fencing(replay) | State::Restoring(replay, _) => {
-                replay.has_backlog().then_some(now)
+                let is_fetching = self.duty == Duty::Standby && self.fetcher.has_backlog();
+                (replay.has_backlog() || is_fetching).then_some(now)
             }
+            State::Indexing | State::Running(..) if self.fetcher.has_backlog() => Some(now),
+            State::Indexing => None,
             State::Running(live, _) => live.due(self.task.as_ref()?),
         }
+    }
+
+    /// The log has whatever a store lacked, so the task is restored from there.
+    fn handle_unavailable(&mut self, now: Duration, link: &mut Link<'_>, why: Unavailable) {
+        self.reads_all |= why == Unavailable::NotFetched;
+        tracing::warn!(task = ?link.task, "{why}; restoring the task from the log");
+        self.discard(link);
+        (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
     }
 
     fn is_replaying(&self) -> bool {
         match &self.state {
             State::Following(..) | State::Fencing(_) => true,
             State::Restoring(replay, _) => !replay.is_over(),
-            State::Waiting(_) | State::Running(..) | State::Stopped(_) => false,
+            State::Waiting(_) | State::Indexing | State::Running(..) | State::Stopped(_) => false,
         }
     }
 
@@ -303,8 +343,14 @@ impl Runner {
             State::Following(replay, goal) => {
                 replay.turn(link, task)?;
                 let applied = replay.applied().unwrap_or_default().stamp;
-                if matches!(*goal, Goal::Known(goal) if goal <= applied) {
-                    self.report.phase = Phase::Following;
+                let has_caught_up = matches!(*goal, Goal::Known(goal) if goal <= applied);
+                if has_caught_up && self.report.phase != Phase::Following {
+                    task.fetch_indexes();
+                    self.fetcher.receive(link, task)?;
+                    self.fetcher.send(link, task, false);
+                    if !task.is_fetching() {
+                        self.report.phase = Phase::Following;
+                    }
                 }
             }
             State::Fencing(replay) => replay.turn(link, task)?,
@@ -316,6 +362,16 @@ impl Runner {
                     return Err(Fault::Lost(task.changelog()));
                 }
                 replay.close(link);
+                task.fetch_indexes();
+                self.state = State::Indexing;
+                return self.advance(now, scope, link, unpacker);
+            }
+            State::Indexing => {
+                self.fetcher.receive(link, task)?;
+                self.fetcher.send(link, task, false);
+                if task.is_fetching() {
+                    return Ok(());
+                }
                 task.resume(self.report.instance, self.suspect)?;
                 task.count(now, &mut self.report);
                 let mut live = Live::open(link, task);
@@ -328,6 +384,7 @@ impl Runner {
                 self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
+                self.fetcher.receive(link, task)?;
                 // Bulk input that came before a connection broke must be judged with the rest.
                 let mut scope = scope;
                 if self.unsaved.is_in_doubt() {
@@ -335,6 +392,7 @@ impl Runner {
                     scope = Scope::All;
                 }
                 live.turn(now, scope, link, task, self.writer.expect("it has fenced"), unpacker)?;
+                self.fetcher.send(link, task, true);
                 if self.unsaved.note_turn(now, task.slices_consumed()) {
                     tracing::info!(task = ?link.task, "reading unsaved input again");
                     self.restart(now, link);
@@ -346,14 +404,16 @@ impl Runner {
     }
 
     fn start(&mut self, now: Duration, link: &mut Link<'_>) -> Result<(), Fault> {
-        let task = match self.recipe.clone() {
+        let mut task = match self.recipe.clone() {
             Ok((definition, wiring)) => Task::new(&definition, wiring, link.task.index)?,
             Err(reason) => {
                 self.fail(now, link, reason);
                 return Ok(());
             }
         };
+        task.attach(&self.memory);
         self.stop(link);
+        let starts_early = task.can_start_early();
         let (tag, mut replay) = (task.changelog(), Replay::new(task.changelog()));
         (self.task, self.started_at) = (Some(task), now);
         self.has_lost_connection = false;
@@ -365,7 +425,10 @@ impl Runner {
         match self.duty {
             Duty::Run { claim } => self.fence(link, claim, replay),
             Duty::Standby => {
-                replay.read(link, None, Source::Follower);
+                // One that starts early must first learn which marker is the last.
+                if !starts_early {
+                    replay.read(link, None, Source::Follower);
+                }
                 let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
                 self.state = State::Following(replay, Goal::Asked(call));
             }

@@ -15,6 +15,10 @@ const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 impl Runner {
     /// Gives the janitor this task's chores. One that has done nothing has none.
     pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
+        if let Some(task) = &mut self.task {
+            task.spill();
+            self.report.memory_bytes = task.memory_bytes();
+        }
         let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
         if now >= *since + RECOVERED_AFTER {
             (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);

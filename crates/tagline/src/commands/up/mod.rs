@@ -45,6 +45,9 @@ pub struct Args {
     /// Threads in each worker [default: by the number of cores]
     #[arg(long, value_name = "N")]
     worker_threads: Option<usize>,
+    /// The memory that each worker keeps within, such as 1GiB [default: they share half of the machine's]
+    #[arg(long, value_name = "SIZE")]
+    worker_memory: Option<ByteSize>,
     #[command(flatten)]
     settings: settings::Changes,
     #[arg(from_global)]
@@ -67,7 +70,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     shape.save(&dir)?;
     let nodes = shape.node_commands(&dir, args.disk_quota);
-    let workers = shape.worker_commands(&dir, args.worker_threads);
+    let workers = shape.worker_commands(&dir, args.worker_threads, args.worker_memory);
     let program = std::env::current_exe()?;
     let tls = shape.certify(&dir)?;
     let child = |(name, mut arguments): CommandLine| {

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tagline_control::{Founder, genesis};
 use tagline_security::Authority;
+use tagline_stream::program::machine_memory_bytes;
 
 use super::child::CommandLine;
 use crate::cores;
@@ -197,7 +198,10 @@ impl Shape {
         &self,
         dir: &Path,
         threads: Option<usize>,
+        memory: Option<ByteSize>,
     ) -> impl Iterator<Item = CommandLine> {
+        let shared = || machine_memory_bytes() / 2 / u64::from(self.workers).max(1);
+        let memory_bytes = memory.map_or_else(shared, |it| it.as_u64());
         // Most cores are left to the log and to clients. A few busy threads cost less than many
         // that keep waking.
         let share = cores() / 4 / usize::from(self.workers).max(1);
@@ -212,6 +216,7 @@ impl Shape {
                 ("--rack", self.rack(index)),
                 ("--dir", dir.join(&name).display().to_string()),
                 ("--threads", threads.to_string()),
+                ("--memory", memory_bytes.to_string()),
                 ("--nice", nice.to_string()),
                 ("--listen", self.metrics_address(index)),
             ];

@@ -13,6 +13,8 @@ use crate::load::{Load, Mess};
 use crate::oracle::{Struck, Summary};
 use crate::trial::{Plan, Report, Trial};
 
+/// How long after the attribution the first impressions have expired, so that state is at full size.
+const FIRST_EXPIRIES: Duration = Duration::from_secs(10);
 /// How long the load goes on after the crash.
 const AFTERMATH: Duration = Duration::from_secs(15);
 
@@ -23,14 +25,14 @@ pub(super) struct Options {
     /// What to kill
     #[arg(long, value_enum, default_value_t = Victim::Rack)]
     kill: Victim,
-    /// How long the job runs first, which is how much history it has
-    #[arg(long, default_value = "30s", value_parser = parse_duration, value_name = "TIME")]
-    after: Duration,
+    /// How long the job runs first, which is how much history it has [default: the attribution and 10s]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    after: Option<Duration>,
     /// Events a second
-    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u64).range(100..))]
+    #[arg(long, default_value_t = 2_000_000, value_parser = clap::value_parser!(u64).range(100..))]
     rate: u64,
     /// The job's attribution, which bounds its live state
-    #[arg(long, default_value = "20s", value_parser = parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "10m", value_parser = parse_duration, value_name = "TIME")]
     attribution: Duration,
 }
 
@@ -61,9 +63,10 @@ struct Outcome {
 
 impl Options {
     pub fn run(&self, cli: &Cli, setup: &Setup, json: bool) -> Result<bool> {
+        let after = self.after.unwrap_or(self.attribution + FIRST_EXPIRIES);
         let load = Load {
             rate: self.rate,
-            duration: self.after + AFTERMATH,
+            duration: after + AFTERMATH,
             seed: fresh_seed(),
             attribution: self.attribution,
             lateness: Duration::from_secs(5),
@@ -73,7 +76,7 @@ impl Options {
         let status = when_ready(cli, setup)?;
         let mut trial = Trial::start(cli.address(), Plan::new(load.clone()))?;
         watch(&trial, &status);
-        follow(&trial, self.after);
+        follow(&trial, after);
 
         let status = when_ready(cli, setup)?;
         let crash = match self.kill {

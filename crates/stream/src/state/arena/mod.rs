@@ -1,0 +1,418 @@
+//! A log-structured map of bytes, whose entries need not be in memory.
+//!
+//! Entries are appended to numbered *blocks* of about 4 KiB, and a block's bytes go to the changelog
+//! as they are. Memory holds an [index](fingerprints) from each key's fingerprint to its block. The
+//! blocks themselves may be [in memory, in the local cache or only in the log](ring).
+//!
+//! Two rules let the index be rebuilt from fingerprints alone, in any order:
+//!
+//! - The last block that has a fingerprint has *all* live keys with that fingerprint. So a write
+//!   whose key collides with another writes that one again beside it.
+//! - Blocks are forgotten strictly from the front. So an entry that was removed, or given an earlier
+//!   expiry, stays hidden for as long as a replay could find it.
+//!
+//! Expiry logs nothing but the number of the first live block. Only entries that outlive their
+//! neighbours are written again.
+
+mod delta;
+mod entry;
+mod fetch;
+mod fingerprints;
+mod ring;
+mod seal;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use siphasher::sip::SipHasher13;
+
+use delta::Unlogged;
+pub(crate) use entry::Entry;
+use entry::{Stored, entries, entry_at};
+use fetch::Fetches;
+pub(crate) use fetch::Span;
+use fingerprints::Fingerprints;
+use ring::{Block, Body, Ring, Summary, UNLOGGED, checksum};
+use seal::Seals;
+
+use super::Memory;
+use crate::Time;
+
+/// Entries that expire within this many milliseconds of each other are dropped together.
+const CLOSE_EXPIRIES_MS: Time = 1_000;
+
+pub(crate) struct Arena {
+    ring: Ring,
+    index: Fingerprints,
+    /// The key of the hash that makes fingerprints. Producers must not be able to tell which keys
+    /// collide, so it is random. It is logged, and passes from each instance to the next.
+    seed: u64,
+    fingerprint_mask: u32,
+    /// Whether the last block is still being filled, and if so its earliest expiry.
+    open: Option<Time>,
+    /// The buffer in which blocks are filled. Using one again and again keeps it in the CPU's cache.
+    spare: Vec<u8>,
+    /// Each closed block with the watermark above which it is dropped. A replay keeps none.
+    reviews: BinaryHeap<Reverse<(Time, u64)>>,
+    is_replaying: bool,
+    /// Entries that expire below this are gone, whether or not their bytes are.
+    watermark: Time,
+    live_bytes: u64,
+    live_keys: usize,
+    /// The last key that was looked up, and where it is, until anything changes.
+    last_lookup: (Vec<u8>, Option<Lookup>),
+    unlogged: Unlogged,
+    seals: Seals,
+    fetches: Fetches,
+    /// Whether its user announces each key before it is needed, so a task may start without them.
+    pub is_on_demand: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Lookup {
+    fingerprint: u32,
+    /// The block that has the fingerprint, unless all of it has expired.
+    block: Option<u64>,
+    /// The key's last entry in that block.
+    offset: Option<usize>,
+}
+
+impl Arena {
+    pub fn new() -> Self {
+        let memory = Memory::unlimited();
+        Self {
+            seed: memory.seed(),
+            fingerprint_mask: u32::MAX,
+            ring: Ring::new(memory, 0),
+            index: Fingerprints::default(),
+            open: None,
+            spare: Vec::new(),
+            reviews: BinaryHeap::new(),
+            is_replaying: true,
+            watermark: Time::MIN + 1,
+            live_bytes: 0,
+            live_keys: 0,
+            last_lookup: (Vec::new(), None),
+            unlogged: Unlogged::default(),
+            seals: Seals::default(),
+            fetches: Fetches::default(),
+            is_on_demand: false,
+        }
+    }
+
+    /// Has an arena that is still empty use a worker's budget and cache.
+    pub fn attach(&mut self, memory: &Memory) {
+        (self.seed, self.ring) = (memory.seed(), Ring::new(memory.clone(), 0));
+        self.fingerprint_mask = u32::MAX >> (32 - memory.sizes().fingerprint_bits);
+    }
+
+    #[inline]
+    fn fingerprint(&self, key: &[u8]) -> u32 {
+        fingerprint(self.seed, self.fingerprint_mask, key)
+    }
+
+    /// The block that the fingerprint leads to, unless all of it has expired.
+    #[inline]
+    fn block_of(&self, fingerprint: u32) -> Option<u64> {
+        let number = self.index.get(fingerprint, self.ring.live().start)?;
+        let Block { body, summary, .. } = self.ring.get(number)?;
+        (summary.last_expiry >= self.watermark && !matches!(body, Body::Dropped)).then_some(number)
+    }
+
+    fn leads_to(&self, key: &[u8], number: u64) -> bool {
+        self.block_of(self.fingerprint(key)) == Some(number)
+    }
+
+    #[inline]
+    fn look_up(&mut self, key: &[u8]) -> Lookup {
+        if let (last, Some(lookup)) = &self.last_lookup
+            && last == key
+        {
+            return *lookup;
+        }
+        let fingerprint = self.fingerprint(key);
+        let block = self.block_of(fingerprint);
+        let offset = block.and_then(|number| entry::find(self.ring.read(number), key));
+        key.clone_into(&mut self.last_lookup.0);
+        *self.last_lookup.1.insert(Lookup { fingerprint, block, offset })
+    }
+
+    #[inline]
+    fn found(&mut self, lookup: Lookup) -> Option<Stored<'_>> {
+        let (watermark, offset) = (self.watermark, lookup.offset?);
+        let stored = entry_at(self.ring.read(lookup.block?), offset).expect("it was found there");
+        (stored.entry.expiry >= watermark).then_some(stored)
+    }
+
+    /// The key's entry, unless it has expired.
+    #[inline]
+    pub fn get(&mut self, key: &[u8]) -> Option<Entry<'_>> {
+        let lookup = self.look_up(key);
+        self.found(lookup).map(|stored| stored.entry)
+    }
+
+    /// Sets a key. An entry that has already expired only removes the one before it.
+    #[inline]
+    pub fn write(&mut self, mut entry: Entry<'_>) {
+        let lookup = self.look_up(entry.key);
+        let old = self.found(lookup).map(|it| (it.collides, it.bytes));
+        if entry.expiry < self.watermark {
+            if old.is_none() {
+                // It may have expired since the last delta, which a successor must know.
+                self.unlogged.has_news |= self.ring.get(self.ring.live().start).is_some();
+                return;
+            }
+            entry.expiry = Time::MIN;
+        }
+        self.last_lookup.1 = None;
+        match (lookup.block, old) {
+            (Some(number), None | Some((true, _))) => {
+                self.write_colliding(entry, lookup.fingerprint, number);
+            }
+            (block, old) => {
+                self.make_room(entry.max_bytes(), entry.expiry);
+                block.zip(old).inspect(|&(number, (_, bytes))| self.discount(number, bytes));
+                self.append(entry, lookup.fingerprint, false);
+            }
+        }
+    }
+
+    /// Writes an entry, and beside it the other live keys of block `number` with its fingerprint.
+    #[cold]
+    fn write_colliding(&mut self, entry: Entry<'_>, fingerprint: u32, number: u64) {
+        let block = self.ring.read(number).to_vec();
+        let mut others = self.current(&block, |key| self.fingerprint(key) == fingerprint);
+        let old_bytes = others.iter().map(|it| it.bytes).sum();
+        others.retain(|it| it.entry.key != entry.key);
+        let group = || others.iter().map(|it| it.entry).chain([entry]);
+        self.make_room(group().map(Entry::max_bytes).sum(), entry.expiry);
+        self.discount(number, old_bytes);
+        group().for_each(|it| self.append(it, fingerprint, !others.is_empty()));
+    }
+
+    /// The last entry in a block of each key that is wanted, unless that has expired.
+    fn current<'a>(&self, block: &'a [u8], is_wanted: impl Fn(&[u8]) -> bool) -> Vec<Stored<'a>> {
+        let mut all = Vec::from_iter(entries(block).filter(|it| is_wanted(it.entry.key)));
+        let mut keys = BTreeSet::new();
+        all.reverse();
+        all.retain(|it| keys.insert(it.entry.key) && it.entry.expiry >= self.watermark);
+        all.reverse();
+        all
+    }
+
+    /// Sees to it that a block is open, and has room for `bytes` unless it is empty.
+    #[inline]
+    fn make_room(&mut self, bytes: usize, expiry: Time) {
+        let block_bytes = self.ring.memory.sizes().block_bytes;
+        if self.open_bytes().is_some_and(|open| open.len() + bytes <= block_bytes) {
+            return;
+        }
+        let header = entry::header(self.seed, expiry.max(self.watermark));
+        let number = self.ring.live().end;
+        self.open_block(number, &header, UNLOGGED);
+        self.unlogged.add(number, 0, &header);
+    }
+
+    #[inline]
+    fn open_bytes(&mut self) -> Option<&mut Vec<u8>> {
+        self.open?;
+        match &mut self.ring.get_mut(self.ring.live().end - 1)?.body {
+            Body::InMemory(bytes) => Some(bytes),
+            _ => unreachable!("an open block is in memory"),
+        }
+    }
+
+    fn open_block(&mut self, number: u64, header: &[u8], place: u64) {
+        self.close_block();
+        let mut bytes = std::mem::take(&mut self.spare);
+        bytes.extend_from_slice(header);
+        self.ring.extend_to(number + 1);
+        self.ring.set_body(number, Body::InMemory(bytes));
+        let summary = &mut self.ring.get_mut(number).expect("just added").summary;
+        (summary.place, summary.last_expiry, self.open) = (place, Time::MIN, Some(Time::MAX));
+        let likely_bytes = self.seals.unsealed.back().map_or(0, |(_, last)| last.len() + 16);
+        self.seals.unsealed.push_back((number, Vec::with_capacity(likely_bytes)));
+    }
+
+    #[inline]
+    fn append(&mut self, entry: Entry<'_>, fingerprint: u32, collides: bool) {
+        let number = self.ring.live().end - 1;
+        let Some(Block { body: Body::InMemory(block), .. }) = self.ring.get_mut(number) else {
+            unreachable!("room was made")
+        };
+        let (start, (_, base)) = (block.len(), entry::parse_header(block).expect("it is open"));
+        entry.put(block, base, collides);
+        self.unlogged.add(number, start, &block[start..]);
+        let bytes = block.len() - start;
+        self.index_appended(fingerprint, entry.expiry, bytes);
+    }
+
+    /// Takes note of an entry at the end of the open block. Gives the block that had its fingerprint.
+    #[inline]
+    fn index_appended(&mut self, fingerprint: u32, expiry: Time, bytes: usize) -> Option<u64> {
+        let number = self.ring.live().end - 1;
+        let block = self.ring.get_mut(number).expect("it is open");
+        block.summary.entries += 1;
+        if expiry != Time::MIN {
+            block.summary.last_expiry = block.summary.last_expiry.max(expiry);
+            block.summary.weight += bytes as u32;
+            block.live_bytes += bytes as u32;
+            self.live_bytes += bytes as u64;
+            self.open = self.open.map(|earliest| earliest.min(expiry));
+        }
+        let (_, fingerprints) = self.seals.unsealed.back_mut().expect("it is not sealed");
+        fingerprints.extend_from_slice(&fingerprint.to_le_bytes());
+        self.point(fingerprint, number)
+    }
+
+    /// Enters one of a block's fingerprints in the index. If another entry has it too, gives the block
+    /// of the earlier one.
+    #[inline]
+    fn point(&mut self, fingerprint: u32, number: u64) -> Option<u64> {
+        let before = self.index.raise(fingerprint, number, self.ring.live());
+        if before.is_some_and(|before| before >= number) {
+            return Some(number);
+        }
+        self.ring.get_mut(number).expect("it is live").indexed += 1;
+        self.live_keys += 1;
+        if let Some(old) = before.and_then(|before| self.ring.get_mut(before)) {
+            old.indexed -= 1;
+            self.live_keys -= 1;
+            if old.indexed == 0 {
+                self.drop_body(before?);
+            }
+        }
+        before
+    }
+
+    /// Notes that some bytes of a block are no longer live.
+    fn discount(&mut self, number: u64, bytes: usize) {
+        let Some(block) = self.ring.get_mut(number) else { return };
+        let bytes = bytes.min(block.live_bytes as usize);
+        block.live_bytes -= bytes as u32;
+        self.live_bytes -= bytes as u64;
+    }
+
+    fn close_block(&mut self) {
+        let Some(mut bytes) = self.open_bytes().map(std::mem::take) else { return };
+        let (earliest, number) = (self.open.take().expect("it was open"), self.ring.live().end - 1);
+        self.ring.set_body(number, Body::Dropped);
+        let summary = &mut self.ring.get_mut(number).expect("it was open").summary;
+        (summary.bytes, summary.checksum) = (bytes.len() as u32, checksum(&bytes));
+        summary.review = review_time(&bytes, earliest, summary);
+        if !self.is_replaying {
+            self.reviews.push(Reverse((summary.review, number)));
+            // Blocks that were renewed long before their review must not leave it behind for ever.
+            let live = self.ring.live();
+            if self.reviews.len() as u64 > 2 * (live.end - live.start) {
+                self.reviews.retain(|Reverse((_, number))| live.contains(number));
+            }
+        }
+        self.ring.set_body(number, Body::InMemory(bytes.to_vec()));
+        bytes.clear();
+        bytes.shrink_to(2 * self.ring.memory.sizes().block_bytes);
+        self.spare = bytes;
+        self.ring.spill(4);
+    }
+
+    fn drop_body(&mut self, number: u64) {
+        self.discount(number, usize::MAX);
+        self.ring.set_body(number, Body::Dropped);
+    }
+
+    /// Forgets the blocks before `first`.
+    fn forget_before(&mut self, first: u64) {
+        if !self.ring.live().is_empty() && first >= self.ring.live().end {
+            self.open = None;
+        }
+        while self.ring.live().start < first
+            && let Some(block) = self.ring.pop_front()
+        {
+            self.live_bytes -= u64::from(block.live_bytes);
+            self.live_keys -= block.indexed as usize;
+            self.index.shrink(self.live_keys, self.ring.live().start);
+        }
+        self.seals.forget_before(first);
+        // An arena that was empty when its task changed hands starts again from block 0.
+        if self.ring.live().is_empty() {
+            self.ring = Ring::new(self.ring.memory.clone(), first);
+            (self.index, self.seals, self.reviews) = Default::default();
+        }
+    }
+
+    /// Expires what `watermark` is above, and drops one block if there is one to drop.
+    pub fn expire(&mut self, watermark: Time) -> bool {
+        if watermark > self.watermark {
+            (self.watermark, self.last_lookup.1) = (watermark, None);
+        }
+        let is_due = |it: &&Reverse<(Time, u64)>| it.0.0 < self.watermark;
+        let Some(&Reverse((_, number))) = self.reviews.peek().filter(is_due) else { return false };
+        self.reviews.pop();
+        self.retire(number);
+        true
+    }
+
+    /// Drops a block, writing again whatever is still live in it. If it is only in the log, asks for
+    /// it instead, and says so with `false`.
+    fn retire(&mut self, number: u64) -> bool {
+        if number + 1 == self.ring.live().end {
+            self.close_block();
+        }
+        let Some(Block { body, summary, .. }) = self.ring.get(number) else { return true };
+        if summary.last_expiry >= self.watermark && !matches!(body, Body::Dropped) {
+            if self.fetch_if_absent(number) {
+                return false;
+            }
+            let block = self.ring.read(number).to_vec();
+            for Stored { entry, .. } in self.current(&block, |key| self.leads_to(key, number)) {
+                // It may have gone already, beside a key that it collides with.
+                if self.leads_to(entry.key, number) {
+                    self.write(entry);
+                }
+            }
+        }
+        self.drop_body(number);
+        let is_kept = |(_, block): &(u64, &Block)| !matches!(block.body, Body::Dropped);
+        let first = self.ring.iter().find(is_kept).map_or(self.ring.live().end, |it| it.0);
+        self.unlogged.has_news |= first > self.ring.live().start;
+        self.forget_before(first);
+        self.last_lookup.1 = None;
+        true
+    }
+
+    /// Visits the entries that have neither expired nor been written again.
+    pub fn for_each(&mut self, mut visit: impl FnMut(Entry<'_>)) {
+        for number in self.ring.live() {
+            if self.ring.get(number).is_some_and(|it| !matches!(it.body, Body::Dropped)) {
+                let block = self.ring.read(number).to_vec();
+                let current = self.current(&block, |key| self.leads_to(key, number));
+                current.into_iter().for_each(|stored| visit(stored.entry));
+            }
+        }
+    }
+
+    /// Moves some blocks to the cache if the worker is over its budget.
+    pub fn spill(&mut self, most: usize) {
+        self.ring.spill(most);
+    }
+}
+
+#[inline]
+fn fingerprint(seed: u64, mask: u32, key: &[u8]) -> u32 {
+    // An odd factor spreads what a test's mask leaves, and changes nothing else.
+    (SipHasher13::new_with_keys(seed, !seed).hash(key) as u32 & mask).wrapping_mul(0x9E37_79B1)
+}
+
+/// A block waits for its last entry to expire, unless that one is far out among the others.
+fn review_time(block: &[u8], earliest: Time, summary: &Summary) -> Time {
+    if summary.last_expiry.saturating_sub(earliest) <= CLOSE_EXPIRIES_MS {
+        return summary.last_expiry;
+    }
+    let kept = entries(block).filter(|it| !it.entry.is_removal());
+    let mut expiries = Vec::from_iter(kept.map(|it| it.entry.expiry));
+    let count = expiries.len();
+    let mut nth = |n| *expiries.select_nth_unstable(n).1;
+    let (quartile, median) = (nth(count / 4), nth(count / 2));
+    let slack = median.saturating_sub(quartile).saturating_mul(4).saturating_add(CLOSE_EXPIRIES_MS);
+    summary.last_expiry.min(median.saturating_add(slack))
+}
