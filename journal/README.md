@@ -75,6 +75,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [lag-from-the-log.md](lag-from-the-log.md): a stalled job shows, whatever its tasks say
 - [hung-tasks.md](hung-tasks.md): a thread that stops turning loses its tasks, and a task that hangs everywhere is set apart
 - [idle-traffic.md](idle-traffic.md): idle shards go quiescent, and quiet links are pinged once in ten seconds
+- [controller-at-scale.md](controller-at-scale.md): moves of replicas are planned when something has changed, and run side by side
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second

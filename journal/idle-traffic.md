@@ -19,6 +19,8 @@ as nodes, and runs `billing` with no input. One run each: 10 s of `1cbf7d5`, and
 | all | | 11,705 | 1,806 |
 | all, with 3 nodes | | 550 | 176 |
 
+With five replicas of the control shard and fewer ledgers, which came next, the totals were 1,595 and 175.
+
 The middle column is from the code, and agrees with the counts. The rows are read a moment before and after the total, so they add up to more.
 A third of all segments are bare acknowledgements, since an answer is followed by silence. The janitor and the catalog sent nothing
 worth counting: they already work only after a change.

@@ -1,5 +1,7 @@
 //! The messages that travel in the log's opaque questions, and their encoding.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
@@ -96,6 +98,18 @@ pub struct NodeBeat {
     pub topology_version: u64,
     /// The voters of each shard that it leads, unless a learner shows that a move is under way.
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
+}
+
+impl NodeBeat {
+    /// The shortest time between a node's beats.
+    pub const LEAST_INTERVAL: Duration = Duration::from_millis(500);
+    /// In a large cluster, beats that say nothing new are kept to this many a second in all.
+    const PER_SECOND: u32 = 500;
+
+    /// The longest time between a node's beats, in a cluster of so many nodes.
+    pub fn interval(nodes: usize) -> Duration {
+        Self::LEAST_INTERVAL.max(Duration::from_secs(nodes as u64) / Self::PER_SECOND)
+    }
 }
 
 /// The workers that one node has heard from within the last second, whether or not it is the

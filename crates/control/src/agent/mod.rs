@@ -15,12 +15,12 @@ use std::time::Duration;
 use tagline_log::{Client, NodeId, ReadSpec, Role, Server, ShardId};
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::decode;
 use crate::{Admin, CATALOG_TAG, Catalog, Node, NodeBeat, Reply, Request};
 
-const BEAT: Duration = Duration::from_millis(500);
+const BEAT: Duration = NodeBeat::LEAST_INTERVAL;
 /// The pause before something that needs the control shard is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -107,14 +107,17 @@ async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<
 /// Beats for ever. While the controller cannot be reached, the other nodes are asked for their
 /// catalog in turn, since this one may have restarted with none.
 async fn beat(admin: Admin, id: NodeId, node: Node, publisher: watch::Sender<Catalog>) {
-    let mut controller = None;
+    let (mut controller, mut last) = (None, None);
     for turn in 0.. {
-        let delivered = timeout(BEAT, send_beat(&admin, &mut controller, id, &node)).await;
+        let interval = NodeBeat::interval(publisher.borrow().nodes.len());
+        last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
+        let delivered =
+            timeout(BEAT, send_beat(&admin, &mut controller, &mut last, id, &node)).await;
         if delivered == Ok(Some(Reply::Noted)) {
             sleep(BEAT).await;
             continue;
         }
-        controller = None;
+        (controller, last) = (None, None);
         if publisher.borrow().version == 0 {
             let nodes = admin.client().topology().await.nodes;
             let peer = nodes.keys().nth(turn % nodes.len().max(1)).copied();
@@ -126,9 +129,11 @@ async fn beat(admin: Admin, id: NodeId, node: Node, publisher: watch::Sender<Cat
     }
 }
 
+/// Sends a beat, unless it would only repeat the `last`, which is recent.
 async fn send_beat(
     admin: &Admin,
     controller: &mut Option<NodeId>,
+    last: &mut Option<(Instant, NodeBeat)>,
     id: NodeId,
     node: &Node,
 ) -> Option<Reply> {
@@ -142,5 +147,9 @@ async fn send_beat(
     let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
     let beat =
         NodeBeat { id, node: node.clone(), topology_version: status.topology_version, voters };
+    if last.as_ref().is_some_and(|(_, last)| *last == beat) {
+        return Some(Reply::Noted);
+    }
+    *last = Some((Instant::now(), beat.clone()));
     admin.ask(to, &Request::Node(beat)).await
 }

@@ -41,16 +41,19 @@ impl Office {
         let spec = WriterSpec { id, home, claim: term, reserved: true };
         loop {
             if let Ok(writer) = client.writer(spec).await
-                && let Some((catalog, last_snapshot)) = inherit(&client, &cluster, &writer).await
+                && let Some((catalog, run)) = inherit(&client, &cluster, &writer).await
             {
                 tracing::info!(term, version = catalog.version, "this node is the controller");
-                let controller = Controller::new(epoch.elapsed(), catalog);
+                let controller = match run {
+                    Some(run) => Controller::resume(epoch.elapsed(), catalog, run.bytes),
+                    None => Controller::new(epoch.elapsed(), catalog),
+                };
                 return Self {
                     controller,
                     client,
                     writer,
                     unsaved: VecDeque::new(),
-                    last_snapshot,
+                    last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
                     epoch,
                 };
@@ -91,35 +94,48 @@ impl Office {
     }
 }
 
-/// The catalog as of the writer's fence, or a new cluster's if nobody ever wrote one, and the stamp
-/// of its last snapshot.
-async fn inherit(client: &Client, cluster: &str, writer: &Writer) -> Option<(Catalog, Stamp)> {
+/// The last snapshot's stamp, and the size of the changes after it.
+#[derive(Clone, Copy)]
+struct Run {
+    snapshot: Stamp,
+    bytes: usize,
+}
+
+/// The catalog as of the writer's fence with its last run, or a new cluster's if nobody ever wrote
+/// one.
+async fn inherit(
+    client: &Client,
+    cluster: &str,
+    writer: &Writer,
+) -> Option<(Catalog, Option<Run>)> {
     let Some(last) = writer.fence().last else {
         let first = Catalog::founded(cluster, &client.topology().await, Settings::default());
-        return Some((first, Stamp::ZERO));
+        return Some((first, None));
     };
     let spec = ReadSpec { through: Some(last.stamp), ..ReadSpec::new([CATALOG_TAG]) };
     let mut reader = client.reader(spec);
-    let (mut catalog, mut snapshot, mut undecodable) = (Catalog::default(), None, None);
+    let (mut catalog, mut run, mut undecodable) = (Catalog::default(), None, None);
     while let Some(batch) = reader.next().await.ok()? {
         for slice in batch.slices {
             // Only a later snapshot can make up for an entry that cannot be read.
             let Some(entry) = decode(&slice.data) else {
-                (snapshot, undecodable) = (None, Some(slice.mark.offset));
+                (run, undecodable) = (None, Some(slice.mark.offset));
                 continue;
             };
             if matches!(entry, Entry::Snapshot(_)) {
-                snapshot = Some(slice.mark.stamp);
+                run = Some(Run { snapshot: slice.mark.stamp, bytes: 0 });
+            } else if let Some(run) = &mut run {
+                run.bytes += slice.data.len();
             }
             catalog.follow(entry);
         }
     }
-    if let (None, Some(offset)) = (snapshot, undecodable) {
+    if let (None, Some(offset)) = (run, undecodable) {
         tracing::error!(
             offset,
             "there can be no controller: a record of the catalog cannot be decoded"
         );
         sleep(UNDECODABLE_PAUSE).await;
     }
-    Some((catalog, snapshot?))
+    Some((catalog, Some(run?)))
 }

@@ -12,6 +12,7 @@ mod moves;
 mod patience;
 mod placement;
 mod pool;
+mod replica_moves;
 mod restore;
 mod scribe;
 mod word;
@@ -115,6 +116,13 @@ impl Controller {
             stirred: now,
             place_at: Some(now),
         }
+    }
+
+    /// The same for a catalog that was read from a snapshot and then so many bytes of changes.
+    pub fn resume(now: Duration, catalog: Catalog, run_bytes: usize) -> Self {
+        let mut controller = Self::new(now, catalog);
+        controller.scribe.inherit_run(run_bytes);
+        controller
     }
 
     /// The latest catalog that is known to be saved.
@@ -250,8 +258,9 @@ impl Controller {
             self.place(now, &hung);
         }
         self.scribe.stage(self.hangs.forgive(now));
-        if let Some(step) = self.healer.handle_tick(now, self.scribe.ahead()) {
-            self.scribe.stage([step]);
+        let steps = self.healer.handle_tick(now, self.scribe.ahead());
+        if !steps.is_empty() {
+            self.scribe.stage(steps);
             self.place_at = Some(now);
         }
     }

@@ -42,7 +42,7 @@ pub(crate) struct Scribe {
     waiting: Vec<(Asker, Reply)>,
     /// For each unsaved entry, the catalog after it and the replies that it releases.
     unsaved: VecDeque<(Catalog, Vec<(Asker, Reply)>)>,
-    /// Whether this controller has written a snapshot. It is the first thing that it does.
+    /// Whether there is a snapshot to build on. If not, that is the first thing to be written.
     has_snapshot: bool,
     /// The size of the catalog at the last snapshot.
     snapshot_bytes: usize,
@@ -64,6 +64,12 @@ impl Scribe {
             run_bytes: 0,
             staged_bytes: 0,
         }
+    }
+
+    /// Goes on from an earlier controller's snapshot, if the catalog is large. Every node is sent each
+    /// snapshot, and a new controller has more urgent things to send.
+    pub fn inherit_run(&mut self, run_bytes: usize) {
+        (self.has_snapshot, self.run_bytes) = (self.snapshot_bytes > MIN_RUN_BYTES, run_bytes);
     }
 
     pub fn ahead(&self) -> &Catalog {

@@ -3,6 +3,7 @@
 mod attending;
 mod edits;
 mod hangs;
+mod large;
 mod restores;
 mod rollouts;
 mod shards;

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use tagline_control::controller::Asker;
+use tagline_control::controller::{Asker, Controller};
 use tagline_control::*;
 use tagline_log::MAX_RECORD_BYTES;
 
@@ -22,9 +22,9 @@ fn fill(world: &mut World, edit: impl Fn(usize) -> Edit) {
 }
 
 fn assert_all_fits(world: &mut World) {
-    // A new controller starts with a snapshot.
+    // A controller that is given no earlier snapshot starts with one.
     world.run(millis(100));
-    world.replace_controller();
+    world.controller = Controller::new(world.now, world.catalog.clone());
     world.run(millis(100));
     assert!(world.log.iter().all(|draft| draft.data.len() < MAX_RECORD_BYTES));
 }

@@ -37,6 +37,8 @@ pub struct World {
     pub workers: Vec<Process>,
     pub live_nodes: BTreeMap<NodeId, Node>,
     pub log_is_up: bool,
+    /// Whether replicas are still being copied, so that no move ends.
+    pub is_copying: bool,
     pub log: Vec<Draft>,
     pub beats: u64,
     askers: BTreeMap<Asker, usize>,
@@ -103,6 +105,7 @@ impl World {
             workers: Vec::new(),
             live_nodes: founders.into_iter().map(node).collect(),
             log_is_up: true,
+            is_copying: false,
             log: Vec::new(),
             beats: 0,
             askers: BTreeMap::new(),
@@ -149,7 +152,9 @@ impl World {
     }
 
     pub fn replace_controller(&mut self) {
-        self.controller = Controller::new(self.now, self.catalog.clone());
+        let run = self.log.iter().rev().take_while(|draft| !draft.is_snapshot);
+        let run_bytes = run.map(|draft| draft.data.len()).sum();
+        self.controller = Controller::resume(self.now, self.catalog.clone(), run_bytes);
         self.workers.iter_mut().for_each(|it| it.waiting = None);
     }
 
@@ -271,6 +276,7 @@ impl World {
             let led = self.catalog.shards.iter().filter(|(_, place)| {
                 place.replicas.iter().find(|it| self.live_nodes.contains_key(it)) == Some(&id)
             });
+            let led = led.filter(|_| !self.is_copying);
             let voters = led.map(|(&shard, place)| (shard, place.replicas.clone())).collect();
             let topology_version = self.catalog.topology_version();
             let asker = self.asker();

@@ -13,9 +13,8 @@ use tagline_log::{
     WriterKey, WriterSpec,
 };
 
-use crate::{Program, Visit, ms};
+use crate::{Program, Visit};
 
-const BEAT: Duration = ms(500);
 /// Stands for an operator, who waits for no reply.
 const OPERATOR: Asker = Asker(0);
 
@@ -108,7 +107,7 @@ impl Program for Agent {
             self.catalog.follow(decode(&slice.data).expect("the controller wrote it"));
         }
         if now >= self.next_beat {
-            self.next_beat = now + BEAT;
+            self.next_beat = now + NodeBeat::interval(self.session.topology().nodes.len());
             self.beat();
         }
         let Some(Office { controller, writer, next_tick }) = &mut self.office else { return false };
