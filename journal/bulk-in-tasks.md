@@ -27,3 +27,37 @@ changed then rode in the next click's marker.
 
 Impressions are still counted as they come. They share a cursor with the join, so counts that were not committed with it could only be
 restored from a second cursor and a second decoding of every impression.
+
+## What else changed in a turn
+
+- Events are folded into panes 32 at a time. All their buckets are read first and then all their slots, so that the cache misses overlap.
+- A saved marker no longer costs its task a turn, and a task takes only from reads that have said that they have something.
+- Billing's quick JSON reader gives strings and numbers instead of their text, and lz4's checksum is checked only at the door.
+- A job with few partitions sends a closed pane in larger pieces, 16,384 rows for all of them together. From 32 partitions on nothing changes.
+
+## What it gained
+
+About a tenth of the workers' CPU, and 1.2 to 3.4 bytes an event. We had hoped for a third of the CPU.
+
+`1cbf7d5` and this change ran at the same moment on one machine, each with one worker thread, 50 tasks, 25 partitions and 250,000 events/s
+from `bench/fleet`, data in memory, and an attribution of 10 s. CPU and the bytes that the worker sent were counted for 13 s. Every answer was right.
+The later build also had that day's changes to the door and the log. The machine's 32 cores had a load of 50 to 60 from other work, so the
+latencies say only that nothing grew plainly worse, and both builds made fewer and larger markers than they would on a quiet machine.
+
+| producers | CPU, ns an event | bytes an event | p50, ms |
+| --- | --- | --- | --- |
+| 6 | 1,855 → 1,742 | 19.8 → 16.4 | 49 → 43 |
+| 6, while a window closed | 2,000 → 1,792 | 19.2 → 17.2 | 29 → 25 |
+| 25 | 1,785 → 1,571 | 18.1 → 16.9 | 106 → 89 |
+| 25, while a window closed | 2,055 → 1,796 | 18.9 → 17.3 | 46 → 41 |
+
+One more pair is left out: the machine stalled, both had a p50 of over a second, and the count of bytes failed.
+
+**Our wrong guess** was that batches of bids would cure the counters' cache misses. With batches alone `Agenda::entry` was still 12% of the
+samples, three quarters of that at two loads: the bucket and the slot. A Zipf law has a long tail, and impressions are not batched.
+Overlapping the misses took the lookups to 8%, and the whole from 2,144 to 2,080 ns in one pair of runs.
+
+**What is left is flat.** The largest item was the one cache miss with which each impression looks for itself in the join's index, at 7%.
+It could be overlapped in the same way, but a process would have to keep each waiting event's watermarks. Decoding and lz4 are 11%, and the
+kernel 10 to 20%, mostly for waking and being woken. Not waking a task for impressions until a click comes would spare it nearly half of its
+turns. We did not build that, because it delays every click that overtakes its impression.
