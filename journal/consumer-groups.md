@@ -26,6 +26,12 @@ Random ids would need no state, but the log tells a new source from one that it 
 counter on the control shard would stop new producers whenever that is down. A fence already yields a number that its shard never
 yields again, so a shard and an instance name a block of 4,096 ids, for one commit.
 
+That was not enough. A shard that is restored from a backup counts its instances again, and every new cluster counts from 1, while
+producers keep running with the ids that they have. With eight librdkafka producers from before a restore and eight from after it, 16 records
+were acknowledged and 11 stored: the others passed for retries. A block's number is now its instance plus its fence's stamp, in steps of 17 ms.
+The sum still never repeats within one history. It can meet one of a lost history only if that had more fences than steps have passed since,
+or while the log's time is behind, and then only by an exact hit. A random part would not have kept the ids rising.
+
 ## Checked against others
 
 - The client suite was first run against Apache Kafka 4.4, where its group test failed: records went missing when a kcat was told

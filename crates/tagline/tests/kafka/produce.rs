@@ -182,3 +182,14 @@ fn thousands_of_short_lived_producers_are_served_and_the_retry_of_the_first_is_n
     assert_eq!(write(&mut wire, producers[0]), [Err(DuplicateSequenceNumber); 64]);
     assert_eq!(cluster.read_all().len(), producers.len());
 }
+
+#[test]
+fn a_producer_that_has_outlived_its_cluster_is_not_taken_for_one_of_the_next() {
+    let survivor = Cluster::start(&[]).with_leader(Wire::new_producer);
+    let cluster = Cluster::start(&[]);
+    let newcomer = cluster.with_leader(Wire::new_producer);
+    for (value, producer) in [("new", newcomer), ("old", survivor)] {
+        cluster.with_leader(|wire| wire.produce(batch(&[value], Some(producer))));
+    }
+    assert_eq!(cluster.read_all(), [(0, "new".into()), (1, "old".into())]);
+}
