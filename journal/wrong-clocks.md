@@ -57,6 +57,9 @@ The price is that downtime does not count, so after 8 days off a stream keeps it
 the tests of a step ahead and of 8 days off lose records. Once, by hand, an idempotent librdkafka producer wrote through 13 s at 8 days ahead
 and then a restart a year behind: it retried by itself, and all 7,426 clicks were charged once.
 
+At first a shard believed any clock until it had a record. A replay from outside booted a year behind after a single click, and the
+shards that had been empty acknowledged 60 valid events that were then rejected. Now only a shard's very first reading is taken on trust.
+
 ## What is left
 
 - Clocks that wake up showing the time at which they stopped, as on machines without a battery, look like a short outage. If the outage was

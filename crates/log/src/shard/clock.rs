@@ -107,16 +107,12 @@ impl Clock {
         if self.is_plausible(reading.wall_ns, expected_ns) { reading.wall_ns } else { expected_ns }
     }
 
-    /// Believes the wall clocks, whatever they show.
-    pub fn follow(&mut self) {
-        self.doubted_ns.into_iter().for_each(|wall_ns| self.set(wall_ns));
-    }
-
     /// Believes the wall clocks, if they still show about the time that an operator has confirmed.
     pub fn accept(&mut self, confirmed_ms: u64) {
         let confirmed_ns = confirmed_ms.saturating_mul(MILLISECOND_NS);
-        if self.doubted_ns.is_some_and(|wall_ns| wall_ns.abs_diff(confirmed_ns) <= MAX_STEP_NS) {
-            self.follow();
+        let is_confirmed = |wall_ns: &u64| wall_ns.abs_diff(confirmed_ns) <= MAX_STEP_NS;
+        if let Some(wall_ns) = self.doubted_ns.filter(is_confirmed) {
+            self.set(wall_ns);
         }
     }
 
@@ -131,7 +127,9 @@ impl Clock {
 
     fn is_plausible(&self, wall_ns: u64, expected_ns: u64) -> bool {
         let may_lead = self.has_gap && wall_ns > expected_ns;
-        wall_ns.abs_diff(expected_ns) <= if may_lead { MAX_OUTAGE_NS } else { MAX_STEP_NS }
+        let limit_ns = if may_lead { MAX_OUTAGE_NS } else { MAX_STEP_NS };
+        // A new shard has no time of its own to hold against its first reading.
+        self.logged_ns == 0 || wall_ns.abs_diff(expected_ns) <= limit_ns
     }
 }
 

@@ -146,10 +146,6 @@ impl ShardState {
         effects: &mut Effects<'a>,
     ) -> Vec<Result<Answer, Refusal>> {
         self.clock.advance(proposal.clock);
-        // A shard without records has no time of its own to hold against the clocks.
-        if self.counters.records == 0 {
-            self.clock.follow();
-        }
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));

@@ -324,3 +324,14 @@ fn retired_writers_are_forgotten_whether_they_stayed_or_left_and_their_zombies_s
     assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
     assert!(shard.run(Command::Fence { writer: WriterId(1 << 32), claim: 1, token: 1 }).is_ok());
 }
+
+#[test]
+fn a_shard_that_has_no_records_yet_doubts_wrong_clocks_like_any_other() {
+    const DAY_MS: u64 = 86_400_000;
+    for wrong_ms in [635 * DAY_MS, 1008 * DAY_MS] {
+        let mut shard = Shard::new();
+        shard.propose(at(1000 * DAY_MS, 0));
+        shard.propose(at(wrong_ms, 0));
+        assert_eq!(shard.state.clock.skew().map(|skew| skew.logged_ms), Some(1000 * DAY_MS));
+    }
+}
