@@ -27,6 +27,8 @@ const OUTVOTED_PATIENCE: Duration = Duration::from_secs(10);
 /// A wait is explained once it has lasted this long, and then again at each interval.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(1);
 const EXPLAIN_INTERVAL: Duration = Duration::from_secs(10);
+/// How each explanation begins.
+pub const NOT_STARTED: &str = "the node has not started: ";
 
 /// The node's cluster, and its shape unless the node must go by what its folder remembers.
 pub async fn find_cluster(
@@ -96,7 +98,7 @@ async fn take_steps(
         }
         if Instant::now() >= explain_at {
             explain_at = Instant::now() + EXPLAIN_INTERVAL;
-            tracing::warn!(folder = disk.location(), "the node has not started: {reason}");
+            tracing::warn!(folder = disk.location(), "{NOT_STARTED}{reason}");
         }
         sleep((began.elapsed() / 10).clamp(LEAST_PAUSE, MOST_PAUSE)).await;
     }

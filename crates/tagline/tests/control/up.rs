@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Role, free_ports};
@@ -103,4 +104,29 @@ fn a_child_that_dies_is_started_again() {
         status.node(Role::Log, 2).is_some_and(|it| it.up && it.process() != first)
     };
     cluster.cli().wait_until("node 2 is back", PATIENCE, is_back).unwrap();
+}
+
+#[test]
+fn up_says_why_it_waits_when_most_folders_are_gone_and_goes_on_if_told_to() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(3).unwrap());
+    let mut up = Up::start(dir.path(), port);
+    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+    up.0.wait().unwrap();
+    for node in ["node-1", "node-2"] {
+        std::fs::remove_dir_all(dir.path().join(node)).unwrap();
+    }
+
+    let log = dir.path().join("up.log");
+    let mut command = Up::command(dir.path(), port);
+    up.0 = command.stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while !std::fs::read_to_string(&log).unwrap().contains("node-1 has not started: this node's") {
+        assert!(Instant::now() < deadline, "`up` waits in silence");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+    up.0.wait().unwrap();
+
+    up.0 = command.env("TAGLINE_FORCE_JOIN", "true").spawn().unwrap();
+    up.1.wait_until("nothing is amiss", PATIENCE, |status| status.ailments().is_empty()).unwrap();
 }

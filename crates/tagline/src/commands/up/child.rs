@@ -7,14 +7,18 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use tagline_monitor::print_to_stderr;
 use tokio::process::Command;
 
+use crate::commands::startup::NOT_STARTED;
 use crate::parent;
 
 /// The pause before a process that was killed is started again.
 const RESTART: Duration = Duration::from_millis(200);
 /// The same for one that gave up by itself, and may well do so again.
 const RETRY: Duration = Duration::from_secs(1);
+/// How often the log of a process is looked at while the cluster starts.
+const LOG_POLL: Duration = Duration::from_secs(3);
 
 /// A process's name, and its arguments to `tagline`.
 pub type CommandLine = (String, Vec<String>);
@@ -51,13 +55,32 @@ impl Child {
         self.process.insert(process).id().context("a new process has an id")
     }
 
-    /// Waits for it to end, which is an error that quotes its last words.
+    /// Waits for it to end, which is an error that quotes its last words. Meanwhile, passes on
+    /// what a node says about why it has not started.
     pub async fn expect_to_live(&mut self) -> anyhow::Result<()> {
-        let status = self.wait().await?;
-        let (mut log, mut said) = (File::open(&self.log)?, String::new());
+        let mut warned = None;
+        let status = loop {
+            if let Ok(status) = tokio::time::timeout(LOG_POLL, self.wait()).await {
+                break status?;
+            }
+            // A node that waits for its peers answers no question, so only its log can say why.
+            let said = self.read_log()?;
+            let reason = said.lines().next_back().and_then(|line| line.split_once(NOT_STARTED));
+            if let Some((_, reason)) = reason
+                && warned.replace(reason.to_string()).as_deref() != Some(reason)
+            {
+                print_to_stderr(format_args!("waiting: {} has not started: {reason}", self.name));
+            }
+        };
+        bail!("{} could not start ({status}):\n{}", self.name, self.read_log()?.trim_end())
+    }
+
+    /// What the present process has logged.
+    fn read_log(&self) -> std::io::Result<String> {
+        let (mut log, mut said) = (File::open(&self.log)?, Vec::new());
         log.seek(SeekFrom::Start(self.log_start))?;
-        log.read_to_string(&mut said)?;
-        bail!("{} could not start ({status}):\n{}", self.name, said.trim_end())
+        log.read_to_end(&mut said)?;
+        Ok(String::from_utf8_lossy(&said).into_owned())
     }
 
     /// Reports each time that it ends, and starts it again if asked to.
