@@ -34,6 +34,9 @@ class Ailments:
 
     def mangle_files(self):
         """Files are lost, cut short, zeroed in part, swapped, or come from a backup while the others do not."""
+        self._damage_until_met(self._mangle_files)
+
+    def _mangle_files(self):
         folder, kept, pick = self.cluster.folder / self.rotting, self._ancient(self.rotting), self.random.choice
         with self.cluster.dead(self.rotting):
             for how in self.random.choices(["lose", "cut short", "zero", "swap", "restore", "restore manifests"], k=pick([1, 1, 3])):

@@ -22,6 +22,7 @@ KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controll
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 # These strike no process, or may find nothing to do: a node reads its disk only now and then, and shards are limited.
 UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_shard")
+MOST_STRIKES = 12
 
 
 class Faults(Ambushes, Ailments, Sieges):
@@ -79,8 +80,26 @@ class Faults(Ambushes, Ailments, Sieges):
             self._replace(worker)
             self._linger(2)
 
+    def _until_met(self, what, count, strike):
+        """Repeats a fault that can miss by chance, until the count shows that the cluster has had to deal with it."""
+        before = count()
+        for _ in range(MOST_STRIKES):
+            strike()
+            self.cluster.heal()
+            if count() > before:
+                return
+            print("  missed", flush=True)
+        raise Hang(f"{MOST_STRIKES} tries, and no {what}")
+
+    def _damage_until_met(self, strike):
+        log = self.cluster.folder / f"{self.rotting}.log"
+        self._until_met("damage was met", lambda: log.read_bytes().count(b" damaged"), strike)
+
     def zombies(self):
         """A worker sleeps until it has been replaced, then its likely successor does, and they wake together."""
+        self._until_met("append was refused as fenced", lambda: sum(s["fenced_appends"] for s in self.cluster.status()["shards"]), self._zombies)
+
+    def _zombies(self):
         first, *second = self.random.sample(self.workers, min(2, len(self.workers)))
         with self.cluster.paused(first):
             time.sleep(2.5)
@@ -88,7 +107,6 @@ class Faults(Ambushes, Ailments, Sieges):
                 self.cluster.signal([self.leader()], signal.SIGKILL)
                 time.sleep(2.5)
         time.sleep(1)
-        print("appends refused as fenced:", sum(shard["fenced_appends"] for shard in self.cluster.status()["shards"]))
 
     def kill_leader(self, control=False):
         with self.cluster.dead(self.leader(control)):
@@ -138,6 +156,9 @@ class Faults(Ambushes, Ailments, Sieges):
 
     def flip_bytes(self):
         """Damages bytes that are in use, in some of a node's files, and then has it restart."""
+        self._damage_until_met(self._flip_bytes)
+
+    def _flip_bytes(self):
         with self.cluster.dead(self.rotting) if self.random.random() < 0.5 else contextlib.nullcontext():
             files = sorted(path for path in (self.cluster.folder / self.rotting).rglob("*") if path.is_file())
             for path in self.random.sample(files, min(3, len(files))):

@@ -30,8 +30,8 @@ pub struct History {
     pub(crate) audit: Option<Audit>,
     /// Set once half of some group's clocks have been far off, which the log cannot make up for.
     pub clocks_were_wild: bool,
-    /// The clocks that an operator has accepted, each with the shard that doubted them.
-    pub accepted_clocks: Vec<(ShardId, ClockSkew)>,
+    /// The clocks that an operator has accepted, each with the shard that doubted them, and when.
+    pub accepted_clocks: Vec<(ShardId, ClockSkew, Duration)>,
 }
 
 macro_rules! index {

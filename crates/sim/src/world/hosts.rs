@@ -156,7 +156,7 @@ impl World {
     }
 
     /// What that operator has accepted so far.
-    pub fn accepted_clocks(&self) -> Vec<(ShardId, ClockSkew)> {
+    pub fn accepted_clocks(&self) -> Vec<(ShardId, ClockSkew, Duration)> {
         self.accepted_clocks.clone().unwrap_or_default()
     }
 
@@ -236,7 +236,9 @@ impl World {
         }
         if is_tick {
             node.handle_tick();
-            self.accepted_clocks.iter_mut().for_each(|all| all.extend(accept_clocks(node)));
+            if let Some(accepted) = &mut self.accepted_clocks {
+                accepted.extend(accept_clocks(node, self.now));
+            }
         }
         node.flush();
 
@@ -274,10 +276,10 @@ impl World {
 }
 
 /// Does what `tagline clock accept` does, for the shards that `node` leads.
-fn accept_clocks(node: &mut Node) -> Vec<(ShardId, ClockSkew)> {
+fn accept_clocks(node: &mut Node, now: Duration) -> Vec<(ShardId, ClockSkew, Duration)> {
     let led = node.status().replicas.into_iter().filter(|replica| replica.role == Role::Leader);
-    let skews = Vec::from_iter(led.filter_map(|led| Some((led.shard, led.clock_skew?))));
-    for &(shard, skew) in &skews {
+    let skews = Vec::from_iter(led.filter_map(|led| Some((led.shard, led.clock_skew?, now))));
+    for &(shard, skew, _) in &skews {
         let call = Request::Call(RequestId(0), shard, Command::AcceptClocks(skew.wall_ms).into());
         node.handle_request(CONSOLE, call).expect("the command is well formed");
     }

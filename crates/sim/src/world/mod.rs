@@ -80,7 +80,7 @@ pub struct World {
     /// Whether nodes have limits so small that a light load meets them all, or the real ones.
     is_cramped: bool,
     /// Set once an operator accepts all clocks that are doubted: those accepted so far.
-    accepted_clocks: Option<Vec<(ShardId, ClockSkew)>>,
+    accepted_clocks: Option<Vec<(ShardId, ClockSkew, Duration)>>,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
     last_serial: u64,

@@ -85,16 +85,28 @@ async fn a_standby_takes_over_with_the_whole_state() {
 #[tokio::test]
 async fn a_paused_worker_is_replaced_and_adds_nothing_when_it_wakes() {
     let mut job = Tally::start("--standbys 0").await;
-    job.touch();
-    let zombie = worker_of_first_task(&job.admin.status().await);
-    zombie.pause().unwrap();
-    // These wait in its socket, so it will process them and append.
-    job.touch();
-    job.check().await;
-    zombie.resume().unwrap();
-    status_when(&job.admin, "it is back", |it| it.nodes.iter().all(|node| node.up)).await;
-    job.touch();
-    job.check().await;
+    // It may hear that it was replaced before it appends. Such a round is checked, but proves less.
+    for _ in 0..10 {
+        job.touch();
+        let zombie = worker_of_first_task(&job.admin.status().await);
+        zombie.pause().unwrap();
+        // These wait in its socket, so it will process them and append.
+        job.touch();
+        job.check().await;
+        let before = refusals(&job.admin.status().await);
+        zombie.resume().unwrap();
+        status_when(&job.admin, "it is back", |it| it.nodes.iter().all(|node| node.up)).await;
+        job.touch();
+        job.check().await;
+        if refusals(&job.admin.status().await) > before {
+            return;
+        }
+    }
+    panic!("the log never had to refuse the paused worker");
+}
+
+fn refusals(status: &Status) -> u64 {
+    status.shards.iter().map(|shard| shard.fenced_appends).sum()
 }
 
 #[tokio::test]
