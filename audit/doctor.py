@@ -57,8 +57,9 @@ def _resent(copies, epochs, timeouts):
 
     def forge(history):
         rows, batches = history.final["bids", 0], history.batches["bids", 0]
-        row = next(row for row in rows if history.sends[row.send].outcome == "ok" and not history.sends[row.send].producer)
-        send, batch = history.sends[row.send], next(b for b in reversed(batches) if b.offset <= row.offset)
+        numbered = ((rows[batch.offset], batch) for batch in batches if not batch.is_merged)
+        row, batch = next((row, batch) for row, batch in numbered if history.sends[row.send].outcome == "ok" and not history.sends[row.send].producer)
+        send = history.sends[row.send]
         again = [replace(batch, offset=len(rows) + n, count=1, epoch=batch.epoch + (n + 1) * epochs, sequence=0) for n in range(copies)]
         history.final["bids", 0] = rows + [replace(row, offset=it.offset) for it in again]
         history.batches = history.batches | {("bids", 0): batches + again}
@@ -68,8 +69,20 @@ def _resent(copies, epochs, timeouts):
 
 
 def _gap_in_numbering(history):
-    first, *others = history.batches["bids", 0]
-    history.batches = history.batches | {("bids", 0): [replace(first, sequence=1), *others]}
+    batches = history.batches["bids", 0]
+    first = next(batch for batch in batches if not batch.is_merged)
+    history.batches = history.batches | {("bids", 0): [replace(it, sequence=it.sequence + (it is first)) for it in batches]}
+
+
+def _resent_in_a_merged_batch(history):
+    """The copy shows no epoch, and has a timeout for its excuse. Its producer's next batch has the old epoch."""
+    rows, batches = history.final["bids", 0], history.batches["bids", 0]
+    batch = next(batch for batch in reversed(batches) if not batch.is_merged)
+    row, later = rows[batch.offset], [replace(it, offset=it.offset + 1) for it in batches if it.offset >= batch.offset]
+    merged = replace(batch, count=1, producer_id=-1, epoch=-1, sequence=-1)
+    history.final["bids", 0] = [replace(it, offset=n) for n, it in enumerate(rows[: batch.offset] + [row] + rows[batch.offset :])]
+    history.batches = history.batches | {("bids", 0): batches[: -len(later)] + [merged] + later}
+    history.sends = history.sends + [replace(history.sends[row.send], outcome="unknown", error="_MSG_TIMED_OUT")]
 
 
 def _stale_end(history):
@@ -114,6 +127,7 @@ FORGERIES = [
     ("resent without a timeout", "idempotence", _resent(copies=1, epochs=1, timeouts=0)),
     ("resent more often than timed out", "idempotence", _resent(copies=2, epochs=1, timeouts=1)),
     ("gap in a producer's numbers", "numbering", _gap_in_numbering),
+    ("resent in a merged batch", "numbering", _resent_in_a_merged_batch),
     ("stale end offset", "fresh offsets", _stale_end),
     ("record of a deleted topic", "fresh topics", _haunted_topic),
     ("lost as the job started", "P2 durability", _written_to_output("ok", stored=False)),

@@ -46,6 +46,11 @@ class Batch:
     epoch: int
     sequence: int
 
+    @property
+    def is_merged(self):
+        """Every producer here is idempotent, so a batch without one is the broker's merger of several."""
+        return self.producer_id == -1
+
 
 @dataclass
 class History:

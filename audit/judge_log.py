@@ -88,28 +88,38 @@ def _may_be_renumbered(history, send, copies, timeouts):
     """When one of its records times out, librdkafka sends its other unanswered ones again as new, under a new epoch.
 
     So each further copy needs a later epoch than the one before it, and a timeout of its own while this record was unanswered.
+    A merged batch shows no epoch. The producer's next numbered batch must then account for the copy.
     """
     if send.answered is None:
         return False
     batches = history.batches[send.stream, send.partition]
     batches = [batches[bisect_right(batches, offset, key=lambda batch: batch.offset) - 1] for offset in copies]
-    renumbered = all(a.producer_id == b.producer_id and a.epoch < b.epoch for a, b in pairwise(batches))
+    renumbered = all(a.is_merged or b.is_merged or a.producer_id == b.producer_id and a.epoch < b.epoch for a, b in pairwise(batches))
     meanwhile = bisect_right(timeouts, send.answered) - bisect_left(timeouts, send.sent) - (send.error == "_MSG_TIMED_OUT")
     return renumbered and len(copies) - 1 <= meanwhile
 
 
 def _batches_follow_their_numbering(history):
-    """In a partition, a producer's epoch never falls. Within an epoch its records count up from 0, in the order of sending."""
+    """In a partition, a producer's epoch never falls. Within an epoch its records count up from 0, in the order of sending.
+
+    Batches that the broker has merged show no numbers, so their records are counted towards their producer's next batch that does.
+    """
     for place in history.places(*INPUTS):
-        rows, last = history.final[place], {}
+        rows, last, unnumbered = history.final[place], {}, defaultdict(list)
         if sum(batch.count for batch in history.batches[place]) != len(rows):
             yield "P3 permanence", f"the batches of {place} do not hold its {len(rows)} records"
             continue
         for batch in history.batches[place]:
-            epoch, sequence, newest = last.get(batch.producer_id, (-1, 0, -1))
-            if batch.epoch > epoch:
-                sequence, newest = 0, -1
-            sends = [newest] + [row.send for row in rows[batch.offset : batch.offset + batch.count]]
+            own = [row.send for row in rows[batch.offset : batch.offset + batch.count]]
+            if batch.is_merged:
+                for send in own:
+                    unnumbered[history.sends[send].producer].append(send)
+                continue
+            before = unnumbered.pop(history.sends[own[0]].producer, [])
+            epoch, sequence, newest = last.get(batch.producer_id, (0, 0, -1))
+            if batch.epoch > epoch:  # it began with this batch, or among the unnumbered records before it
+                sequence, newest, before = 0, -1, before[max(len(before) - batch.sequence, 0) :]
+            sequence, sends = sequence + len(before), [newest, *before, *own]
             if batch.epoch < epoch or batch.sequence != sequence or any(a >= b for a, b in pairwise(sends)):
                 yield "numbering", f"{place}: {batch} came where epoch {epoch} was at {sequence}"
             last[batch.producer_id] = batch.epoch, batch.sequence + batch.count, sends[-1]
