@@ -60,6 +60,11 @@ and then a restart a year behind: it retried by itself, and all 7,426 clicks wer
 At first a shard believed any clock until it had a record. A replay from outside booted a year behind after a single click, and the
 shards that had been empty acknowledged 60 valid events that were then rejected. Now only a shard's very first reading is taken on trust.
 
+A plausible step ahead was at first followed at once. When the nodes and the producer all went 25 minutes ahead for two seconds, the
+watermarks followed, and the next 100 valid clicks were `no_impression`, with no warning. Refusing producers after any step of over a minute
+cured that, but needed an operator for an ordinary correction, and failed the simulator's test of one. So the logged time now catches up
+at double speed. A wrong step moves it only by as long as it lasts. After a right one, windows close late until it has caught up.
+
 ## What is left
 
 - Clocks that wake up showing the time at which they stopped, as on machines without a battery, look like a short outage. If the outage was

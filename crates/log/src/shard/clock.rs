@@ -20,6 +20,10 @@ const MINUTE_NS: u64 = 60_000 * MILLISECOND_NS;
 /// The largest step of the wall clocks that is plausible, in either direction. A job may reject
 /// events that are an hour ahead of the logged time, so this is well below an hour.
 const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
+/// After a step ahead of more than this, the logged time catches up at double speed and does not
+/// jump. Producers often share the nodes' time server, and their events would carry watermarks
+/// along for good, which expires what a job holds.
+const MAX_JUMP_NS: u64 = MINUTE_NS;
 /// The longest time without a leader that is believed on the word of the wall clocks alone.
 const MAX_OUTAGE_NS: u64 = 24 * 60 * MINUTE_NS;
 /// While the logged time is ahead of the wall clocks, it runs slower by one part in this many.
@@ -95,7 +99,8 @@ impl Clock {
         self.uptime_ns = self.uptime_ns.saturating_add(elapsed_ns);
         let expected_ns = self.logged_ns.saturating_add(elapsed_ns);
         if self.is_plausible(wall_ns, expected_ns) {
-            self.set(wall_ns.max(expected_ns - elapsed_ns / SLEW_DIVISOR));
+            let target_ns = self.approach(wall_ns, elapsed_ns);
+            self.set(target_ns.max(expected_ns - elapsed_ns / SLEW_DIVISOR));
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
         }
@@ -103,8 +108,23 @@ impl Clock {
 
     /// About the time that a proposal with this reading would be logged at.
     pub fn estimate_ns(&self, reading: ClockReading) -> u64 {
-        let expected_ns = self.logged_ns.saturating_add(reading.elapsed_ns.unwrap_or(0));
-        if self.is_plausible(reading.wall_ns, expected_ns) { reading.wall_ns } else { expected_ns }
+        let (wall_ns, elapsed_ns) = (reading.wall_ns, reading.elapsed_ns.unwrap_or(0));
+        let expected_ns = self.logged_ns.saturating_add(elapsed_ns);
+        match self.is_plausible(wall_ns, expected_ns) {
+            true => self.approach(wall_ns, elapsed_ns),
+            false => expected_ns,
+        }
+    }
+
+    /// How far the logged time may go towards plausible wall clocks, in the time that has elapsed.
+    fn approach(&self, wall_ns: u64, elapsed_ns: u64) -> u64 {
+        let fastest_ns = self.logged_ns.saturating_add(elapsed_ns.saturating_mul(2));
+        let may_jump = self.has_gap || self.logged_ns == 0;
+        if may_jump || wall_ns.saturating_sub(fastest_ns) <= MAX_JUMP_NS {
+            wall_ns
+        } else {
+            fastest_ns
+        }
     }
 
     /// Believes the wall clocks, if they still show about the time that an operator has confirmed.
@@ -152,9 +172,17 @@ mod tests {
     }
 
     #[test]
-    fn a_small_step_ahead_is_followed_and_slewed_away_once_it_is_undone() {
+    fn a_step_of_minutes_moves_the_logged_time_only_by_as_long_as_it_lasts() {
         let mut clock = started();
-        assert_eq!(read(&mut clock, START + 20, Some(0)), (START + 20, true));
+        assert_eq!(read(&mut clock, START + 25, Some(0)), (START, true));
+        assert_eq!(read(&mut clock, START + 27, Some(2)), (START + 4, true));
+        assert_eq!(read(&mut clock, START + 50, Some(23)), (START + 50, true));
+    }
+
+    #[test]
+    fn a_small_lead_of_the_logged_time_is_slewed_away() {
+        let mut clock = started();
+        assert_eq!(read(&mut clock, START + 20, None), (START + 20, true));
         assert_eq!(read(&mut clock, START + 100, Some(100)), (START + 110, true));
         assert_eq!(read(&mut clock, START + 300, Some(200)), (START + 300, true));
         assert_eq!(clock.uptime_ns, 300 * MINUTE_NS);

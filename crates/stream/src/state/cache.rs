@@ -120,7 +120,9 @@ impl Cache {
         if extent.strikes == self.strikes {
             self.strikes += 1;
             if self.strikes == MAX_STRIKES {
-                tracing::error!("the cache keeps being damaged, so state now stays in memory beyond the budget; restart the worker with a --dir on a sound disk");
+                tracing::error!(
+                    "the cache keeps being damaged, so state now stays in memory beyond the budget; restart the worker with a --dir on a sound disk"
+                );
             }
         }
     }
