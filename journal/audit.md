@@ -670,3 +670,21 @@ Then all six lost power. Read again, both histories had the same verdict. No rec
 **One producer of five waited 61 s** on some partitions after all three machines had lost power, though they were back in 7 s. No other's record waited 20 s.
 A power cut closes no connection, and that producer had librdkafka's default timeout of 60 s. That fits, and is why [kafka.md](../docs/kafka.md) advises a shorter one.
 But we kept no trace of the client, so it is not proven. The checker allows 120 s.
+
+## A review of the fixes for an operator's bad day
+
+Someone who wrote none of those fixes replayed their cases with librdkafka, and read every change to a fault test since `1cbf7d5`.
+Four more defects came of it: [producer ids](consumer-groups.md#producer-ids) that a restored or new cluster gave out again, two
+[with clocks](wrong-clocks.md#how-it-was-checked), and an `up` that waited for lost disks in silence.
+
+| changed test | verdict |
+| --- | --- |
+| The audit's and the chaos runs' counts of landed faults; `failover.rs`, `failures.rs`, `nodes.rs`, `up.rs`; the simulator's `audit.rs` and `queries.rs` | Stricter. |
+| `billing.rs` and `versions` | Stricter. Their new options keep the load that the benchmark's old defaults gave. |
+| `forged.rs`, `hostile.rs`, the store's model, `edits.rs`, `job_commands.rs`, `test_commands.py` | As strict. They follow new encodings and new refusals. |
+| `past.py` | As strict. It had not been run, and passes. |
+| The simulator's operator, who accepts clocks after a run | Sound: not in runs with one bad clock, which must need nobody. |
+| `check/time.rs` | Looser: any acceptance excused a step back at any time. Now it excuses only records that were acknowledged after it. |
+| The producer table's limits | As strict, but for one: a deleted topic's producers no longer make room at once. That is by design, in a table 40 times as large. |
+| The audit's check of numbering | It was unchanged, and failed every run once the broker merged batches, which show no producer. Their records now count towards the producer's next numbered batch, and a new forgery hides a copy in one. After a producer's last numbered batch, only a timeout of its own is asked of a copy, and no new epoch. |
+| `zombies`, `flip_bytes`, `mangle_files`, and the paused worker in `control/jobs.rs` | They could miss and pass: `zombies` missed twice in six tries. Each now repeats until the log has refused an append, or the node has logged damage, and fails if that never happens. |
