@@ -51,4 +51,6 @@ workers and their answers. Neither way of taking them away was built.
 2. **Nodes that watch some workers each, and report the silent ones.** A watcher that freezes must not condemn its workers, or hide them. So it needs a
    second level of patience and of failover, and a rack takes watchers and workers together.
 
-Instead, a large cluster gives the controller's node no data shard.
+Instead, a large cluster gives the controller's node no data shard. In `simulate --seed 1 --machines 1000 --length-ms 1000 --rate 2000` it is the busiest machine,
+with 12,850 packets a second. That does not depend on the load. At the default rate, the busiest machine of 100 had 10,825, and of 300 it had 10,891. So it is
+about a fifth above a loaded shard's leader, and far above a lightly loaded one. The run of 1,000 at the default rate was stopped before it ended.

@@ -56,6 +56,9 @@ Retention made two queries a second on each shard, each a Raft entry, which alon
 thirty-second of its shortest limit on age, and every 55 s at least. That look also logs the shard's uptime. So a change of leader on an idle
 shard loses up to 55 s of uptime, and records live that much longer. They never live shorter. Digests were compared only after a change already.
 
+Under load, a shuffle's receiver trimmed a sixteenth of all shards each second, however little it had read. Now it visits one for each thousand records that
+its thread has processed, between four and that sixteenth. So with 320 shards, a light shuffle's events are trimmed up to 80 s late, where it was 16 s.
+
 ## What it costs
 
 Nothing on a shard that had an entry in the last 1.5 s. The bounds below are those of `tests/simulator/quiescence.rs`, or follow from the constants.

@@ -7,7 +7,8 @@
 //! still needs. So all chores are dropped when a connection breaks, and tasks hand them in afresh.
 //!
 //! A shuffle's receiver has a few slices on every shard. Were all those shards visited in every
-//! sweep, chores would outnumber events in a large cluster, so they take turns.
+//! sweep, chores would outnumber events in a large cluster, so they take turns. How many have one
+//! in a sweep follows the work that the tasks have done, since that is what leaves something to trim.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,10 +21,12 @@ use tagline_log::{
 
 use crate::task::Pins;
 
-/// A shard whose chores can wait is visited at least once in so many sweeps.
+/// A shard whose chores can wait is visited once in so many sweeps, if the tasks are busy enough.
 const MAX_SWEEPS_WAITED: usize = 16;
 /// So many such shards are visited in a sweep anyway, which in a small cluster is all of them.
 const MIN_VISITS: usize = 4;
+/// Beyond those, each visit takes this many processed records.
+const RECORDS_PER_VISIT: u64 = 1000;
 
 #[derive(Default)]
 struct Chores {
@@ -41,6 +44,8 @@ pub(super) struct Janitor {
     rounds: BTreeMap<CallId, Round>,
     /// The shards in `waiting`, the one that has waited longest first.
     turns: Vec<ShardId>,
+    /// How many records the tasks have processed since the last sweep.
+    records: u64,
 }
 
 struct Round {
@@ -68,6 +73,10 @@ impl Janitor {
     /// Forgets every chore, and ignores the answers to those that are under way.
     pub fn clear(&mut self) {
         *self = Self::default();
+    }
+
+    pub fn note_work(&mut self, records: u64) {
+        self.records += records;
     }
 
     pub fn pin(&mut self, pins: Pins) {
@@ -105,7 +114,8 @@ impl Janitor {
     pub fn start(&mut self, session: &mut Session) {
         let busy: BTreeSet<_> = self.rounds.values().map(|round| round.shard).collect();
         let shards = session.topology().shards.len();
-        let mut visits = 0..shards.div_ceil(MAX_SWEEPS_WAITED).max(MIN_VISITS);
+        let earned = (std::mem::take(&mut self.records) / RECORDS_PER_VISIT) as usize;
+        let mut visits = 0..shards.div_ceil(MAX_SWEEPS_WAITED).min(earned).max(MIN_VISITS);
         let is_due = |shard: &mut ShardId| {
             !busy.contains(shard) && (self.waiting[shard].is_pressing || visits.next().is_some())
         };
@@ -166,6 +176,22 @@ mod tests {
     use tagline_log::{NodeId, Placement, Topology, Transmit};
 
     use super::*;
+
+    #[test]
+    fn visits_follow_the_work_done_and_not_the_number_of_shards() {
+        let (node, all) = (NodeId(1), || (0..320).map(ShardId));
+        let shards = all().map(|shard| (shard, Placement::new(vec![node]))).collect();
+        let topology = Topology { version: 1, nodes: [(node, String::new())].into(), shards };
+        let visits = [100, 10_000, 1_000_000].map(|records| {
+            let mut janitor = Janitor::default();
+            let trims = all().map(|shard| (shard, Tag::shared(ShardId(1), 1, 0), Stamp(1)));
+            janitor.pin(Pins { holds: Vec::new(), trims: trims.collect() });
+            janitor.note_work(records);
+            janitor.start(&mut Session::new(topology.clone(), 0));
+            janitor.rounds.len()
+        });
+        assert_eq!(visits, [MIN_VISITS, 10, 320 / MAX_SWEEPS_WAITED]);
+    }
 
     #[test]
     fn a_shuffles_shards_take_turns_and_a_changelogs_does_not_wait() {

@@ -23,7 +23,9 @@ impl Runner {
         if now >= *since + RECOVERED_AFTER {
             (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);
         }
+        let counted = self.report.records;
         task.count(now, &mut self.report);
+        janitor.note_work(self.report.records.saturating_sub(counted));
         let pins = task.sweep();
         if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
             let is_behind = self.report.lag > 0 && task.has_backlog();
