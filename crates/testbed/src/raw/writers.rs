@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use bytes::BytesMut;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
+use rand::seq::SliceRandom;
 use tagline_log::{Event, Record, Session, Tag, Transport, WriterId, WriterKey, WriterSpec};
 use tokio::sync::Notify;
 
@@ -26,8 +27,10 @@ const MOST_UNSAVED_RECORDS: u64 = 100_000;
 struct Writer {
     id: u32,
     key: WriterKey,
-    /// The tags that it may write, each with how many slices it has written there.
-    tags: Vec<(Tag, u32)>,
+    /// Its entry in [`Crew::tags`].
+    home: usize,
+    /// How many slices it has written to each of its tags.
+    counts: Vec<u32>,
 }
 
 struct Crew<'a> {
@@ -35,6 +38,9 @@ struct Crew<'a> {
     transport: Transport,
     session: Session,
     writers: Vec<Writer>,
+    /// For each shard, the tags that its writers may write, each with its place in their counts.
+    /// A list for each writer would not fit in the cache, and the load would limit the rate.
+    tags: Vec<Vec<(Tag, usize)>>,
     rng: SmallRng,
     buffer: BytesMut,
     opened: usize,
@@ -75,18 +81,33 @@ fn ring(alarm: &Notify, mut next: Instant, gap: Duration, is_done: &AtomicBool) 
 impl<'a> Crew<'a> {
     fn new(run: &'a Run<'a>, nth: usize) -> Self {
         let (transport, mut session) = run.target.session();
-        let open = |id: usize| {
-            let home = run.target.home(id);
+        let tags_of = |&home| {
             let tags =
                 run.tags.iter().copied().filter(|tag| tag.is_shared() || tag.anchor() == home);
-            session.join(home, tags.clone());
+            Vec::from_iter(tags.zip(0..))
+        };
+        let tags = Vec::from_iter(run.target.shards.iter().map(tags_of));
+        let open = |id: usize| {
+            let (home, nth_home) = (run.target.home(id), id % tags.len());
+            session.join(home, tags[nth_home].iter().map(|&(tag, _)| tag));
             let name = WriterId(rand::random::<u64>() | 1 << 63);
             let key = session.open_writer(WriterSpec { id: name, home, claim: 0, reserved: false });
-            Writer { id: id as u32, key, tags: tags.map(|tag| (tag, 0)).collect() }
+            Writer { id: id as u32, key, home: nth_home, counts: vec![0; tags[nth_home].len()] }
         };
         let writers = (nth..run.traffic.writers).step_by(run.traffic.threads).map(open).collect();
         let (rng, buffer) = (SmallRng::seed_from_u64(rand::random()), BytesMut::new());
-        Self { run, transport, session, writers, rng, buffer, opened: 0, appended: 0, saved: 0 }
+        Self {
+            run,
+            transport,
+            session,
+            writers,
+            tags,
+            rng,
+            buffer,
+            opened: 0,
+            appended: 0,
+            saved: 0,
+        }
     }
 
     /// `schedule` has when the first record is due, and the time between two.
@@ -132,14 +153,17 @@ impl<'a> Crew<'a> {
         let (traffic, turn) = (self.run.traffic, self.appended as usize % self.writers.len());
         let (writer, mut record) = (&mut self.writers[turn], Record::new());
         self.buffer.reserve(traffic.tags_per_record * traffic.slice_bytes);
-        for picked in 0..traffic.tags_per_record {
-            let at = self.rng.random_range(picked..writer.tags.len());
-            writer.tags.swap(picked, at);
-            let (tag, count) = &mut writer.tags[picked];
-            Label { writer: writer.id, number: *count, due }
-                .write(traffic.slice_bytes, &mut self.buffer);
-            record.push(*tag, 1, self.buffer.split().freeze());
-            *count += 1;
+        let (picked, _) =
+            self.tags[writer.home].partial_shuffle(&mut self.rng, traffic.tags_per_record);
+        picked.sort_unstable_by_key(|&(tag, _)| tag);
+        for &(_, place) in &*picked {
+            let number = writer.counts[place];
+            Label { writer: writer.id, number, due }.write(traffic.slice_bytes, &mut self.buffer);
+            writer.counts[place] += 1;
+        }
+        let mut data = self.buffer.split().freeze();
+        for &(tag, _) in &*picked {
+            record.push(tag, 1, data.split_to(traffic.slice_bytes));
         }
         self.session.append(writer.key, record)?;
         self.appended += 1;
