@@ -8,13 +8,9 @@ use super::entry::{self, Decoded, Payload};
 use super::message::{Letter, to_stored};
 use super::{Replica, tail};
 use crate::node::Context;
-use crate::shard::{Change, Effect, Effects, Proposal, Stored};
+use crate::shard::{Change, Effect, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
 use crate::{Halt, NodeId};
-
-/// For guessing how many slices an entry has, so that their list need not grow.
-const SMALL_SLICE_BYTES: usize = 24;
-const USUAL_SLICES: usize = 4096;
 
 /// One round of Raft's output, until the disk has reached `mark`.
 pub(super) struct Unsynced {
@@ -133,19 +129,16 @@ impl Replica {
             (self.comparison.is_due, self.changed_index) = (true, entry.index);
         }
         let Self { shard, state, feed, .. } = self;
-        let room = (entry.data.len() / SMALL_SLICE_BYTES).min(USUAL_SLICES);
-        let mut effects = Effects { stored: Vec::with_capacity(room), ..Effects::default() };
-        let outcomes = state.apply(proposal, &mut effects);
-        // Each pass mostly waits for memory, and a short loop can wait for several slices at once.
-        feed.push(&effects.stored, &entry.data);
         let locate = |&Stored { tag, mark, data }: &Stored| {
             let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
             (start..start + data.len(), tag, mark)
         };
-        if !effects.stored.is_empty() {
-            cx.store.index(*shard, entry.index, effects.stored.iter().map(locate));
-        }
-        for effect in effects.others {
+        // Each pass mostly waits for memory, and a short loop can wait for several slices at once.
+        let (outcomes, effects) = state.apply(proposal, |slices| {
+            feed.push(slices, &entry.data);
+            cx.store.index(*shard, entry.index, slices.iter().map(locate));
+        });
+        for effect in effects {
             match effect {
                 Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
                 Effect::Retired(spaces) => {

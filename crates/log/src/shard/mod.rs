@@ -35,6 +35,9 @@ use crate::{
     Spaces, Stamp, Tag, Violation,
 };
 
+/// An entry's slices are passed on whenever this many have gathered.
+const HANDFUL_SLICES: usize = 128;
+
 /// The content of one Raft entry: the commands that came while the leader was busy.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Proposal<B> {
@@ -47,12 +50,11 @@ pub(crate) struct Proposal<B> {
 }
 
 /// What applying an entry means for the store and for readers.
-#[derive(Default)]
-pub(crate) struct Effects<'a> {
+struct Effects<'a> {
     /// In stamp order.
-    pub stored: Vec<Stored<'a>>,
+    stored: Vec<Stored<'a>>,
     /// None of them bears on a slice that was stored after it, so they can follow all of those.
-    pub others: Vec<Effect>,
+    others: Vec<Effect>,
 }
 
 pub(crate) struct Stored<'a> {
@@ -139,12 +141,13 @@ impl ShardState {
         self.last_stamp = self.last_stamp.max(self.ceiling);
     }
 
-    /// Carries out a proposal, and returns each command's outcome.
+    /// Carries out a proposal, and returns each command's outcome. Its slices are handed to `take`
+    /// in stamp order, a few commands' worth at a time, while they are still in the cache.
     pub fn apply<'a>(
         &mut self,
         proposal: Proposal<&'a [u8]>,
-        effects: &mut Effects<'a>,
-    ) -> Vec<Result<Answer, Refusal>> {
+        mut take: impl FnMut(&[Stored<'a>]),
+    ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
         self.clock.advance(proposal.clock);
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
@@ -152,10 +155,20 @@ impl ShardState {
         if self.producers.sweep(self.clock.uptime_ms()) && self.producer_table_percent() == 100 {
             tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
         }
-        let commands = proposal.commands.into_iter();
-        let outcomes = commands.map(|command| self.execute(command, effects)).collect();
+        let mut effects =
+            Effects { stored: Vec::with_capacity(2 * HANDFUL_SLICES), others: Vec::new() };
+        let mut outcomes = Vec::with_capacity(proposal.commands.len());
+        let mut commands = proposal.commands.into_iter();
+        while let Some(command) = commands.next() {
+            outcomes.push(self.execute(command, &mut effects));
+            let least = if commands.len() == 0 { 1 } else { HANDFUL_SLICES };
+            if effects.stored.len() >= least {
+                take(&effects.stored);
+                effects.stored.clear();
+            }
+        }
         self.ages.note(self.clock.uptime_ms(), self.last_stamp);
-        outcomes
+        (outcomes, effects.others)
     }
 
     /// See [`Query::OlderThan`](crate::Query::OlderThan).

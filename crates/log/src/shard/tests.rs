@@ -20,9 +20,9 @@ impl Shard {
     }
 
     fn propose(&mut self, proposal: Proposal<&[u8]>) -> Vec<Result<Answer, Refusal>> {
-        let mut effects = Effects::default();
-        let outcomes = self.state.apply(proposal, &mut effects);
-        self.stored.extend(effects.stored.iter().map(|it| (it.tag, it.mark)));
+        let note =
+            |slices: &[Stored]| self.stored.extend(slices.iter().map(|it| (it.tag, it.mark)));
+        let (outcomes, _) = self.state.apply(proposal, note);
         outcomes
     }
 

@@ -25,8 +25,6 @@ pub struct StoreConfig {
     pub cut_slices: u64,
     /// A cut is made this long after any change.
     pub cut_interval: Duration,
-    /// How many indexed slices make a job of sorting them by tag worthwhile.
-    pub lot_slices: usize,
     /// The most slices in one block of the index, and the most blocks in one section.
     pub block_slices: usize,
     /// The size that rewritten tables aim for.
@@ -58,7 +56,6 @@ impl Default for StoreConfig {
             cut_bytes: 256 * MIB,
             cut_slices: 4_000_000,
             cut_interval: Duration::from_secs(10),
-            lot_slices: 32_768,
             block_slices: 256,
             table_bytes: 64 * MIB,
             settle_time: Duration::from_secs(15),
@@ -84,7 +81,6 @@ impl StoreConfig {
             cut_bytes: 8 * KIB,
             cut_slices: 200,
             cut_interval: Duration::from_millis(500),
-            lot_slices: 8,
             block_slices: 4,
             table_bytes: 8 * KIB,
             settle_time: Duration::from_millis(300),

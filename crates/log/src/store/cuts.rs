@@ -189,7 +189,6 @@ impl Store {
     }
 
     fn begin_cut(&mut self) {
-        self.shards.settle();
         let (at, values_at) =
             (self.logs.wal.close(), self.logs.close_values(self.cuts.last_cut_at));
         let cut = Arc::new(Cut::of(&self.shards, self.cuts.next_cut(), at, values_at));

@@ -172,7 +172,6 @@ impl Store {
 
     /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
     pub fn reset(&mut self, shard: ShardId, Checkpoint { end, state }: Checkpoint) {
-        self.shards.settle();
         let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
         let tags: Vec<Tag> = tails.map(|(&tag, _)| tag).collect();
         tags.into_iter().for_each(|tag| self.write_indexed(shard, tag));
@@ -210,15 +209,21 @@ impl Store {
         entry_index: u64,
         slices: impl IntoIterator<Item = (Range<usize>, Tag, Mark)>,
     ) {
-        let entry = self.shards.present.get(&shard).and_then(|it| it.log.entry(entry_index));
-        let entry = *entry.expect("an indexed entry is in the log");
-        let item = |(within, tag, mark)| (shard, tag, Item { mark, place: entry.part(within) });
-        self.shards.take_in(slices.into_iter().map(item), self.config.lot_slices);
+        let Shards { present, items, run_len, .. } = &mut self.shards;
+        let shard = present.get_mut(&shard).expect("an indexed entry is in a log");
+        let entry = *shard.log.entry(entry_index).expect("an indexed entry is in the log");
+        for (within, tag, mark) in slices {
+            // `entry` is not inlined, and nearly every tag is known.
+            let tail = match shard.tails.get_mut(&tag) {
+                Some(tail) => tail,
+                None => shard.tails.entry(tag).or_default(),
+            };
+            *items += u64::from(tail.index(Item { mark, place: entry.part(within) }, *run_len));
+        }
     }
 
     /// Writes slices that were copied from a peer. They may overlap what is here.
     pub fn import(&mut self, slices: Vec<Slice>) {
-        self.shards.settle();
         for Slice { tag, shard, mark, data } in slices {
             if self.shards.present.get(&shard).is_none_or(|it| mark.stamp > it.trimmed(tag)) {
                 self.write_indexed(shard, tag);
@@ -251,7 +256,6 @@ impl Store {
     /// Gives up a tag's slices at or below a stamp. A restart may forget a trim, but not one that
     /// has been acted on.
     pub fn trim(&mut self, shard: ShardId, tag: Tag, through: Stamp) {
-        self.shards.settle();
         if self.shards.admit(shard).trim(tag, through) {
             self.shards.trims_version += 1;
         }
@@ -260,7 +264,6 @@ impl Store {
     /// Trims every tag of these spaces for good, and keeps nothing else about them.
     pub fn retire(&mut self, shard: ShardId, spaces: &Spaces) {
         if !spaces.ranges().is_empty() {
-            self.shards.settle();
             self.shards.admit(shard).retire(spaces);
             self.shards.trims_version += 1;
         }
@@ -272,8 +275,7 @@ impl Store {
     }
 
     /// The stamp of a tag's newest slice, even if that is now trimmed; zero if it never had one.
-    pub fn held_through(&mut self, shard: ShardId, tag: Tag) -> Stamp {
-        self.shards.settle();
+    pub fn held_through(&self, shard: ShardId, tag: Tag) -> Stamp {
         let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
         tail.map_or(Stamp::ZERO, |tail| tail.held)
     }
@@ -325,7 +327,6 @@ impl Store {
         let work = batch
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
-            .or_else(|| self.shards.poll_sorting(self.config.lot_slices).map(Work::Sort))
             .or_else(|| {
                 self.folder
                     .poll_blank(&self.config)
@@ -348,7 +349,6 @@ impl Store {
             }
             Outcome::Written(_, Err(Setback::Fatal(error))) => self.fail(&error),
             Outcome::Queried(query, result) => self.handle_query(*query, result),
-            Outcome::Sorted(sorting) => self.shards.handle_sorted(sorting),
             Outcome::Blank(len) => self.folder.handle_blank_made(len),
             Outcome::Chore(chore, result) => self.handle_chore(chore, result),
         }

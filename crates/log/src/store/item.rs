@@ -1,8 +1,12 @@
 //! The index's entry for one slice, and how a run of them is packed.
 //!
 //! An item is stored as eight differences from what the item before it predicts: a byte that says
-//! which are not zero, then those as varints. So a slice usually costs six to ten bytes,
-//! in memory as on disk.
+//! which are not zero, then those as varints. So a slice usually costs six to ten bytes on
+//! disk. In memory, where speed counts for more, small differences have a fixed form instead:
+//!
+//! ```text
+//! 0, stamp: u24, count, logged_ms, peak_ms: u8, length: u16, address: u24
+//! ```
 
 use super::FileName;
 use super::page::Place;
@@ -26,12 +30,14 @@ impl Item {
         u64::from(self.place.len) + 8
     }
 
+    #[inline(always)]
     fn fields(&self) -> Fields {
         let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
         let (address, len) = (self.place.address(), self.place.len.into());
         [stamp.0, offset, count.into(), logged_ms, peak_ms, bytes_before, address, len]
     }
 
+    #[inline(always)]
     fn from_fields(kind: fn(u32) -> FileName, fields: Fields) -> Self {
         let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = fields;
         let (stamp, count) = (Stamp(stamp), count as u32);
@@ -42,6 +48,9 @@ impl Item {
 
 type Fields = [u64; 8];
 
+const FIXED_BYTES: usize = 12;
+
+#[inline(always)]
 fn predict(previous: Fields) -> Fields {
     let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = previous;
     let past = |start: u64| start.wrapping_add(len);
@@ -49,31 +58,40 @@ fn predict(previous: Fields) -> Fields {
 }
 
 /// Packs items whose bytes are all in segments, or all in tables.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Packer {
     expected: Fields,
 }
 
 impl Packer {
-    /// As any packer is once it has packed `item`.
-    pub fn after(item: &Item) -> Self {
-        Self { expected: predict(item.fields()) }
-    }
-
+    /// Packs an item as tightly as it can.
     #[inline(always)]
     pub fn push(&mut self, item: &Item, output: &mut Vec<u8>) {
-        let (fields, mask_at, mut mask) = (item.fields(), output.len(), 0);
-        output.push(0);
-        for (bit, (field, expected)) in fields.iter().zip(&self.expected).enumerate() {
-            let mut difference = field.wrapping_sub(*expected);
-            mask |= u8::from(difference != 0) << bit;
-            while difference != 0 {
-                output.push(difference as u8 & 0x7F | u8::from(difference > 0x7F) << 7);
-                difference >>= 7;
-            }
+        put_varints(&self.advance(item), output);
+    }
+
+    /// Packs an item in the fixed form, if it fits. That takes no branch that depends on the item.
+    #[inline(always)]
+    pub fn push_quickly(&mut self, item: &Item, output: &mut Vec<u8>) {
+        let differences = self.advance(item);
+        let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = differences;
+        let small = count | logged_ms | peak_ms;
+        if (stamp | address) >> 24 | small >> 8 | len >> 16 | offset | bytes_before == 0 {
+            let low = stamp << 8 | count << 32 | logged_ms << 40 | peak_ms << 48 | len << 56;
+            let high = len >> 8 | address << 8;
+            let form = u128::from(low) | u128::from(high) << 64;
+            output.extend_from_slice(&form.to_le_bytes()[..FIXED_BYTES]);
+        } else {
+            put_varints_aside(differences, output);
         }
-        output[mask_at] = mask;
-        self.expected = predict(fields);
+    }
+
+    /// Moves on to `item`, and returns how it differs from what was expected.
+    #[inline(always)]
+    fn advance(&mut self, item: &Item) -> Fields {
+        let fields = item.fields();
+        let expected = std::mem::replace(&mut self.expected, predict(fields));
+        std::array::from_fn(|nth| fields[nth].wrapping_sub(expected[nth]))
     }
 
     /// The stamp of the last item, and the address at which its bytes end.
@@ -83,33 +101,57 @@ impl Packer {
     }
 }
 
+#[inline(always)]
+fn put_varints(differences: &Fields, output: &mut Vec<u8>) {
+    let (mask_at, mut mask) = (output.len(), 0);
+    output.push(0);
+    for (bit, &difference) in differences.iter().enumerate().filter(|(_, it)| **it != 0) {
+        mask |= 1 << bit;
+        varint::put(difference, output);
+    }
+    output[mask_at] = mask;
+    // With no difference at all, it has begun the fixed form.
+    if mask == 0 {
+        output.resize(mask_at + FIXED_BYTES, 0);
+    }
+}
+
+/// Keeps the rare case out of the loop that indexes an entry.
+#[inline(never)]
+fn put_varints_aside(differences: Fields, output: &mut Vec<u8>) {
+    put_varints(&differences, output);
+}
+
+#[inline(always)]
+fn take_differences(input: &mut &[u8]) -> Option<Fields> {
+    let mut mask = *input.split_off_first()?;
+    if mask == 0 {
+        let [s0, s1, s2, count, logged_ms, peak_ms, l0, l1, a0, a1, a2] =
+            input.split_off(..FIXED_BYTES - 1)?.try_into().ok()?;
+        let [stamp, len, address] =
+            [[s0, s1, s2, 0], [l0, l1, 0, 0], [a0, a1, a2, 0]].map(u32::from_le_bytes);
+        let (count, logged_ms, peak_ms) = (count.into(), logged_ms.into(), peak_ms.into());
+        return Some([stamp, 0, count, logged_ms, peak_ms, 0, address, len].map(u64::from));
+    }
+    let mut differences = Fields::default();
+    while mask != 0 {
+        differences[mask.trailing_zeros() as usize] = varint::take(input)?;
+        mask &= mask - 1;
+    }
+    Some(differences)
+}
+
 pub(super) fn pack(items: impl IntoIterator<Item = Item>, output: &mut Vec<u8>) {
     let mut packer = Packer::default();
     items.into_iter().for_each(|item| packer.push(&item, output));
 }
 
 /// The inverse of [`pack`].
-pub(super) fn unpack(kind: fn(u32) -> FileName, input: &[u8]) -> impl Iterator<Item = Item> {
-    unpack_from(Packer::default(), kind, input)
-}
-
-/// Items in segments that were packed after `first`.
-pub(super) fn unpack_after(first: &Item, input: &[u8]) -> impl Iterator<Item = Item> {
-    unpack_from(Packer::after(first), FileName::Segment, input)
-}
-
-fn unpack_from(
-    Packer { mut expected }: Packer,
-    kind: fn(u32) -> FileName,
-    mut input: &[u8],
-) -> impl Iterator<Item = Item> {
+pub(super) fn unpack(kind: fn(u32) -> FileName, mut input: &[u8]) -> impl Iterator<Item = Item> {
+    let mut expected = Fields::default();
     std::iter::from_fn(move || {
-        let (mut mask, mut fields) = (*input.split_off_first()?, expected);
-        while mask != 0 {
-            let field = &mut fields[mask.trailing_zeros() as usize];
-            *field = field.wrapping_add(varint::take(&mut input)?);
-            mask &= mask - 1;
-        }
+        let differences = take_differences(&mut input)?;
+        let fields = std::array::from_fn(|nth| expected[nth].wrapping_add(differences[nth]));
         expected = predict(fields);
         Some(Item::from_fields(kind, fields))
     })
@@ -124,4 +166,35 @@ pub(super) fn is_scattered(items: &[Item], page_bytes: u32) -> bool {
     let gap = |pair: &[Item]| pair[1].place.address().wrapping_sub(pair[0].place.end_address());
     let gaps: u64 = items.windows(2).map(|pair| gap(pair).min(page_bytes.into())).sum();
     gaps + u64::from(page_bytes) > 4 * items.iter().map(Item::weight).sum::<u64>()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn items_come_back_whichever_way_each_was_packed(steps in prop::collection::vec(
+            (any::<bool>(), prop::array::uniform8(prop_oneof![
+                12 => Just(0u64),
+                3 => prop::sample::select(vec![8, 16, 24]).prop_flat_map(|bits| {
+                    (1u64 << bits) - 1..=1 << bits
+                }),
+                1 => any::<u64>(),
+            ])),
+            0..40,
+        )) {
+            let (mut packer, mut packed, mut items) = (Packer::default(), Vec::new(), Vec::new());
+            for (is_quick, differences) in steps {
+                let fields = std::array::from_fn(|nth| packer.expected[nth].wrapping_add(differences[nth]));
+                let item = Item::from_fields(FileName::Segment, fields);
+                let push = if is_quick { Packer::push_quickly } else { Packer::push };
+                push(&mut packer, &item, &mut packed);
+                items.push(item);
+            }
+            prop_assert_eq!(Vec::from_iter(unpack(FileName::Segment, &packed)), items);
+        }
+    }
 }

@@ -7,7 +7,6 @@ use rustix::io::Errno;
 
 use super::FileName;
 use super::blank;
-use super::intake::Sorting;
 use super::manifest::Manifest;
 use super::page::Pages;
 use super::query::QueryError;
@@ -28,7 +27,7 @@ pub enum Lane {
     Log,
     /// Those of the value logs, for which the write-ahead log may be waiting. Each has one at a time.
     Values,
-    /// Reads, seeks, sorting, and the warming of a new file. There may be many at a time.
+    /// Reads, seeks, and the warming of a new file. There may be many at a time.
     Read,
     /// Everything else. There is one at a time.
     Background,
@@ -46,7 +45,6 @@ pub struct Done(pub(super) Outcome);
 pub(super) enum Work {
     Write(Box<Batch>),
     Query(Box<Query>),
-    Sort(Sorting),
     /// Makes a blank of this length.
     Blank(u64),
     Chore(Chore),
@@ -55,7 +53,6 @@ pub(super) enum Work {
 pub(super) enum Outcome {
     Written(Box<Batch>, Result<(), Setback>),
     Queried(Box<Query>, Result<Reply, QueryError>),
-    Sorted(Sorting),
     /// The blank's length, unless it could not be made.
     Blank(Option<u64>),
     Chore(Chore, Result<(), Setback>),
@@ -124,7 +121,7 @@ impl Job {
         match &self.work {
             Work::Write(batch) if LogId::of_segment(batch.segment()) == LogId::WAL => Lane::Log,
             Work::Write(_) => Lane::Values,
-            Work::Query(_) | Work::Sort(_) | Work::Blank(_) => Lane::Read,
+            Work::Query(_) | Work::Blank(_) => Lane::Read,
             Work::Chore(_) => Lane::Background,
         }
     }
@@ -139,10 +136,6 @@ impl Job {
             Work::Query(query) => {
                 let result = query.run(&self.pages);
                 Outcome::Queried(query, result)
-            }
-            Work::Sort(mut sorting) => {
-                sorting.run();
-                Outcome::Sorted(sorting)
             }
             Work::Blank(len) => Outcome::Blank(blank::make(&self.pages, len).ok().map(|()| len)),
             Work::Chore(mut chore) => {

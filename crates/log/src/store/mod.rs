@@ -3,7 +3,7 @@
 //! ```text
 //! append ──► stream ──► segments      one ordered stream for all shards; files are reused
 //!                          ▲  │ rewrite: live slices of mostly dead segments, grouped by tag
-//! intake ──► tail ──┬──────┘  ▼
+//! index ───► tail ──┬──────┘  ▼
 //!                   └─ cut ─► tables  immutable: marks by tag, and the slices that were moved
 //!                             ▲
 //!                         manifest    the last cut, and the tables: all that `open` starts from
@@ -11,8 +11,6 @@
 //!
 //! The stream is a write-ahead log. Large entries go to *value logs* beside it instead, whose
 //! segments hold only what dies together, and so never have to be rewritten.
-//!
-//! The *intake* lists the slices that are indexed, until a job has sorted them by tag.
 //!
 //! A *cut* is a point in the stream. Everything before it is described by the manifest and the
 //! tables, so a restart replays only what came after it. A file is given up only once a manifest
@@ -29,7 +27,6 @@ mod engine;
 mod folder;
 mod frame;
 mod inspect;
-mod intake;
 mod interface;
 mod item;
 mod job;

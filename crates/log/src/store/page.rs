@@ -34,6 +34,7 @@ pub(super) struct Place {
 
 impl Place {
     /// The file's number and the offset as one figure, which rises along the stream.
+    #[inline]
     pub fn address(self) -> u64 {
         u64::from(self.file.number()) << 32 | u64::from(self.offset)
     }

@@ -153,7 +153,6 @@ impl Store {
     }
 
     fn plan(&mut self, ticket: Ticket, id: ShardId, question: Question) {
-        self.shards.settle();
         let absent = Shard::default();
         let shard = self.shards.present.get(&id).unwrap_or(&absent);
         let (tags, through) = match question.range(shard) {

@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{Head, Standing, Standings};
-use super::intake::Intake;
 use super::item::{self, Item};
 use super::page::Place;
 use super::tail::Tail;
@@ -185,7 +184,6 @@ pub(super) struct Shards {
     /// Removed shards, whose slices are kept while a restart could bring them back.
     pub leaving: Vec<Shard>,
     pub last_tenancy: Tenancy,
-    pub intake: Intake,
     /// How many items have been added to tails.
     pub items: u64,
     /// Rises whenever slices may have died.
@@ -204,7 +202,6 @@ impl Shards {
     }
 
     pub fn remove(&mut self, id: ShardId) {
-        self.settle();
         self.leaving.extend(self.present.remove(&id));
     }
 

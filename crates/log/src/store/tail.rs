@@ -44,7 +44,7 @@ struct OpenRun {
 impl OpenRun {
     #[inline(always)]
     fn push(&mut self, item: &Item) {
-        self.packer.push(item, &mut self.packed);
+        self.packer.push_quickly(item, &mut self.packed);
         self.len += 1;
         self.weight += item.weight();
     }
@@ -68,46 +68,20 @@ impl OpenRun {
     }
 }
 
-/// Items of one tag in stamp order, packed away from their tail. Each is packed against the one
-/// before, so only the first depends on what the tail has.
-pub(super) struct Sequel {
-    first: Item,
-    rest: OpenRun,
-}
-
-impl Sequel {
-    pub fn new(first: Item) -> Self {
-        Self { first, rest: OpenRun { packer: Packer::after(&first), ..OpenRun::default() } }
-    }
-
-    /// Adds an item if it follows the others, and all would fit in one run.
-    #[inline]
-    pub fn take(&mut self, item: Item, run_len: usize) -> bool {
-        let is_next = item.stamp() > self.rest.packer.last().0 && self.rest.is_in_log_of(&item);
-        let fits = is_next && self.len() < run_len;
-        if fits {
-            self.rest.push(&item);
-        }
-        fits
-    }
-
-    fn len(&self) -> usize {
-        1 + self.rest.len as usize
-    }
-}
-
+/// What every slice needs comes first, so that it takes few cache lines.
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Tail {
     /// Indexing at or below this stamp is a repeat, or is of a trimmed slice.
     pub passed: Stamp,
-    /// A restart is sure to recover `passed` as far as this.
-    pub streamed: Stamp,
     /// The newest slice that was ever stored.
     pub held: Stamp,
+    open: OpenRun,
+    /// A restart is sure to recover `passed` as far as this.
+    pub streamed: Stamp,
     pub trimmed: Stamp,
     /// No table has a slice above this stamp.
     pub filed: Stamp,
-    open: OpenRun,
     runs: Vec<Run>,
     /// How many of the first `runs` belong to the cut that is under way.
     cut_runs: usize,
@@ -123,25 +97,6 @@ impl Tail {
             self.push(item, false, run_len);
         }
         is_new
-    }
-
-    /// As [`Tail::index`] for each of them. Says how many were new.
-    pub fn index_all(&mut self, sequel: &Sequel, run_len: usize) -> u64 {
-        let Sequel { first, rest } = sequel;
-        if self.open.len as usize + sequel.len() > run_len {
-            self.close();
-        }
-        if !self.index(*first, run_len) {
-            let rest = item::unpack_after(first, &rest.packed);
-            return rest.map(|item| u64::from(self.index(item, run_len))).sum();
-        }
-        let open = &mut self.open;
-        open.packed.extend_from_slice(&rest.packed);
-        (open.packer, open.len) = (rest.packer, open.len + rest.len);
-        open.weight += rest.weight;
-        self.passed = rest.packer.last().0;
-        self.held = self.held.max(self.passed);
-        sequel.len() as u64
     }
 
     /// Adds a slice that came from a peer.
@@ -167,6 +122,7 @@ impl Tail {
     }
 
     /// Keeps the buffer for the next run, unless the tag has gone quiet.
+    #[inline(never)]
     fn close(&mut self) {
         let run = self.open.to_run();
         let mut packed = std::mem::take(&mut self.open).packed;

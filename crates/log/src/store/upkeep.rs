@@ -233,7 +233,6 @@ impl Store {
     }
 
     fn note_loss(&mut self, loss: &Loss) {
-        self.shards.settle();
         let note = |shard: &mut Shard| {
             let tails = shard.tails.iter().filter(|(tag, _)| loss.tags.contains(tag));
             let (after, through) = (loss.after, loss.through);

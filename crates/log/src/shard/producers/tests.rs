@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::shard::{ClockReading, Effects, Proposal, ShardState};
+use crate::shard::{ClockReading, Proposal, ShardState};
 use crate::{Answer, Command, Item, Move, NodeId, ShardId, Stamp};
 
 const HERE: ShardId = ShardId(1);
@@ -34,7 +34,7 @@ impl Shard {
         let elapsed_ns = Some((self.now_ms - self.state.clock.uptime_ms()) * 1_000_000);
         let clock = ClockReading { wall_ns, elapsed_ns };
         let proposal = Proposal { floor, ceiling, clock, commands };
-        self.state.apply(proposal, &mut Effects::default()).remove(0)
+        self.state.apply(proposal, |_| {}).0.remove(0)
     }
 
     /// Sends the producer's batch with this number, of two records, to each partition.
