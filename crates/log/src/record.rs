@@ -155,8 +155,11 @@ impl<'a> PackedRun<'a> {
         Some(records)
     }
 
-    pub fn is_well_formed(&self) -> bool {
-        self.walk(|_| {}).is_some()
+    /// The sum of its records' [`Record::packed_len`], unless it is malformed.
+    pub fn counted_bytes(&self) -> Option<usize> {
+        let mut bytes = 0;
+        let records = self.walk(|slice| bytes += SLICE_OVERHEAD_BYTES + slice.data.len())?;
+        Some(bytes + RECORD_OVERHEAD_BYTES * records as usize)
     }
 }
 
@@ -207,14 +210,15 @@ mod tests {
             ("no such space", b"\x01\x80\x80\x80\x80\x80\x80\x80\x04\0\0"),
         ];
         for (flaw, run) in runs {
-            assert!(!PackedRun(run).is_well_formed(), "{flaw}");
+            assert!(PackedRun(run).counted_bytes().is_none(), "{flaw}");
         }
     }
 
     #[test]
     fn short_headers_let_no_more_slices_into_a_run() {
         let most = MAX_OPERATION_BYTES / (RECORD_OVERHEAD_BYTES + SLICE_OVERHEAD_BYTES);
-        let is_taken = |records| PackedRun(&b"\x01\x01\0\0".repeat(records)).is_well_formed();
+        let is_taken =
+            |records| PackedRun(&b"\x01\x01\0\0".repeat(records)).counted_bytes().is_some();
         assert!(is_taken(most) && !is_taken(most + 1));
     }
 

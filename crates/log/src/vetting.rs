@@ -45,15 +45,30 @@ fn require(holds: bool, violation: Violation) -> Result<(), Violation> {
     holds.then_some(()).ok_or(violation)
 }
 
+/// What was learned of an operation by checking it.
+#[derive(Default)]
+pub(crate) struct Vetted {
+    /// The highest stamp that it would raise its shard to.
+    pub stamp: Stamp,
+    /// What its records [count for](crate::Record::packed_len), if it is an append.
+    pub run_bytes: usize,
+}
+
 impl Operation {
-    /// Gives the highest stamp that it would raise its shard to.
-    pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
+    pub(crate) fn vet(&self) -> Result<Vetted, Violation> {
         match self {
-            Self::Command(command) => command.vet(),
+            Self::Command(command @ Command::Append(append)) => {
+                let run_bytes =
+                    PackedRun(&append.run).counted_bytes().ok_or(Violation::Malformed)?;
+                Ok(Vetted { stamp: command.vet_all_but_run()?, run_bytes })
+            }
+            Self::Command(command) => {
+                Ok(Vetted { stamp: command.vet_all_but_run()?, run_bytes: 0 })
+            }
             Self::Query(Query::Describe(tags)) if tags.len() > MAX_OPERATION_TAGS => {
                 Err(Violation::TooManyTags)
             }
-            Self::Query(_) => Ok(Stamp::ZERO),
+            Self::Query(_) => Ok(Vetted::default()),
         }
     }
 
@@ -74,15 +89,8 @@ impl<B> Item<B> {
 }
 
 impl<B: AsRef<[u8]>> Command<B> {
-    /// Gives the highest stamp that it would raise its shard to.
-    pub(crate) fn vet(&self) -> Result<Stamp, Violation> {
-        if let Self::Append(append) = self {
-            require(PackedRun(append.run.as_ref()).is_well_formed(), Violation::Malformed)?;
-        }
-        self.vet_all_but_run()
-    }
-
-    /// The same for a replica, which checks an append's run as it applies it.
+    /// Gives the highest stamp that it would raise its shard to. An append's run is left out,
+    /// because a replica checks that as it applies it.
     pub(crate) fn vet_all_but_run(&self) -> Result<Stamp, Violation> {
         let exists = |shard| require(shard <= ShardId::MAX, Violation::NoSuchShard(shard));
         let (tags, stamp) = match self {

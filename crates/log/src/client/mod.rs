@@ -4,6 +4,7 @@
 //! and [`Client`] runs the two as a background task behind async handles.
 
 mod calls;
+mod congestion;
 mod handle;
 mod merge;
 mod moves;

@@ -119,31 +119,34 @@ impl Pipeline {
         }
     }
 
-    /// Sends every run that may go now.
+    /// Sends the runs that may go now, up to `most_runs`, and says whether that held one back.
     pub fn send(
         &mut self,
+        most_runs: usize,
         after: Stamp,
         is_joined: impl Fn(Tag) -> bool,
-        mut send: impl FnMut(Append<Bytes>) -> RequestId,
-    ) {
-        let Some(instance) = self.instance else { return };
+        mut send: impl FnMut(Append<Bytes>, usize) -> RequestId,
+    ) -> bool {
+        let Some(instance) = self.instance else { return false };
         self.draining &= self.runs.front().is_some_and(|run| run.attempt.is_some());
         if self.draining {
-            return;
+            return false;
         }
         if self.runs.len() < RUNS_IN_FLIGHT {
             self.seal();
         }
         let WriterSpec { id: writer, reserved, .. } = self.spec;
-        for run in self.runs.iter_mut().take(RUNS_IN_FLIGHT).filter(|run| run.attempt.is_none()) {
+        let unsent = self.runs.iter_mut().take(RUNS_IN_FLIGHT).filter(|run| run.attempt.is_none());
+        for (sent, run) in unsent.enumerate() {
             run.unjoined.retain(|&tag| !is_joined(tag));
-            if !run.unjoined.is_empty() {
-                return;
+            if !run.unjoined.is_empty() || sent == most_runs {
+                return run.unjoined.is_empty();
             }
             let (token, first, packed) = (self.token, run.numbers.start, run.packed.clone());
             let append = Append { writer, instance, token, first, after, reserved, run: packed };
-            run.attempt = Some(send(append));
+            run.attempt = Some(send(append, run.bytes));
         }
+        false
     }
 
     /// Changes the home, and returns the shared tags that the new one must join.

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use super::calls::Call;
+use super::congestion::Congestion;
 use super::merge::Merge;
 use super::parking::Parking;
 use super::pipeline::Pipeline;
@@ -37,6 +38,7 @@ pub struct Session {
     /// Work to be sent before the next transmit, in the order in which it arose.
     pub(super) ready: Vec<Work>,
     pub(super) parked: Parking,
+    pub(super) congestion: Congestion,
     pub(super) events: VecDeque<Event>,
     pub(super) seen: Stamp,
     pub(super) rng: SmallRng,
@@ -68,6 +70,7 @@ impl Session {
             attempts: FxHashMap::default(),
             ready: Vec::new(),
             parked: Parking::default(),
+            congestion: Congestion::default(),
             events: VecDeque::new(),
             seen: Stamp::ZERO,
             rng: SmallRng::seed_from_u64(seed),
@@ -131,6 +134,9 @@ impl Session {
                 Work::Read(read, shard) => self.subscribe(read, shard),
                 Work::Inquiry(_) | Work::Refresh => unreachable!("inquiries are sent once"),
             }
+        }
+        while let Some(writer) = self.congestion.next_turn() {
+            self.send_up_to(1, writer);
         }
         self.router.poll_transmit()
     }
@@ -214,6 +220,7 @@ impl Session {
     /// Lets one [`TICK`](crate::TICK) pass. Ticks that were missed should not be made up for.
     pub fn handle_tick(&mut self) {
         self.ticks += 1;
+        self.congestion.handle_tick();
         for node in self.router.tick() {
             self.hang_up(node);
         }
@@ -247,6 +254,7 @@ impl Session {
     pub(super) fn finish(&mut self, id: RequestId) -> Option<Work> {
         let (node, work) = self.attempts.remove(&id)?;
         self.router.close(node, id);
+        self.congestion.note_finished(id);
         Some(work)
     }
 

@@ -174,8 +174,16 @@ impl Session {
     }
 
     pub(super) fn send_runs(&mut self, writer: WriterKey) {
+        let Some(home) = self.writers.get(&writer).map(|it| it.spec.home) else { return };
+        if !self.congestion.defer(home, writer) {
+            self.send_up_to(usize::MAX, writer);
+        }
+    }
+
+    /// A writer that has more runs ready waits for another turn.
+    pub(super) fn send_up_to(&mut self, most_runs: usize, writer: WriterKey) {
         let work = Work::Writer(writer);
-        let Self { writers, router, attempts, joins, parked, .. } = self;
+        let Self { writers, router, attempts, joins, parked, congestion, .. } = self;
         let Some(pipeline) = writers.get_mut(&writer).filter(|_| !parked.holds(work)) else {
             return;
         };
@@ -185,13 +193,16 @@ impl Session {
         let Some(node) = in_use.or_else(|| router.leader(home)) else {
             return self.retry(work, false);
         };
-        let send = |append| {
+        let send = |append, bytes| {
             let id =
                 router.open(node, |id| Request::Call(id, home, Command::Append(append).into()));
             attempts.insert(id, (node, work));
+            congestion.note_sent(home, id, bytes);
             id
         };
-        pipeline.send(self.seen, |tag| is_joined(joins, home, tag), send);
+        if pipeline.send(most_runs, self.seen, |tag| is_joined(joins, home, tag), send) {
+            self.send_runs(writer);
+        }
     }
 
     pub(super) fn handle_run_result(
@@ -202,10 +213,11 @@ impl Session {
         result: Result<Answer, Failure>,
     ) {
         let pipeline = self.writers.get_mut(&writer).expect("a closed writer has no attempts");
-        let home = pipeline.spec.home;
+        let (home, unsaved_bytes) = (pipeline.spec.home, pipeline.unsaved_bytes);
         if let Ok(Answer::Saved(stamp)) = result
             && let Some(numbers) = pipeline.saved(attempt)
         {
+            self.congestion.note_saved(home, unsaved_bytes - pipeline.unsaved_bytes);
             self.seen = self.seen.max(stamp.plus(numbers.end - numbers.start - 1));
             self.events.push_back(Event::Saved {
                 writer,
@@ -215,6 +227,9 @@ impl Session {
             return self.retry(Work::Writer(writer), true);
         }
         let failure = result.err().unwrap_or(Failure::Unknown);
+        if failure == Refusal::Busy.into() {
+            self.congestion.note_busy(home, attempt);
+        }
         let is_oldest = pipeline.attempts().next() == Some(attempt);
         let Setback { void, end } = pipeline.failed(attempt, failure);
         for attempt in void {

@@ -6,6 +6,7 @@ use super::{Asker, ConnectionId, Node, Output};
 use crate::protocol::{
     End, Inquiry, MAX_SUBSCRIBED_TAGS, Reply, Request, RequestId, Response, Subscription,
 };
+use crate::vetting::Vetted;
 use crate::{Refusal, ShardId, Stamp, Violation};
 
 const STEP_DOWN_TICKS: u64 = 100;
@@ -27,13 +28,16 @@ impl Node {
                 self.context.respond(connection, Response::Pong)
             }
             Request::Call(id, shard, operation) => {
+                let Vetted { stamp, run_bytes } = operation.vet()?;
                 // A client cannot know this node's clock, so here it is refused and not cut off.
-                if let Err(violation) = self.check_stamp(operation.vet()?) {
+                if let Err(violation) = self.check_stamp(stamp) {
                     self.context.answer(asker(id), Err(Refusal::Invalid(violation).into()));
                     return Ok(());
                 }
                 match self.replicas.get_mut(&shard) {
-                    Some(replica) => replica.handle_call(asker(id), operation, &mut self.context),
+                    Some(replica) => {
+                        replica.handle_call(asker(id), operation, run_bytes, &mut self.context)
+                    }
                     None => self.context.answer(asker(id), Err(Refusal::NotLeader(None).into())),
                 }
             }

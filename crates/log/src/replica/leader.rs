@@ -26,7 +26,8 @@ pub(super) struct Leadership {
     pub term: u64,
     /// Whether clients have been told of it.
     is_proclaimed: bool,
-    queue: VecDeque<(Asker, Operation)>,
+    /// Each with its [`weight`].
+    queue: VecDeque<(Asker, Operation, usize)>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
     /// Proposals not yet made will be stamped above this.
@@ -80,7 +81,7 @@ impl Leadership {
 
     /// The space that the next operation publishes to, if it is large and has only that one.
     fn next_value_log_key(&self, tuning: &Tuning) -> Option<u32> {
-        let (_, Operation::Command(Command::Publish(items))) = self.queue.front()? else {
+        let (_, Operation::Command(Command::Publish(items)), _) = self.queue.front()? else {
             return None;
         };
         let (space, bytes) = (items.first()?.tag.space(), items.iter().map(|item| item.data.len()));
@@ -96,7 +97,14 @@ impl Leadership {
 }
 
 impl Replica {
-    pub fn handle_call(&mut self, asker: Asker, operation: Operation, cx: &mut Context) {
+    /// `run_bytes` is as in [`Vetted`](crate::vetting::Vetted).
+    pub fn handle_call(
+        &mut self,
+        asker: Asker,
+        operation: Operation,
+        run_bytes: usize,
+        cx: &mut Context,
+    ) {
         let leader = self.leader().filter(|&leader| leader != cx.me);
         let refusal = match &mut self.leadership {
             None => Refusal::NotLeader(leader),
@@ -105,8 +113,9 @@ impl Replica {
                 Refusal::DiskFull
             }
             Some(leadership) => {
-                leadership.queued_bytes += weight(&operation, &cx.tuning);
-                return leadership.queue.push_back((asker, operation));
+                let weight = weight(&operation, run_bytes, &cx.tuning);
+                leadership.queued_bytes += weight;
+                return leadership.queue.push_back((asker, operation, weight));
             }
         };
         // The client may have come to a follower because the leader did not answer.
@@ -126,9 +135,9 @@ impl Replica {
             let (mut bytes, key) = (0, leadership.next_value_log_key(&cx.tuning));
             while bytes < cx.tuning.proposal_bytes
                 && leadership.next_value_log_key(&cx.tuning) == key
-                && let Some((asker, operation)) = leadership.queue.pop_front()
+                && let Some((asker, operation, weight)) = leadership.queue.pop_front()
             {
-                bytes += weight(&operation, &cx.tuning);
+                bytes += weight;
                 match operation {
                     Operation::Query(query) => queries.push((asker, query)),
                     Operation::Command(command) => {
@@ -143,6 +152,14 @@ impl Replica {
             leadership.promised = leadership.promised.max(now);
             leadership.proposed_ceiling = leadership.wanted_ceiling;
             let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
+            // The floor orders these appends already, and a stamp of zero takes eight bytes less.
+            for command in &mut commands {
+                if let Command::Append(append) = command
+                    && append.after <= floor
+                {
+                    append.after = Stamp::ZERO;
+                }
+            }
             let proposal = Proposal { floor, ceiling, clock, commands };
             let payload = match key {
                 Some(space) => Payload::Values(space, proposal),
@@ -233,7 +250,7 @@ impl Replica {
                 .into_iter()
                 .for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
         }
-        leadership.queue.into_iter().for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
+        leadership.queue.into_iter().for_each(|(asker, ..)| cx.answer(asker, not_leader.clone()));
         self.feed.end_all(heir, |leader_only| leader_only, cx);
     }
 }
@@ -250,11 +267,12 @@ fn fits(operation: &Operation, shard: ShardId, space: Space) -> bool {
     }
 }
 
-/// At least what an operation takes in a proposal.
-fn weight(operation: &Operation, tuning: &Tuning) -> usize {
+/// About what an operation takes in a proposal, or more. Small slices weigh more than their bytes,
+/// which limits how long the entries in flight take to apply.
+fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
     64 + match operation {
         Operation::Command(command) => match command {
-            Command::Append(append) => append.run.len(),
+            Command::Append(_) => run_bytes,
             Command::Publish(items) => {
                 items.iter().map(|item| 32 + 24 * item.parts.len() + item.data.len()).sum()
             }

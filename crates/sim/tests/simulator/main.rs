@@ -6,6 +6,7 @@ mod crowd;
 mod holes;
 mod moves;
 mod packets;
+mod overload;
 mod planted;
 mod quiescence;
 mod restores;
