@@ -182,7 +182,7 @@ impl Node {
                 }
                 let started = Instant::now();
                 for (within, tag, mark) in applied.drain(..) {
-                    self.store.index(SHARD, self.applied, [(within, tag, mark)]);
+                    self.store.index(SHARD, self.applied, tag, [(within, mark)]);
                 }
                 indexing += started.elapsed();
                 slices += flow.slices_per_entry as u32;

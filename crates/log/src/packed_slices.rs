@@ -18,19 +18,23 @@ const FULL: u8 = 0;
 const NEXT: u8 = 1;
 /// Data of up to this length follows its head.
 const MAX_INLINE_BYTES: usize = u8::MAX as usize;
-/// Room for a few small slices, which is what most deliveries have.
-const FIRST_CAPACITY_BYTES: usize = 512;
+const FULL_HEAD_BYTES: usize = 57;
+const NEXT_HEAD_BYTES: usize = 9;
 
-/// Slices of one shard, in order.
+/// Slices of one shard. Each tag's are in order, and unpacking merges them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PackedSlices {
     #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_bytes")]
     packed: Vec<u8>,
     large: Vec<Bytes>,
-    /// The last slice that was pushed.
+    /// The last slice, if the next may be packed against it.
     #[serde(skip)]
     last: Option<Head>,
 }
+
+/// Where some [`PackedSlices`] ended at one time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PackedEnd(usize, usize);
 
 #[derive(Clone, Copy, Debug)]
 struct Head {
@@ -49,7 +53,7 @@ impl Head {
 
     /// Its short form, if it has one.
     #[inline(always)]
-    fn encode_after(&self, last: &Self) -> Option<[u8; 9]> {
+    fn encode_after(&self, last: &Self) -> Option<[u8; NEXT_HEAD_BYTES]> {
         let rise = |field: fn(&Mark) -> u64| field(&self.mark).wrapping_sub(field(&last.mark));
         let (logged, peak) = (rise(|mark| mark.logged_ms), rise(|mark| mark.peak_ms));
         let [a, b, c, d] = u32::try_from(rise(|mark| mark.stamp.0)).ok()?.to_le_bytes();
@@ -69,11 +73,11 @@ impl Head {
         ])
     }
 
-    fn encode(&self) -> [u8; 57] {
+    fn encode(&self) -> [u8; FULL_HEAD_BYTES] {
         let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
         let sizes = u64::from(count) | u64::from(self.len) << 32;
         let words = [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before, sizes];
-        let mut head = [FULL; 57];
+        let mut head = [FULL; FULL_HEAD_BYTES];
         head[1..].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         head
     }
@@ -82,7 +86,7 @@ impl Head {
     fn decode(input: &mut &[u8], last: Option<Self>) -> Option<Self> {
         match *input.split_off_first()? {
             FULL => {
-                let mut words = input.split_off(..56)?;
+                let mut words = input.split_off(..FULL_HEAD_BYTES - 1)?;
                 let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes] =
                     std::array::from_fn(|_| words.get_u64_le());
                 let (stamp, count, len) = (Stamp(stamp), sizes as u32, (sizes >> 32) as u32);
@@ -91,7 +95,7 @@ impl Head {
             }
             NEXT => {
                 let [count, len, logged, peak, stamp @ ..]: [u8; 8] =
-                    input.split_off(..8)?.try_into().ok()?;
+                    input.split_off(..NEXT_HEAD_BYTES - 1)?.try_into().ok()?;
                 let (Self { tag, mark, .. }, (offset, bytes_before)) = (last?, last?.end());
                 let mark = Mark {
                     stamp: Stamp(mark.stamp.0.wrapping_add(u32::from_le_bytes(stamp).into())),
@@ -109,6 +113,14 @@ impl Head {
 }
 
 impl PackedSlices {
+    /// Makes room for one tag's slices of these lengths.
+    #[inline]
+    pub(crate) fn reserve(&mut self, lengths: impl Iterator<Item = usize>) {
+        let bytes =
+            |len| if len <= MAX_INLINE_BYTES { NEXT_HEAD_BYTES + len } else { FULL_HEAD_BYTES };
+        self.packed.reserve(FULL_HEAD_BYTES + lengths.map(bytes).sum::<usize>());
+    }
+
     /// Adds a slice whose `data` is a part of `owner`.
     #[inline(always)]
     pub(crate) fn push(&mut self, tag: Tag, mark: Mark, data: &[u8], owner: &Bytes) {
@@ -116,7 +128,6 @@ impl PackedSlices {
         if let Some(short) = self.last.as_ref().and_then(|last| head.encode_after(last)) {
             self.packed.extend_from_slice(&short);
         } else {
-            self.packed.reserve(FIRST_CAPACITY_BYTES);
             self.packed.extend_from_slice(&head.encode());
         }
         if data.len() <= MAX_INLINE_BYTES {
@@ -134,7 +145,7 @@ impl PackedSlices {
         } else {
             self.packed.append(&mut later.packed);
             self.large.append(&mut later.large);
-            self.last = later.last.or(self.last);
+            self.last = later.last;
         }
     }
 
@@ -148,16 +159,23 @@ impl PackedSlices {
         self.packed.len() + self.large.iter().map(Bytes::len).sum::<usize>()
     }
 
-    /// The stamp of the last slice that was pushed.
-    pub(crate) fn last_stamp(&self) -> Option<Stamp> {
-        self.last.as_ref().map(|last| last.mark.stamp)
+    pub(crate) fn end(&self) -> PackedEnd {
+        PackedEnd(self.packed.len(), self.large.len())
     }
 
-    /// The slices, or none if no node packed these bytes. Each has its own copy of its data, so
-    /// that a reader who keeps one does not keep the whole delivery.
+    /// Takes out what was pushed after `end`.
+    pub(crate) fn truncate(&mut self, PackedEnd(packed, large): PackedEnd) {
+        self.packed.truncate(packed);
+        self.large.truncate(large);
+        self.last = None;
+    }
+
+    /// The slices in order of stamp and tag, or none if no node packed these bytes. Each has its own
+    /// copy of its data, so that a reader who keeps one does not keep the whole delivery.
     pub fn unpack(self, shard: ShardId) -> Option<Vec<Slice>> {
         const USUAL_SLICE_BYTES: usize = 32;
-        let inline = self.packed.len().saturating_sub(57 * self.large.len()) / USUAL_SLICE_BYTES;
+        let inline = self.packed.len().saturating_sub(FULL_HEAD_BYTES * self.large.len())
+            / USUAL_SLICE_BYTES;
         let mut slices = Vec::with_capacity(self.large.len() + inline);
         let (mut rest, mut large, mut last) = (&self.packed[..], self.large.into_iter(), None);
         while !rest.is_empty() {
@@ -169,6 +187,7 @@ impl PackedSlices {
             slices.push(Slice { tag, shard, mark, data });
             last = Some(head);
         }
+        slices.sort_by_key(|slice| (slice.mark.stamp, slice.tag));
         large.next().is_none().then_some(slices)
     }
 }
@@ -257,7 +276,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn slices_arrive_as_they_were_pushed(
+        fn slices_arrive_unchanged_and_in_order(
             steps in vec((1..3u64, prop_oneof![0..4usize, 254..258usize], prop::array::uniform6(
                 prop_oneof![20 => Just(0), 2 => 254..258u64, 1 => any::<u64>()],
             )), 0..30),
@@ -271,6 +290,7 @@ mod tests {
             packed.append(slices.iter().skip(split).cloned().collect());
             let sent = postcard::to_stdvec(&packed).unwrap();
             let arrived: PackedSlices = postcard::from_bytes(&sent).unwrap();
+            slices.sort_by_key(|slice| (slice.mark.stamp, slice.tag));
             prop_assert_eq!(arrived.unpack(SHARD), Some(slices));
         }
     }

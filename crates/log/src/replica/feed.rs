@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::Errand;
 use super::audience::Audience;
 use crate::node::{Asker, Context};
+use crate::packed_slices::PackedEnd;
 use crate::protocol::{Delivery, End, MAX_WINDOW_BYTES, PackedSlices, Response, Subscription};
 use crate::shard::{ShardState, Stored};
 use crate::store::{Page, ReadFailure, Ticket};
@@ -46,6 +47,7 @@ struct Subscriber {
     live: PackedSlices,
     /// The credit that they took.
     live_bytes: i64,
+    share: Share,
     /// Set when credit ran out: `live` is complete up to here, and takes no more.
     live_through: Option<Stamp>,
     /// All else that is to be sent. It is rare, so it is kept out of the way.
@@ -53,6 +55,17 @@ struct Subscriber {
     nudge: Stamp,
     is_due: bool,
     is_hungry: bool,
+}
+
+/// What a subscriber has taken of the latest batch.
+#[derive(Default)]
+struct Share {
+    batch_start: Stamp,
+    /// Where `live` ended before.
+    end: PackedEnd,
+    bytes: i64,
+    /// Its stamp, if it is all of one record.
+    record: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,6 +107,7 @@ impl Feed {
             pace: Pace::Behind,
             live: PackedSlices::default(),
             live_bytes: 0,
+            share: Share::default(),
             live_through: None,
             news: Some(Box::new(news)),
             nudge: Stamp::ZERO,
@@ -157,20 +171,16 @@ impl Feed {
         self.nudged.insert((stamp, asker));
     }
 
-    /// Offers the slices of an entry that has just been applied.
-    pub fn push(&mut self, stored: &[Stored], entry: &Bytes) {
-        if self.listeners.is_empty() {
-            return;
-        }
-        for slice in stored {
-            let Some(audience) = self.listeners.get(&slice.tag) else { continue };
-            let stamp = slice.mark.stamp;
-            for (asker, _) in audience.iter().filter(|&(_, after)| after < stamp) {
-                let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
-                if stamp <= it.through && it.pace != Pace::Behind && it.live_through.is_none() {
-                    it.offer(slice, entry);
-                    it.fall_due(asker, &mut self.due);
-                }
+    /// Offers one tag's slices out of a batch of records that is being applied, and that begins at
+    /// `batch_start`. A subscriber takes all of its slices of a batch, or none.
+    pub fn push(&mut self, batch_start: Stamp, slices: &[Stored], entry: &Bytes) {
+        let Some(audience) = self.listeners.get(&slices[0].tag) else { return };
+        for (asker, after) in audience.iter() {
+            let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
+            let wanted = between(slices, after, it.through);
+            if !wanted.is_empty() && it.pace != Pace::Behind && it.live_through.is_none() {
+                it.offer(batch_start, wanted, entry);
+                it.fall_due(asker, &mut self.due);
             }
         }
     }
@@ -280,15 +290,28 @@ impl Feed {
 
 impl Subscriber {
     #[inline]
-    fn offer(&mut self, &Stored { tag, mark, data }: &Stored, entry: &Bytes) {
-        let is_mid_record = || self.live.last_stamp() == Some(mark.stamp);
-        if self.credit_bytes > 0 || is_mid_record() {
-            let bytes = Slice::weight_of(data) as i64;
+    /// Only a single record may overdraw the credit. If more would, all that was taken of their
+    /// batch is given back, and is read from the store later.
+    fn offer(&mut self, batch_start: Stamp, slices: &[Stored], entry: &Bytes) {
+        let (first, last) = (slices[0].mark.stamp, slices[slices.len() - 1].mark.stamp);
+        if self.share.batch_start != batch_start {
+            let (end, record) = (self.live.end(), Some(first));
+            self.share = Share { batch_start, end, bytes: 0, record };
+        }
+        let Share { end, bytes: taken, record, .. } = &mut self.share;
+        record.take_if(|stamp| (*stamp, *stamp) != (first, last));
+        let bytes = slices.iter().map(|slice| Slice::weight_of(slice.data) as i64).sum::<i64>();
+        if bytes <= self.credit_bytes || record.is_some() && self.credit_bytes + *taken > 0 {
+            *taken += bytes;
             self.credit_bytes -= bytes;
             self.live_bytes += bytes;
-            self.live.push(tag, mark, data, entry);
+            self.live.reserve(slices.iter().map(|slice| slice.data.len()));
+            slices.iter().for_each(|it| self.live.push(it.tag, it.mark, it.data, entry));
         } else {
-            self.live_through = Some(mark.stamp.previous());
+            self.credit_bytes += *taken;
+            self.live_bytes -= *taken;
+            self.live.truncate(*end);
+            self.live_through = Some(batch_start.previous());
         }
     }
 
@@ -337,6 +360,13 @@ impl Subscriber {
         let frontier = self.cursor.min(frontier).min(self.through);
         news.map(|news| Delivery { frontier, barrier: state.barrier, ..news })
     }
+}
+
+/// Those above `after` and at or below `through`, which is nearly always all of them.
+fn between<'a, 'b>(slices: &'a [Stored<'b>], after: Stamp, through: Stamp) -> &'a [Stored<'b>] {
+    let early = slices.iter().take_while(|slice| slice.mark.stamp <= after).count();
+    let late = slices[early..].iter().rev().take_while(|slice| slice.mark.stamp > through).count();
+    &slices[early..slices.len() - late]
 }
 
 fn weight(slices: &[Slice]) -> i64 {

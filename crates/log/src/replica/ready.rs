@@ -129,14 +129,13 @@ impl Replica {
             (self.comparison.is_due, self.changed_index) = (true, entry.index);
         }
         let Self { shard, state, feed, .. } = self;
-        let locate = |&Stored { tag, mark, data }: &Stored| {
+        let locate = |&Stored { mark, data, .. }: &Stored| {
             let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
-            (start..start + data.len(), tag, mark)
+            (start..start + data.len(), mark)
         };
-        // Each pass mostly waits for memory, and a short loop can wait for several slices at once.
-        let (outcomes, effects) = state.apply(proposal, |slices| {
-            feed.push(slices, &entry.data);
-            cx.store.index(*shard, entry.index, slices.iter().map(locate));
+        let (outcomes, effects) = state.apply(proposal, |batch_start, slices| {
+            feed.push(batch_start, slices, &entry.data);
+            cx.store.index(*shard, entry.index, slices[0].tag, slices.iter().map(locate));
         });
         for effect in effects {
             match effect {

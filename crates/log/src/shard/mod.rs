@@ -4,6 +4,7 @@
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
 mod ages;
+mod batch;
 mod clock;
 mod digest;
 mod members;
@@ -19,6 +20,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use ages::Ages;
+use batch::Batch;
 pub use clock::ClockSkew;
 pub(crate) use clock::{Clock, ClockReading};
 pub(crate) use members::{Change, Members};
@@ -28,15 +30,11 @@ use producers::Producers;
 pub(crate) use tags::Tags;
 use writers::Writers;
 
-use crate::record::{PackedRun, PackedSlice};
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
     Answer, Append, Capacity, Command, Counters, Mark, Moved, NodeId, Position, Refusal, ShardId,
     Spaces, Stamp, Tag, Violation,
 };
-
-/// An entry's slices are passed on whenever this many have gathered.
-const HANDFUL_SLICES: usize = 128;
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +49,9 @@ pub(crate) struct Proposal<B> {
 
 /// What applying an entry means for the store and for readers.
 struct Effects<'a> {
-    /// In stamp order.
+    /// The slices of the appends since any other command.
+    appended: Batch<'a>,
+    /// Those of the record that was just published.
     stored: Vec<Stored<'a>>,
     /// None of them bears on a slice that was stored after it, so they can follow all of those.
     others: Vec<Effect>,
@@ -142,11 +142,11 @@ impl ShardState {
     }
 
     /// Carries out a proposal, and returns each command's outcome. Its slices are handed to `take`
-    /// in stamp order, a few commands' worth at a time, while they are still in the cache.
+    /// in batches of whole records: a tag's at a time, with the first stamp of their batch.
     pub fn apply<'a>(
         &mut self,
         proposal: Proposal<&'a [u8]>,
-        mut take: impl FnMut(&[Stored<'a>]),
+        mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
         self.clock.advance(proposal.clock);
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
@@ -155,18 +155,22 @@ impl ShardState {
         if self.producers.sweep(self.clock.uptime_ms()) && self.producer_table_percent() == 100 {
             tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
         }
-        let mut effects =
-            Effects { stored: Vec::with_capacity(2 * HANDFUL_SLICES), others: Vec::new() };
+        let run_len = |command: &Command<&[u8]>| match command {
+            Command::Append(append) => append.run.len(),
+            _ => 0,
+        };
+        let appended = Batch::new(proposal.commands.iter().map(run_len).sum());
+        let mut effects = Effects { appended, stored: Vec::new(), others: Vec::new() };
         let mut outcomes = Vec::with_capacity(proposal.commands.len());
-        let mut commands = proposal.commands.into_iter();
-        while let Some(command) = commands.next() {
-            outcomes.push(self.execute(command, &mut effects));
-            let least = if commands.len() == 0 { 1 } else { HANDFUL_SLICES };
-            if effects.stored.len() >= least {
-                take(&effects.stored);
-                effects.stored.clear();
+        for command in proposal.commands {
+            // Any other command may read the tags, or change which of them can be written.
+            if effects.appended.is_full(&self.tags) || !matches!(command, Command::Append(_)) {
+                effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
             }
+            outcomes.push(self.execute(command, &mut effects));
+            effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
         }
+        effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
         self.ages.note(self.clock.uptime_ms(), self.last_stamp);
         (outcomes, effects.others)
     }
@@ -183,7 +187,9 @@ impl ShardState {
     ) -> Result<Answer, Refusal> {
         command.vet_all_but_run().map_err(Refusal::Invalid)?;
         match command {
-            Command::Append(append) => return self.append(append, effects).map(Answer::Saved),
+            Command::Append(append) => {
+                return self.append(append, &mut effects.appended).map(Answer::Saved);
+            }
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
             Command::Fence { writer, claim, token } => {
                 let position = Position { stamp: self.next_stamp(), shard: self.shard };
@@ -236,57 +242,29 @@ impl ShardState {
         Ok(Answer::Done)
     }
 
-    /// The run is decoded only once, straight into `effects`, and taken out again if it is refused.
     fn append<'a>(
         &mut self,
         append: Append<&'a [u8]>,
-        effects: &mut Effects<'a>,
+        batch: &mut Batch<'a>,
     ) -> Result<Stamp, Refusal> {
-        let (start, logged_ms) = (effects.stored.len(), self.clock.logged_ms());
         let first = self.last_stamp.max(append.after).plus(1);
-        let records = PackedRun(append.run).walk(|PackedSlice { record, tag, count, data }| {
-            let stamp = first.plus(record);
-            let mark = Mark { stamp, count, logged_ms, peak_ms: logged_ms, ..Mark::default() };
-            effects.stored.push(Stored { tag, mark, data });
-        });
-        let verdict = match records {
-            Some(_) => self.check_append(&append, &effects.stored[start..]),
-            None => Err(Refusal::Invalid(Violation::Malformed)),
-        };
-        let (Some(records), Ok(None)) = (records, verdict) else {
-            effects.stored.truncate(start);
-            return verdict.map(|earlier| earlier.expect("a run that is not new is a repeat"));
-        };
-
-        for Stored { tag, mark, data } in &mut effects.stored[start..] {
-            *mark = self.tags.extend(*tag, *mark, data.len());
-            self.counters.bytes += data.len() as u64;
+        let records =
+            batch.stage(append.run, first).ok_or(Refusal::Invalid(Violation::Malformed))?;
+        if let Some(stamp) = self.writers.check(&append, &mut self.counters)? {
+            return Ok(stamp);
         }
-        self.counters.slices += (effects.stored.len() - start) as u64;
+        let (slices, bytes) = batch.accept(|tag| match self.tags.check_write(tag, self.shard) {
+            // The writer is here, so it must not be sent after a tag that left without it.
+            Err(Refusal::Moved(_)) => Err(Refusal::ForeignTag(tag)),
+            other => other,
+        })?;
         self.counters.records += records;
+        self.counters.slices += slices as u64;
+        self.counters.bytes += bytes as u64;
         self.last_stamp = first.plus(records - 1);
         let last = Position { stamp: self.last_stamp, shard: self.shard };
         self.writers.record(append.writer, first, last);
         Ok(first)
-    }
-
-    /// Whether a run may be saved. If it was saved before, gives the stamp that it got.
-    fn check_append(
-        &mut self,
-        append: &Append<&[u8]>,
-        slices: &[Stored],
-    ) -> Result<Option<Stamp>, Refusal> {
-        if let Some(stamp) = self.writers.check(append, &mut self.counters)? {
-            return Ok(Some(stamp));
-        }
-        for slice in slices {
-            match self.tags.check_write(slice.tag, self.shard) {
-                // The writer is here, so it must not be sent after a tag that left without it.
-                Err(Refusal::Moved(_)) => return Err(Refusal::ForeignTag(slice.tag)),
-                other => other?,
-            }
-        }
-        Ok(None)
     }
 
     /// Adds a slice to the record that has the last stamp.
@@ -301,7 +279,7 @@ impl ShardState {
     ) -> Mark {
         let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
         let mark = Mark { stamp, count, logged_ms, peak_ms: declared_ms, ..Mark::default() };
-        let mark = self.tags.extend(tag, mark, data.len());
+        let mark = self.tags.extender(tag)(mark, data.len());
         self.counters.slices += 1;
         self.counters.bytes += data.len() as u64;
         effects.stored.push(Stored { tag, mark, data });

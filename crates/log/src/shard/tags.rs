@@ -151,9 +151,14 @@ impl Tags {
         tags
     }
 
+    /// How many more tags it can take.
+    pub(super) fn room(&self) -> usize {
+        MAX_TAGS.saturating_sub(self.states.len())
+    }
+
     #[inline]
     pub(super) fn check_room(&self, tag: Tag) -> Result<(), Refusal> {
-        let has_room = self.states.len() < MAX_TAGS || self.states.contains_key(&tag);
+        let has_room = self.room() > 0 || self.states.contains_key(&tag);
         has_room.then_some(()).ok_or(Refusal::NoRoom(Capacity::Tags))
     }
 
@@ -194,33 +199,29 @@ impl Tags {
             return Err(Refusal::Retired(tag));
         } else if let Some(stay) = self.stays.get(tag) {
             return stay.check();
+        } else if tag.anchor() == shard {
+            return self.check_room(tag);
         }
-        // A marker's tags are anchored here or not at random, so the usual case has no branch on it.
-        let is_anchor = tag.anchor() == shard;
-        match self.states.get(&tag) {
-            Some(state) if state.joined | is_anchor => Ok(()),
-            None if is_anchor => self.check_room(tag),
-            _ => Err(Refusal::ForeignTag(tag)),
-        }
+        let joined = self.states.get(&tag).is_some_and(|state| state.joined);
+        joined.then_some(()).ok_or(Refusal::ForeignTag(tag))
     }
 
-    /// Adds a slice of `len` bytes, and fills in the running figures of its mark.
+    /// A function that adds a slice of some length to the tag, and fills in its mark's running
+    /// figures.
     #[inline(always)]
-    pub(super) fn extend(&mut self, tag: Tag, mark: Mark, len: usize) -> Mark {
-        // `entry` is not inlined, and nearly every tag is known.
-        let state = match self.states.get_mut(&tag) {
-            Some(state) => state,
-            None => self.states.entry(tag).or_default(),
-        };
-        let mark = Mark {
-            offset: state.last.end_offset(),
-            peak_ms: state.last.peak_ms.max(mark.peak_ms),
-            bytes_before: state.total_bytes,
-            ..mark
-        };
-        state.last = mark;
-        state.total_bytes += len as u64;
-        mark
+    pub(super) fn extender(&mut self, tag: Tag) -> impl FnMut(Mark, usize) -> Mark {
+        let state = self.states.entry(tag).or_default();
+        move |mark, len| {
+            let mark = Mark {
+                offset: state.last.end_offset(),
+                peak_ms: state.last.peak_ms.max(mark.peak_ms),
+                bytes_before: state.total_bytes,
+                ..mark
+            };
+            state.last = mark;
+            state.total_bytes += len as u64;
+            mark
+        }
     }
 
     /// True if `guest` is new to the tag.

@@ -21,8 +21,9 @@ impl Shard {
 
     fn propose(&mut self, proposal: Proposal<&[u8]>) -> Vec<Result<Answer, Refusal>> {
         let note =
-            |slices: &[Stored]| self.stored.extend(slices.iter().map(|it| (it.tag, it.mark)));
+            |_, slices: &[Stored]| self.stored.extend(slices.iter().map(|it| (it.tag, it.mark)));
         let (outcomes, _) = self.state.apply(proposal, note);
+        self.stored.sort_by_key(|&(_, mark)| mark.stamp);
         outcomes
     }
 

@@ -198,8 +198,8 @@ impl Store {
         self.write(Head::ForgetLoss(shard), Bytes::new());
     }
 
-    /// Files ranges of a synced, committed entry's data as slices. A tag's slices must come in
-    /// stamp order. One that was indexed before, or is trimmed, is ignored.
+    /// Files ranges of a synced, committed entry's data as slices of `tag`. A tag's slices must come
+    /// in stamp order. One that was indexed before, or is trimmed, is ignored.
     ///
     /// # Panics
     /// If the entry is not in the log after the checkpoint, or is shorter than a range.
@@ -207,17 +207,14 @@ impl Store {
         &mut self,
         shard: ShardId,
         entry_index: u64,
-        slices: impl IntoIterator<Item = (Range<usize>, Tag, Mark)>,
+        tag: Tag,
+        slices: impl IntoIterator<Item = (Range<usize>, Mark)>,
     ) {
         let Shards { present, items, run_len, .. } = &mut self.shards;
         let shard = present.get_mut(&shard).expect("an indexed entry is in a log");
         let entry = *shard.log.entry(entry_index).expect("an indexed entry is in the log");
-        for (within, tag, mark) in slices {
-            // `entry` is not inlined, and nearly every tag is known.
-            let tail = match shard.tails.get_mut(&tag) {
-                Some(tail) => tail,
-                None => shard.tails.entry(tag).or_default(),
-            };
+        let tail = shard.tails.entry(tag).or_default();
+        for (within, mark) in slices {
             *items += u64::from(tail.index(Item { mark, place: entry.part(within) }, *run_len));
         }
     }

@@ -164,7 +164,7 @@ impl Rig {
         self.drain();
         let mut start = 0;
         for Slice { tag, mark, data, .. } in &slices {
-            self.store.index(SHARD, index, [(start..start + data.len(), *tag, *mark)]);
+            self.store.index(SHARD, index, *tag, [(start..start + data.len(), *mark)]);
             start += data.len();
         }
         self.applied = index;

@@ -34,7 +34,7 @@ impl Shard {
         let elapsed_ns = Some((self.now_ms - self.state.clock.uptime_ms()) * 1_000_000);
         let clock = ClockReading { wall_ns, elapsed_ns };
         let proposal = Proposal { floor, ceiling, clock, commands };
-        self.state.apply(proposal, |_| {}).0.remove(0)
+        self.state.apply(proposal, |_, _| {}).0.remove(0)
     }
 
     /// Sends the producer's batch with this number, of two records, to each partition.

@@ -94,7 +94,7 @@ impl Run {
         while replica.applied < synced && self.random.random_ratio(9, 10) {
             replica.applied += 1;
             for (within, slice) in &history.committed[replica.applied as usize - 1].slices {
-                self.store.index(shard, replica.applied, [(within.clone(), slice.tag, slice.mark)]);
+                self.store.index(shard, replica.applied, slice.tag, [(within.clone(), slice.mark)]);
             }
         }
     }
