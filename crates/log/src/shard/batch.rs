@@ -17,28 +17,32 @@ const FULL_BYTES: usize = 256 << 10;
 /// For guessing how much room a batch needs.
 const SMALL_SLICE_BYTES: usize = 24;
 const USUAL_TAGS: usize = 448;
-const NONE: u32 = u32::MAX;
 
 pub(super) struct Batch<'a> {
     /// In stamp order.
     slices: Vec<Staged<'a>>,
-    /// How many of them belong to runs that were accepted, and how much data those have.
-    accepted: usize,
+    /// In the order of their first slices.
+    tags: Vec<Tag>,
+    /// Each tag's place in `tags`.
+    places: FxHashMap<Tag, u32>,
+    /// How much of the above belongs to runs that were accepted.
+    accepted: Extent,
+    /// The same with the run that is staged.
+    staged: Extent,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Extent {
+    slices: usize,
+    tags: usize,
     bytes: usize,
-    /// For each tag, the places of its first and last slices.
-    groups: Vec<(u32, u32)>,
-    group_of: FxHashMap<Tag, u32>,
-    /// Room for one group's slices.
-    stored: Vec<Stored<'a>>,
 }
 
 struct Staged<'a> {
-    tag: Tag,
     stamp: Stamp,
     data: &'a [u8],
     count: u32,
-    /// Its tag's group until its run is accepted, and from then on the place of the tag's next slice.
-    link: u32,
+    tag_place: u32,
 }
 
 impl<'a> Batch<'a> {
@@ -48,28 +52,45 @@ impl<'a> Batch<'a> {
         let tags = slices.min(USUAL_TAGS);
         Self {
             slices: Vec::with_capacity(slices),
-            accepted: 0,
-            bytes: 0,
-            groups: Vec::with_capacity(tags),
-            group_of: FxHashMap::with_capacity_and_hasher(tags, Default::default()),
-            stored: Vec::new(),
+            tags: Vec::with_capacity(tags),
+            places: FxHashMap::with_capacity_and_hasher(tags, Default::default()),
+            accepted: Extent::default(),
+            staged: Extent::default(),
         }
     }
 
     /// It is also full if its tags could use up the shard's room, since they count only once it is
     /// drained. So no verdict depends on where a batch ends.
-    pub fn is_full(&self, tags: &Tags) -> bool {
-        self.accepted >= FULL_SLICES || self.bytes >= FULL_BYTES || self.groups.len() >= tags.room()
+    pub fn is_full(&self, known: &Tags) -> bool {
+        let Extent { slices, tags, bytes } = self.accepted;
+        slices >= FULL_SLICES || bytes >= FULL_BYTES || tags >= known.room()
     }
 
     /// Decodes a run whose first record would get the stamp `first`, in place of any that was not
     /// accepted. Returns how many records it has, unless it is malformed.
     pub fn stage(&mut self, run: &'a [u8], first: Stamp) -> Option<u64> {
-        self.slices.truncate(self.accepted);
-        PackedRun(run).walk(|PackedSlice { record, tag, count, data }| {
-            let link = self.group_of.get(&tag).copied().unwrap_or(NONE);
-            self.slices.push(Staged { tag, stamp: first.plus(record), data, count, link });
-        })
+        self.discard_staged();
+        let mut bytes = self.accepted.bytes;
+        let records = PackedRun(run).walk(|PackedSlice { record, tag, count, data }| {
+            let tag_place = self.places.get(&tag).copied().unwrap_or_else(|| self.add_tag(tag));
+            self.slices.push(Staged { stamp: first.plus(record), data, count, tag_place });
+            bytes += data.len();
+        });
+        self.staged = Extent { slices: self.slices.len(), tags: self.tags.len(), bytes };
+        records
+    }
+
+    #[inline(never)]
+    fn add_tag(&mut self, tag: Tag) -> u32 {
+        let place = self.tags.len() as u32;
+        self.places.insert(tag, place);
+        self.tags.push(tag);
+        place
+    }
+
+    fn discard_staged(&mut self) {
+        self.slices.truncate(self.accepted.slices);
+        self.tags.drain(self.accepted.tags..).for_each(|tag| _ = self.places.remove(&tag));
     }
 
     /// Adds the staged run to the batch, unless `check` refuses one of the tags that are new to the
@@ -78,50 +99,50 @@ impl<'a> Batch<'a> {
         &mut self,
         check: impl Fn(Tag) -> Result<(), Refusal>,
     ) -> Result<(usize, usize), Refusal> {
-        let (places, bytes_before) = (self.accepted..self.slices.len(), self.bytes);
-        let mut new = self.slices[places.clone()].iter().filter(|slice| slice.link == NONE);
-        new.try_for_each(|slice| check(slice.tag))?;
-        for place in places.clone() {
-            let slice = &mut self.slices[place];
-            self.bytes += slice.data.len();
-            let group = match std::mem::replace(&mut slice.link, NONE) {
-                NONE => *self.group_of.entry(slice.tag).or_insert(self.groups.len() as u32),
-                group => group,
-            };
-            let place = place as u32;
-            match self.groups.get_mut(group as usize) {
-                Some((_, last)) => {
-                    self.slices[std::mem::replace(last, place) as usize].link = place
-                }
-                None => self.groups.push((place, place)),
-            }
-        }
-        self.accepted = places.end;
-        Ok((places.len(), self.bytes - bytes_before))
+        self.tags[self.accepted.tags..].iter().try_for_each(|&tag| check(tag))?;
+        let before = std::mem::replace(&mut self.accepted, self.staged);
+        Ok((self.staged.slices - before.slices, self.staged.bytes - before.bytes))
     }
 
     /// Adds the accepted slices to their tags, hands each tag's to `take` with the batch's first
     /// stamp, and empties the batch.
     pub fn drain(
         &mut self,
-        tags: &mut Tags,
+        known: &mut Tags,
         logged_ms: u64,
         take: &mut impl FnMut(Stamp, &[Stored<'a>]),
     ) {
-        for (mut place, _) in self.groups.drain(..) {
-            let tag = self.slices[place as usize].tag;
-            let mut extend = tags.extender(tag);
-            self.stored.clear();
-            while let Some(&Staged { stamp, data, count, link, .. }) =
-                self.slices.get(place as usize)
-            {
+        self.discard_staged();
+        let Some(&Staged { stamp: batch_start, .. }) = self.slices.first() else { return };
+        let ((order, ends), mut stored, mut start) = (self.sort(), Vec::new(), 0);
+        for (&tag, end) in self.tags.iter().zip(ends) {
+            let mut extend = known.extender(tag);
+            let store = |&place: &u32| {
+                let Staged { stamp, data, count, .. } = self.slices[place as usize];
                 let mark = Mark { stamp, count, logged_ms, peak_ms: logged_ms, ..Mark::default() };
-                self.stored.push(Stored { tag, mark: extend(mark, data.len()), data });
-                place = link;
-            }
-            take(self.slices[0].stamp, &self.stored);
+                Stored { tag, mark: extend(mark, data.len()), data }
+            };
+            stored.clear();
+            stored.extend(order[std::mem::replace(&mut start, end)..end].iter().map(store));
+            take(batch_start, &stored);
         }
-        self.group_of.clear();
-        (self.accepted, self.bytes) = (0, 0);
+        self.places.clear();
+        self.tags.clear();
+        self.slices.clear();
+        self.accepted = Extent::default();
+    }
+
+    /// A counting sort. Gives the places of the slices in order of tag, and where each tag's end.
+    fn sort(&self) -> (Vec<u32>, Vec<usize>) {
+        let mut cursors = vec![0; self.tags.len()];
+        self.slices.iter().for_each(|slice| cursors[slice.tag_place as usize] += 1);
+        cursors.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut order = vec![0; self.slices.len()];
+        for (place, slice) in (0..).zip(&self.slices) {
+            let cursor = &mut cursors[slice.tag_place as usize];
+            order[*cursor] = place;
+            *cursor += 1;
+        }
+        (order, cursors)
     }
 }

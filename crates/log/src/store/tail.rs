@@ -56,9 +56,13 @@ impl OpenRun {
     }
 
     fn to_run(&self) -> Option<Run> {
+        self.run_with(|| Bytes::copy_from_slice(&self.packed))
+    }
+
+    fn run_with(&self, packed: impl FnOnce() -> Bytes) -> Option<Run> {
         let (Self { first, weight, is_imported, .. }, (last, end)) = (self, self.packer.last());
         (self.len > 0).then(|| Run {
-            packed: Bytes::copy_from_slice(&self.packed),
+            packed: packed(),
             first: *first,
             last,
             weight: *weight,
@@ -121,15 +125,20 @@ impl Tail {
         self.held = self.held.max(item.stamp());
     }
 
-    /// Keeps the buffer for the next run, unless the tag has gone quiet.
+    /// A buffer that is nearly full becomes the run, and the next gets one of the same size. Any
+    /// other is copied and kept, unless the tag has gone quiet.
     #[inline(never)]
     fn close(&mut self) {
-        let run = self.open.to_run();
-        let mut packed = std::mem::take(&mut self.open).packed;
-        if let Some(run) = run {
+        let mut open = std::mem::take(&mut self.open);
+        let mut buffer = std::mem::take(&mut open.packed);
+        let packed = || match buffer.len() {
+            len if 4 * len < 3 * buffer.capacity() => Bytes::copy_from_slice(&buffer),
+            len => std::mem::replace(&mut buffer, Vec::with_capacity(len + len / 16)).into(),
+        };
+        if let Some(run) = open.run_with(packed) {
             self.runs.push(run);
-            packed.clear();
-            self.open.packed = packed;
+            buffer.clear();
+            self.open.packed = buffer;
         }
     }
 
