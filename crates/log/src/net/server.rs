@@ -113,30 +113,17 @@ impl Server {
         };
 
         listener.set_nonblocking(true)?;
-        // With socket threads, the node's own does no reading, writing, decoding or checking.
-        let socket_threads =
-            std::env::var("TAGLINE_SOCKET_THREADS").map_or(0, |it| it.parse().unwrap_or(0));
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        if socket_threads > 0 {
-            builder = tokio::runtime::Builder::new_multi_thread();
-            builder.worker_threads(socket_threads).thread_name("log-socket");
-        }
-        let runtime = builder.enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let driver = {
             let _inside = runtime.enter();
             Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
         };
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
             // As a task, so that it takes turns with the connections instead of the I/O poll.
-            let running = async {
-                match socket_threads {
-                    0 => tokio::spawn(driver.run()).await,
-                    _ => Ok(driver.run().await),
-                }
-            };
+            let mut running = runtime.spawn(driver.run());
             runtime.block_on(async {
                 tokio::select! {
-                    ended = running => drop(failure_in.send(Some(ended.unwrap_or_else(|it| it.to_string())))),
+                    ended = &mut running => drop(failure_in.send(Some(ended.unwrap_or_else(|it| it.to_string())))),
                     _ = stopped => {}
                 }
             });
