@@ -67,6 +67,8 @@ pub struct TaskReport {
     pub state_bytes: u64,
     /// Its share of its worker's memory, with what the process needs on its behalf.
     pub memory_bytes: u64,
+    /// The thousandths of a core that it takes, once it has run for a few seconds.
+    pub millicores: Option<u32>,
     /// When the figures above were taken, by a clock of the worker's that is good only for rates.
     pub counted_at_ms: u64,
     /// How many input records it has yet to process.

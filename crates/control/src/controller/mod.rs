@@ -15,6 +15,7 @@ mod pool;
 mod replica_moves;
 mod restore;
 mod scribe;
+mod weights;
 mod word;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,6 +29,7 @@ use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
+use weights::Weights;
 use word::Word;
 
 use crate::{
@@ -78,6 +80,7 @@ pub struct Controller {
     placer: Placer,
     healer: Healer,
     hangs: Hangs,
+    weights: Weights,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
@@ -105,6 +108,7 @@ impl Controller {
             roll: DutyRoll::new(catalog.clone()),
             scribe: Scribe::new(catalog),
             placer: Placer::default(),
+            weights: Weights::default(),
             healer: Healer::new(now),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -254,6 +258,11 @@ impl Controller {
         if !hung.is_empty() {
             self.stir(now);
         }
+        // Placing looks too, so that a new controller does not move tasks before it has weights.
+        let is_due = self.weights.is_due(now) || self.place_at.is_some_and(|at| at <= now);
+        if is_due && self.weights.review(now, self.scribe.ahead(), &self.words) {
+            self.place_at = Some(now);
+        }
         if self.place_at.is_some_and(|at| at <= now) {
             self.place(now, &hung);
         }
@@ -369,7 +378,8 @@ impl Controller {
         // Evening out and building standbys are work too, which a strained cluster can do without.
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let mut changes = self.placer.place(&Scene { now, catalog, liveness, words, hung, calm });
+        let mut changes =
+            self.placer.place(&Scene { now, catalog, liveness, words, hung, calm }, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {
                 tracing::warn!(?task, "replacing a task that hangs");

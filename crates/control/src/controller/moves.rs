@@ -2,10 +2,11 @@
 //!
 //! Tasks leave workers that are drained or stopping, and leave behind old revisions of their job,
 //! at once. Load is evened out only when workers have stopped coming and going, and only by moves
-//! that narrow the gap between two of them, so a balanced cluster stays as it is.
+//! that clearly narrow the gap between two of them in their [weights](super::weights), so a balanced cluster stays as it is.
 //!
 //! Each round works out all the moves that are wanted, and starts as many as there is room for.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -110,7 +111,7 @@ impl Moves {
         for seat in seats.iter().filter(|seat| !seat.has_hung) {
             let Some(from) = self.still_at(seat).filter(|&it| pool.contains(it)) else { continue };
             let is_better = |&to: &WorkerId| {
-                !near.is_near(seat, from) || pool.load(to) + seat.weight < pool.load(from)
+                !near.is_near(seat, from) || pool.gain(seat.parts, from, to).is_some()
             };
             match near.best(seat, pool).filter(is_better) {
                 Some(to) => wanted.push(book(seat, from, to, pool)),
@@ -118,20 +119,24 @@ impl Moves {
             }
         }
         while wanted.len() < MOVES_AT_ONCE {
-            let Some(to) = pool.lightest_first().next() else { break };
-            let gap = |from| pool.load(from) - pool.load(to);
-            let mut givers = pool.lightest_first().rev().take_while(|&from| gap(from) > 1);
-            let choice = givers.find_map(|from| {
-                let is_near = |seat| near.is_near(seat, from);
-                let helpful = movable.get(&from)?.iter().enumerate().filter(|&(_, &seat)| {
-                    seat.weight < gap(from) && (!is_near(seat) || pool.load(from) > near.cap)
-                });
-                let (at, _) =
-                    helpful.min_by_key(|&(_, &it)| (is_near(it), !it.standbys.contains(&to)))?;
-                Some((from, at))
-            });
-            drop(givers);
-            let Some((from, at)) = choice else { break };
+            let (takers, mut best) = (pool.lightest_in_any_way(), None);
+            for from in pool.lightest_first() {
+                let is_over_cap = pool.load(from) > near.cap;
+                for (at, &seat) in movable.get(&from).into_iter().flatten().enumerate() {
+                    let is_near = near.is_near(seat, from);
+                    for (rank, &to) in takers.iter().enumerate().filter(|_| is_over_cap || !is_near)
+                    {
+                        // A worker that is pushed over the cap would shed tasks that belong there.
+                        let fits = pool.load(to) + seat.weight <= near.cap.max(pool.load(from));
+                        let Some(gain) = pool.gain(seat.parts, from, to).filter(|_| fits) else {
+                            continue;
+                        };
+                        let merit = (gain, !is_near, seat.standbys.contains(&to), Reverse(rank));
+                        best = best.max(Some((merit, from, Reverse(at), to)));
+                    }
+                }
+            }
+            let Some((_, from, Reverse(at), to)) = best else { break };
             wanted.push(book(movable.entry(from).or_default().remove(at), from, to, pool));
         }
         wanted
@@ -141,8 +146,8 @@ impl Moves {
 /// Counts the task's load as if it had moved.
 fn book(seat: &Seat, from: WorkerId, to: WorkerId, pool: &mut Pool) -> (TaskId, WorkerId) {
     if pool.contains(from) {
-        pool.shift(from, -(seat.weight as i64));
+        pool.add(from, seat.parts, -1);
     }
-    pool.shift(to, seat.weight as i64);
+    pool.add(to, seat.parts, 1);
     (seat.task, to)
 }

@@ -18,6 +18,7 @@ use tagline_log::ShardId;
 use super::liveness::{Liveness, Standing};
 use super::moves::Moves;
 use super::pool::Pool;
+use super::weights::{Weight, Weights};
 use super::word::Word;
 use crate::{Catalog, Change, Job, TaskId, WorkerId};
 
@@ -47,7 +48,9 @@ pub(crate) struct Placer {
 pub(super) struct Seat {
     pub task: TaskId,
     home: ShardId,
+    /// The sum of `parts`.
     pub weight: u64,
+    pub parts: Weight,
     pub worker: Option<WorkerId>,
     /// Whether it needs a new claim.
     pub moved: bool,
@@ -90,6 +93,12 @@ impl Nearness {
         let count = (candidates.len() - following.len()).max(1) as u64;
         let cap = (total_weight * 3 / 2 / count).max(total_weight.div_ceil(count));
         Self { workers, followers, cap }
+    }
+
+    /// Where workers have only a task or two each, half again the mean may not be a whole task.
+    fn fit_whole_tasks(&mut self, seats: &[Seat]) {
+        let heaviest = seats.iter().map(|seat| seat.weight).max().unwrap_or(1);
+        self.cap = self.cap.max((self.cap * 2 / 3).max(1).next_multiple_of(heaviest));
     }
 
     pub fn is_near(&self, seat: &Seat, worker: WorkerId) -> bool {
@@ -166,16 +175,18 @@ impl Scene<'_> {
         ranked.into_iter().filter(|_| gathered).map(|(_, id)| id).collect()
     }
 
-    fn seats(&self, job: &Job) -> Vec<Seat> {
+    fn seats(&self, job: &Job, weights: &Weights) -> Vec<Seat> {
         let seats = job.tasks().map(|(task, plan)| {
             let now = self.catalog.assignments.get(&task);
             let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
             let valid = valid.filter(|_| !self.hung.contains_key(&task));
             let standbys = now.iter().flat_map(|it| &it.standbys).copied();
+            let parts = weights.of(task, plan.weight);
             Seat {
                 task,
                 home: self.catalog.home(job.changelog(task.index)),
-                weight: plan.weight.max(1).into(),
+                weight: parts.total(),
+                parts,
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
                 is_outdated: now.is_some_and(|it| it.revision != job.revision),
@@ -195,22 +206,23 @@ impl Placer {
     }
 
     /// The changes that bring every running job closer to where it should be.
-    pub fn place(&mut self, scene: &Scene) -> Vec<Change> {
+    pub fn place(&mut self, scene: &Scene, weights: &Weights) -> Vec<Change> {
         self.moves.review(scene);
         self.is_waiting = false;
         let running = scene.catalog.jobs.values().filter(|job| job.running);
-        let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job))).collect();
-        let mut loads = BTreeMap::new();
+        let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job, weights))).collect();
+        let mut loads = BTreeMap::<_, Weight>::new();
         for seat in jobs.iter().flat_map(|(_, seats)| seats) {
             if let Some(worker) = seat.worker {
                 let bound_for = self.moves.target(seat.task).unwrap_or(worker);
-                *loads.entry(bound_for).or_default() += seat.weight;
+                loads.entry(bound_for).or_default().add(seat.parts, 1);
             }
         }
         let total_weight = jobs.iter().flat_map(|(_, seats)| seats).map(|seat| seat.weight).sum();
         for (job, seats) in &mut jobs {
             let candidates = scene.candidates(job);
-            let near = Nearness::new(scene.catalog, &candidates, total_weight);
+            let mut near = Nearness::new(scene.catalog, &candidates, total_weight);
+            near.fit_whole_tasks(seats);
             let mut pool = Pool::new(&candidates, &mut loads);
             let starting = seats.iter().all(|it| !scene.catalog.assignments.contains_key(&it.task));
             self.seat_orphans(scene, seats, &near, &mut pool);
@@ -249,7 +261,7 @@ impl Placer {
                     .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {
-                    pool.shift(worker, seat.weight as i64);
+                    pool.add(worker, seat.parts, 1);
                     seat.give_to(worker);
                 }
             }
@@ -263,9 +275,9 @@ impl Placer {
         all: &[WorkerId],
         wanted: usize,
     ) {
-        let mut loads = BTreeMap::new();
+        let mut loads = BTreeMap::<_, Weight>::new();
         for seat in &*seats {
-            seat.standbys.iter().for_each(|&it| *loads.entry(it).or_default() += seat.weight);
+            seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.parts, 1));
         }
         let mut pool = Pool::new(all, &mut loads);
         let many_racks = all.iter().any(|&it| scene.rack(it) != scene.rack(all[0]));
@@ -281,7 +293,7 @@ impl Placer {
                 let in_cell = near.followers.get(&seat.home).into_iter().flatten().copied();
                 let in_cell = in_cell.filter(|&it| pool.load(it) + seat.weight <= near.cap);
                 let Some(standby) = in_cell.chain(pool.lightest_first()).find(free) else { break };
-                pool.shift(standby, seat.weight as i64);
+                pool.add(standby, seat.parts, 1);
                 seat.standbys.push(standby);
             }
         }

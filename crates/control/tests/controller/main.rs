@@ -9,4 +9,5 @@ mod rollouts;
 mod shards;
 mod size;
 mod tasks;
+mod weights;
 mod world;

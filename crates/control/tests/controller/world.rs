@@ -41,6 +41,8 @@ pub struct World {
     pub is_copying: bool,
     pub log: Vec<Draft>,
     pub beats: u64,
+    /// The thousandths of a core and the bytes that a task takes, by its index and the time.
+    pub usage: Option<fn(u32, Duration) -> (u32, u64)>,
     askers: BTreeMap<Asker, usize>,
     verdicts: BTreeMap<Asker, Result<u64, Rejection>>,
     counter: u64,
@@ -108,6 +110,7 @@ impl World {
             is_copying: false,
             log: Vec::new(),
             beats: 0,
+            usage: None,
             askers: BTreeMap::new(),
             verdicts: BTreeMap::new(),
             counter: 0,
@@ -240,6 +243,7 @@ impl World {
             let is_broken = process.broken == Some(job.plan.release.code.version);
             let error = (is_broken && phase == Phase::Running).then(|| "panicked".into());
             let is_refused = matches!(*duty, Duty::Run { claim } if claim < process.claim_in_log);
+            let usage = self.usage.map(|usage| usage(task.index, self.now));
             let higher_claim = is_refused.then_some(process.claim_in_log);
             (
                 task,
@@ -248,6 +252,8 @@ impl World {
                     revision: job.revision,
                     error,
                     higher_claim,
+                    millicores: usage.map(|usage| usage.0),
+                    state_bytes: usage.map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
                     ..TaskReport::default()
                 },

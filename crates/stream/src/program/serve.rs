@@ -111,7 +111,7 @@ impl WorkerArgs {
                 }
                 let cache = Box::new(UnnamedFile::new(folder.clone()));
                 let memory = Memory::new(gauge.budget.clone(), cache, Sizes::USUAL, rand::random());
-                let worker = Worker::new(&definitions).with_pulse(pulse).with_memory(memory);
+                let worker = Worker::new(&definitions).on_real_thread(pulse).with_memory(memory);
                 let (reports, account) = (reports.clone(), Account::new(gauge.clone()));
                 runtime.block_on(drive(&cluster, worker, duties, reports, board.clone(), account));
             }

@@ -5,6 +5,7 @@
 //! runs the same.
 
 mod bulk_queue;
+mod cpu;
 mod fetcher;
 mod janitor;
 mod linger;
@@ -19,13 +20,14 @@ mod supervisor;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tagline_batch::Unpacker;
 use tagline_control::{Duties, JobId, TaskId, TaskReport};
 use tagline_log::{Event, Session};
 
 use bulk_queue::BulkQueue;
+use cpu::ThreadCpu;
 use janitor::Janitor;
 use link::{Link, Owners};
 pub use pulse::Pulse;
@@ -71,6 +73,7 @@ pub struct Worker {
     reports: BTreeMap<TaskId, TaskReport>,
     unpacker: Unpacker,
     pulse: Arc<Pulse>,
+    cpu: Option<ThreadCpu>,
 }
 
 impl Worker {
@@ -93,12 +96,14 @@ impl Worker {
             reports: BTreeMap::new(),
             unpacker: Unpacker::new(),
             pulse: Arc::default(),
+            cpu: None,
         }
     }
 
-    /// Has it show its progress on `pulse`.
-    pub fn with_pulse(self, pulse: Arc<Pulse>) -> Self {
-        Self { pulse, ..self }
+    /// Has it show its progress on `pulse`, and report what its tasks take of the calling thread.
+    /// That figure is the only thing that it then takes from a clock.
+    pub fn on_real_thread(self, pulse: Arc<Pulse>) -> Self {
+        Self { pulse, cpu: Some(ThreadCpu::new()), ..self }
     }
 
     /// Has its tasks keep their state within a budget. Without this they keep all of it in memory.
@@ -236,7 +241,9 @@ impl Worker {
         let was_steady = runner.is_steady();
         let link = &mut Link { session, owners: &mut self.owners, task };
         self.pulse.note(Some(task));
+        let began = self.cpu.is_some().then(Instant::now);
         runner.turn(now, scope, link, &mut self.unpacker);
+        runner.cpu.busy += began.map_or(Duration::ZERO, |began| began.elapsed());
         self.pulse.note(None);
         if !(was_steady && runner.is_steady()) {
             self.review(task);
@@ -298,6 +305,10 @@ impl Worker {
 
     fn sweep(&mut self, now: Duration, session: &mut Session) {
         self.next_sweep = now + SWEEP_PERIOD;
+        if let Some(cpu) = &mut self.cpu {
+            let scale = cpu.end_period(self.runners.values().map(|runner| runner.cpu.busy).sum());
+            self.runners.values_mut().for_each(|runner| runner.measure_cpu(scale));
+        }
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
             runner.sweep(now, task, &mut self.janitor);

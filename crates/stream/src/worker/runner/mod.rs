@@ -26,6 +26,7 @@ use tagline_log::{
     WriterKey, WriterSpec,
 };
 
+use super::cpu::TaskCpu;
 use super::fetcher::Fetcher;
 use super::link::Link;
 use super::live::Live;
@@ -100,6 +101,7 @@ pub(super) struct Runner {
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,
     pub is_queued: bool,
+    pub cpu: TaskCpu,
     pub is_queued_for_bulk: bool,
 }
 
@@ -124,6 +126,7 @@ impl Runner {
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
             is_queued: false,
+            cpu: TaskCpu::default(),
             is_queued_for_bulk: false,
         }
     }

@@ -13,6 +13,11 @@ use crate::worker::link::Link;
 const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 
 impl Runner {
+    pub fn measure_cpu(&mut self, cores_per_second: f64) {
+        let is_running = matches!(self.state, State::Running(..));
+        self.report.millicores = self.cpu.end_period(is_running, cores_per_second);
+    }
+
     /// Gives the janitor this task's chores. One that has done nothing has none.
     pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
         if let Some(task) = &mut self.task {

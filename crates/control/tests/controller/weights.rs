@@ -1,0 +1,83 @@
+//! Tasks are placed by the processor time and memory that they are measured to take.
+
+use std::time::Duration;
+
+use tagline_control::controller::TICK;
+
+use crate::world::{World, millis, plan};
+
+const JOINS: u32 = 24;
+
+/// Joins take memory and ledgers take processor time, each give or take 15% from second to second.
+fn noisy(index: u32, now: Duration) -> (u32, u64) {
+    let percent = 85 + (u64::from(index) * 17 + now.as_secs() * 7) % 31;
+    let (millicores, megabytes) = if index < JOINS { (60, 400) } else { (100, 2) };
+    ((millicores * percent / 100) as u32, (megabytes << 20) * percent / 100)
+}
+
+fn billing(usage: fn(u32, Duration) -> (u32, u64)) -> World {
+    let (mut world, mut plan) = (World::new(3), plan(2 * JOINS, 0));
+    for (index, task) in (0..).zip(&mut plan.tasks) {
+        task.name = format!("{}-{}", if index < JOINS { "join" } else { "ledger" }, index % JOINS);
+    }
+    world.usage = Some(usage);
+    world.start(plan).unwrap();
+    world.run(millis(10_000));
+    world
+}
+
+fn joins(world: &World) -> Vec<usize> {
+    let of = |at| world.running(at).iter().filter(|task| task.index < JOINS).count();
+    (0..world.workers.len()).map(of).collect()
+}
+
+#[test]
+fn each_kind_of_task_is_even_again_after_every_worker_has_been_restarted_in_turn() {
+    let mut world = billing(noisy);
+    for at in 0..3 {
+        world.workers[at].leaving = true;
+        while !world.workers[at].dismissed {
+            world.run(TICK);
+        }
+        world.restart(at);
+        world.run(millis(10_000));
+        assert_eq!((joins(&world), world.loads()), (vec![8; 3], vec![16; 3]));
+    }
+}
+
+#[test]
+fn neither_noise_nor_a_new_controller_moves_anything() {
+    let mut world = billing(|index, now| if index == 30 { (1500, 0) } else { noisy(index, now) });
+    world.run(millis(30_000));
+    let before = world.catalog.assignments.clone();
+    for _ in 0..10 {
+        world.run(millis(31_000));
+        world.replace_controller();
+    }
+    assert_eq!(world.catalog.assignments, before);
+}
+
+#[test]
+fn a_task_that_becomes_hot_is_given_room() {
+    let mut world = billing(|index, now| match index == 30 && now > millis(20_000) {
+        true => (1500, 0),
+        false => noisy(index, now),
+    });
+    assert_eq!(world.loads(), [16; 3]);
+    world.run(millis(30_000));
+    let millicores = |at| {
+        let each = |index| {
+            if index == 30 {
+                1500
+            } else if index < JOINS {
+                60
+            } else {
+                100
+            }
+        };
+        world.running(at).iter().map(|task| each(task.index)).sum::<u32>()
+    };
+    // The mean is 1,747. Left where they were, the hot task's worker would have 2,680.
+    assert!((0..3).all(|at| millicores(at) < 2100), "{:?}", [0, 1, 2].map(millicores));
+    assert!(joins(&world).iter().all(|count| (6..=9).contains(count)), "{:?}", joins(&world));
+}
