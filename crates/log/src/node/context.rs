@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
+use super::copy_pacer::CopyPacer;
 use super::envelope::{Contents, Envelope};
 use super::push_limit::PushLimiter;
 use super::{ConnectionId, Now, Output, Route, Tuning};
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub shuns_lead_until: u64,
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
+    pub copy_pacer: CopyPacer,
     pub(super) now: Now,
     pub(super) outputs: VecDeque<Output>,
     pub(super) errands: FxHashMap<Ticket, (ShardId, Errand)>,

@@ -5,6 +5,7 @@
 //! sockets and threads; the simulator does it with a seed.
 
 mod context;
+mod copy_pacer;
 mod envelope;
 mod push_limit;
 mod requests;
@@ -135,6 +136,7 @@ impl Node {
             ticks: 0,
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
+            copy_pacer: Default::default(),
             now,
             outputs: Default::default(),
             errands: Default::default(),
@@ -194,6 +196,7 @@ impl Node {
         cx.ticks += 1;
         let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
+        cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
         cx.store.handle_tick(cx.now.monotonic);
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));

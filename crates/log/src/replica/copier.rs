@@ -2,7 +2,7 @@
 //!
 //! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
 //! every slice that it retains is on this disk. What was copied is never copied again, so if the
-//! leader has moved on meanwhile, the next round is shorter.
+//! leader has moved on meanwhile, the next round is shorter. The node's `CopyPacer` sets the speed.
 
 use std::collections::VecDeque;
 
@@ -33,6 +33,8 @@ pub(super) struct Copier {
     turn: usize,
     /// The next page is asked for when the last but one is on disk.
     imported: [WriteMark; 2],
+    /// The shard's size as of the last page, or of the snapshot.
+    shard_bytes: u64,
     /// The snapshot that the wants are for, or that Raft is about to install.
     offer: Option<Offer>,
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
@@ -150,6 +152,7 @@ impl Replica {
             let want = Want { tags: tags.to_vec(), through: state.last_stamp, damaged_after: None };
             self.copier.wants.push_back(want);
         }
+        self.copier.shard_bytes = state.counters.bytes;
         self.copier.offer = Some(Offer { sender, term, checkpoint, state });
     }
 
@@ -165,6 +168,12 @@ impl Replica {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
             let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
             halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
+        }
+        if copier.wants.front().is_some_and(|want| want.damaged_after.is_none()) {
+            let bytes = page.slices.iter().map(Slice::weight).sum();
+            let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
+            copier.shard_bytes += growth;
+            cx.copy_pacer.note_page(cx.ticks, bytes, growth, page.is_strained);
         }
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
@@ -183,6 +192,10 @@ impl Replica {
         let copier = &self.copier;
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
+        // Damage is small, and readers may be waiting for it to be mended.
+        if want.damaged_after.is_none() && !cx.copy_pacer.may_ask() {
+            return;
+        }
         // Followers first, to leave the leader to its writers.
         let mut peers = self.peers(cx);
         peers.extend(copier.offer.as_ref().map(|offer| offer.sender));

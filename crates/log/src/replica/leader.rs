@@ -5,6 +5,7 @@
 //! rides with a proposal and is answered after it, which proves that the answer is not stale.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use raft::StateRole;
 
@@ -41,6 +42,7 @@ pub(super) struct Leadership {
 
 struct InFlight {
     index: u64,
+    proposed_at: Duration,
     floor: Stamp,
     bytes: usize,
     is_in_value_log: bool,
@@ -170,6 +172,7 @@ impl Replica {
             let index = self.raft.raft.raft_log.last_index();
             leadership.in_flight.push_back(InFlight {
                 index,
+                proposed_at: cx.time(),
                 floor,
                 bytes,
                 is_in_value_log,
@@ -195,6 +198,7 @@ impl Replica {
         };
         let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, self.applied.index, "proposals commit in order");
+        cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
         leadership.clock_reader.handle_applied(self.shard, &self.state.clock);
         for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
             cx.answer(asker, outcome.map_err(Failure::from));

@@ -156,6 +156,10 @@ pub(crate) struct CopiedPage {
     pub through: Stamp,
     /// What the sender left out was trimmed by entries up to here.
     pub applied: LogEnd,
+    /// All the bytes that the shard has ever saved, which shows how fast it grows.
+    pub shard_bytes: u64,
+    /// Whether the sender's commits are slower than usual.
+    pub is_strained: bool,
 }
 
 /// The parts of the `raft` crate's message that we use, in our own encoding.

@@ -142,7 +142,15 @@ impl Replica {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
                     let applied = self.applied.max(self.needed());
-                    CopiedPage { slices: page.slices, through: page.through, applied }
+                    let shard_bytes = self.state.counters.bytes;
+                    let is_strained = cx.copy_pacer.serve(cx.ticks);
+                    CopiedPage {
+                        slices: page.slices,
+                        through: page.through,
+                        applied,
+                        shard_bytes,
+                        is_strained,
+                    }
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }

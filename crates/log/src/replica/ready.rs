@@ -1,6 +1,8 @@
 //! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
 //! wait for the disk, and committed entries are applied.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, MessageType};
 
@@ -17,6 +19,7 @@ pub(super) struct Unsynced {
     mark: WriteMark,
     number: u64,
     bytes: usize,
+    written_at: Duration,
     letters: Vec<(NodeId, Letter)>,
 }
 
@@ -66,7 +69,13 @@ impl Replica {
                 addressed => letters.extend(addressed),
             }
         }
-        self.unsynced.push_back(Unsynced { mark, number: ready.number(), bytes, letters });
+        self.unsynced.push_back(Unsynced {
+            mark,
+            number: ready.number(),
+            bytes,
+            written_at: cx.time(),
+            letters,
+        });
         self.unsynced_bytes += bytes;
 
         let committed = ready.take_committed_entries();
@@ -83,6 +92,9 @@ impl Replica {
     pub(super) fn release_synced(&mut self, cx: &mut Context) {
         while let Some(done) = self.unsynced.pop_front_if(|it| it.mark <= cx.store.synced()) {
             self.unsynced_bytes -= done.bytes;
+            if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
+                cx.copy_pacer.note_latency(cx.time() - done.written_at);
+            }
             self.raft.on_persist_ready(done.number);
             done.letters.into_iter().for_each(|(to, letter)| self.post(to, letter, cx));
         }

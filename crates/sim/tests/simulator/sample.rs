@@ -3,8 +3,9 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 17] = [
+const LOG_BRANCHES: [&str; 18] = [
     "catching up from a snapshot",
+    "copying slows down",
     "slices are damaged",
     "may have lost is made up for",
     "handing over",
