@@ -46,6 +46,8 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [catalog.md](catalog.md): the catalog, and who gets a copy
 - [liveness.md](liveness.md): noticing that a worker is gone
 - [planned-moves.md](planned-moves.md): draining, restarting and upgrading without a crash's pause
+- [task-weights.md](task-weights.md): tasks are placed by the processor time and memory that they take
+- [copy-pacing.md](copy-pacing.md): copies start slowly, and yield to commits
 - [security.md](security.md): keeping others out of four protocols on one port
 - [slow-clients.md](slow-clients.md): one budget for half-sent requests, and evicting idle connections
 - [watching.md](watching.md): metrics and a console that cost nothing until asked

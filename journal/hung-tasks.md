@@ -36,7 +36,8 @@ state cannot change threads and most hangs do not come back. Any other successor
 record interrupts the tasks of two threads at most. Each further attempt is given four times as long, which lets a turn that is merely slow finish,
 and abandons about ten threads in a day. Ten minutes without a hang clear the count.
 
-The first version let balancing move such a task, which gave it an attempt ahead of its time. The controller's test of the backoff showed that.
+The first version let balancing move such a task, which gave it an attempt ahead of its time. The controller's test of the backoff showed that. And each
+attempt made its new worker look overloaded, so that a healthy task was moved away. The simulator showed that, and a task that keeps hanging now weighs nothing.
 
 ## What is left
 

@@ -108,7 +108,7 @@ The last row met the target, but it is one run, it rewrote no more than the othe
 for a new node. A new replica needs about 800 MB of new blocks for each shard, and then more for the live load, and no reuse can supply them. On this
 disk they are written in front of every other node's syncs. We expected a disk for each node to cure it. On four such machines at 1,000,000 events/s,
 a drain still took the longest charge to 210, 255 and 261 ms, from 115 to 164 before it. All three runs were slow in the drain's first seconds, when the copies begin. We did not trace that.
-Copies already come from a follower, but with four machines every follower leads another shard. The next thing to try is to start them slowly.
+Copies already come from a follower, but with four machines every follower leads another shard. They now [start slowly](copy-pacing.md).
 
 ## What was wrong at first
 

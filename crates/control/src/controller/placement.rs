@@ -97,7 +97,7 @@ impl Nearness {
 
     /// Where workers have only a task or two each, half again the mean may not be a whole task.
     fn fit_whole_tasks(&mut self, seats: &[Seat]) {
-        let heaviest = seats.iter().map(|seat| seat.weight).max().unwrap_or(1);
+        let heaviest = seats.iter().map(|seat| seat.weight).fold(1, u64::max);
         self.cap = self.cap.max((self.cap * 2 / 3).max(1).next_multiple_of(heaviest));
     }
 
@@ -181,7 +181,10 @@ impl Scene<'_> {
             let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
             let valid = valid.filter(|_| !self.hung.contains_key(&task));
             let standbys = now.iter().flat_map(|it| &it.standbys).copied();
-            let parts = weights.of(task, plan.weight);
+            // If one that keeps hanging counted, each attempt would displace a healthy task.
+            let keeps_hanging = now.is_some_and(|it| it.hangs > 1);
+            let parts =
+                if keeps_hanging { Weight::default() } else { weights.of(task, plan.weight) };
             Seat {
                 task,
                 home: self.catalog.home(job.changelog(task.index)),
