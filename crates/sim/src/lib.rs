@@ -35,7 +35,8 @@ pub use operator::Operator;
 pub use porter::Porter;
 pub use sabotage::Bug;
 pub use tasks::{
-    Backup, Crowd, Deployment, Fleet, FleetReport, Needs, Setup, Starved, WorkerId, WorkerProcess,
+    Backup, Crowd, Deployment, Fleet, FleetReport, Hung, Needs, Setup, Starved, WorkerId,
+    WorkerProcess,
 };
 pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Subject, Trial};

@@ -58,6 +58,17 @@ pub struct Starved {
     pub replacement: Duration,
 }
 
+/// What became of a [`Crowd`] in which a task hung.
+#[derive(Clone, Copy, Debug)]
+pub struct Hung {
+    /// From the hang until the task committed again or, if it hangs everywhere, was given out again.
+    pub replacement: Duration,
+    /// How often it was replaced in all.
+    pub attempts: u32,
+    /// How many other tasks were replaced in the second half of the run.
+    pub late_disturbances: usize,
+}
+
 struct Cluster {
     world: World,
     deployment: Deployment,
@@ -110,6 +121,44 @@ impl Crowd {
         cluster.workers.iter().for_each(|&it| cluster.world.resume(it));
         let breach = cluster.deployment.finish(&mut cluster.world).pop();
         breach.map_or(Ok(Starved { needless_takeovers, replacement }), Err)
+    }
+
+    /// Makes a run of half a minute in which a task hangs, once or wherever it is run. In the second
+    /// case mended workers then take over. Fails if any output is wrong, or never comes.
+    pub fn hang(self, is_everywhere: bool) -> Result<Hung, Breach> {
+        let mut cluster = Cluster::gather(self)?;
+        cluster.start_job()?;
+        cluster.work_for(RUN_IN);
+        let (task, hung_at) = (cluster.deployment.tasks()[0], cluster.world.now());
+        for &worker in &cluster.workers {
+            cluster.deployment.hang(&mut cluster.world, worker, task, Duration::MAX);
+            cluster.world.client(worker).worker.poison = is_everywhere.then_some(task);
+        }
+        let claim = cluster.claims()[&task];
+        let is_replaced = |cluster: &mut Cluster| {
+            let mut all = reports(&mut cluster.world, &cluster.workers);
+            let has_committed =
+                all.any(|(it, now)| it == task && now.instance > 1 && now.markers > 0);
+            has_committed || is_everywhere && cluster.claims()[&task] > claim
+        };
+        while !is_replaced(&mut cluster) && cluster.world.now() < hung_at + PATIENCE {
+            cluster.work();
+        }
+        let replacement = cluster.world.now() - hung_at;
+        cluster.work_for(ms(15_000));
+        let before = cluster.claims();
+        cluster.work_for(ms(15_000));
+        let moved = cluster.claims().into_iter().filter(|(it, claim)| before[it] != *claim);
+        let late_disturbances = moved.filter(|&(it, _)| it != task).count();
+        let catalog = cluster.world.client(cluster.agents[&NodeId(1)]).catalog();
+        let attempts = catalog.assignments[&task].hangs;
+
+        for &worker in cluster.workers.iter().filter(|_| is_everywhere) {
+            cluster.world.kill(worker);
+            WorkerProcess::attended(&mut cluster.world, "");
+        }
+        let breach = cluster.deployment.finish(&mut cluster.world).pop();
+        breach.map_or(Ok(Hung { replacement, attempts, late_disturbances }), Err)
     }
 }
 

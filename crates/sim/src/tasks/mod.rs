@@ -13,11 +13,13 @@ mod fleet;
 mod growth;
 mod job;
 mod producer;
+mod threads;
 mod trial;
 mod worker;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tagline_control::{
     Catalog, Duties, Duty, Edit, Job, Phase, Plan, Settings, TaskId, TaskReport,
@@ -27,7 +29,7 @@ use tagline_stream::JobSpec;
 
 pub use backup::Backup;
 use consumer::Consumer;
-pub use crowd::{Crowd, Needs, Starved};
+pub use crowd::{Crowd, Hung, Needs, Starved};
 pub use fleet::{Fleet, FleetReport};
 use producer::Producer;
 pub(crate) use trial::play;
@@ -165,6 +167,12 @@ impl Deployment {
     pub fn kill(&mut self, world: &mut World, worker: WorkerId) {
         world.kill(worker);
         self.duties.remove(&worker);
+    }
+
+    /// Stops the thread on which a worker has a task, for so long or until it is abandoned.
+    pub fn hang(&self, world: &mut World, worker: WorkerId, task: TaskId, time: Duration) {
+        let now = world.now();
+        world.client(worker).worker.hang(task, now, now.saturating_add(time));
     }
 
     /// Decides that `worker` should run `task`, with a new claim. Nobody is told yet.

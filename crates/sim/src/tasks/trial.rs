@@ -1,4 +1,4 @@
-//! One seed's run of the job: all the log's faults, and workers that die, freeze, come back as
+//! One seed's run of the job: all the log's faults, and workers that die, freeze, hang, come back as
 //! zombies, and hear of their duties late.
 
 use std::collections::BTreeMap;
@@ -100,7 +100,7 @@ impl Manager {
             return;
         }
         let task = *self.deployment.tasks().choose(&mut world.rng).expect("a job has tasks");
-        match world.rng.random_range(0..6) {
+        match world.rng.random_range(0..7) {
             0 => {
                 self.deployment.hire(world);
                 self.relieve(world, worker);
@@ -113,6 +113,13 @@ impl Manager {
                 self.deployment.brief(world, worker);
                 self.frozen.insert(worker, now + world.up_to(ms(3000)));
                 self.relieve(world, worker);
+            }
+            6 => {
+                let time = world.up_to(ms(4000));
+                self.deployment.hang(world, worker, task, time);
+                if world.rng.random() {
+                    self.relieve(world, worker);
+                }
             }
             2 | 3 => self.deployment.stand_by(task, worker),
             _ => self.deployment.assign(task, worker),

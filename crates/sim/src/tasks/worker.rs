@@ -10,12 +10,13 @@ use tagline_stream::{Memory, Worker};
 use super::WorkerId;
 use super::cache::cramped_memory;
 use super::job::{AUTHOR, PREFETCHES, TALLY};
+use super::threads::Threads;
 use crate::{Program, World};
 
 /// Runs tasks of the simulated job.
 pub struct WorkerProcess {
     session: Session,
-    worker: Worker,
+    pub(super) worker: Threads,
     /// Without one, its duties are put in `news` by hand.
     attendant: Option<Attendant>,
     pub(super) name: usize,
@@ -32,8 +33,10 @@ impl WorkerProcess {
     pub(super) fn new(topology: Topology, seed: u64, cache_fault_chance: Option<f64>) -> Self {
         let memory =
             cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
-        let (session, worker) =
-            (Session::new(topology, seed), Worker::new(&[TALLY]).with_memory(memory));
+        let (session, worker) = (
+            Session::new(topology, seed),
+            Threads::new(move || Worker::new(&[TALLY]).with_memory(memory.clone())),
+        );
         Self {
             session,
             worker,
@@ -88,6 +91,7 @@ impl Program for WorkerProcess {
             self.reports.insert(task, report);
         }
         if let Some(attendant) = &mut self.attendant {
+            attendant.set_hangs(self.worker.hangs());
             attendant.poll(now, &mut self.session);
             self.news = attendant.take_duties();
         }

@@ -30,6 +30,20 @@ fn starved_workers_keep_their_tasks_and_dead_ones_are_still_replaced_at_once() {
 }
 
 #[test]
+fn a_task_whose_thread_hangs_commits_again_within_two_seconds() {
+    for seed in 1..=3 {
+        let hung = Crowd { workers: 10, seed }.hang(false).unwrap();
+        assert!(hung.replacement < ms(2000) && hung.attempts == 1, "{hung:?}");
+    }
+}
+
+#[test]
+fn a_task_that_hangs_everywhere_is_tried_a_few_times_and_then_disturbs_no_other() {
+    let hung = Crowd { workers: 10, seed: 1 }.hang(true).unwrap();
+    assert!((3..=4).contains(&hung.attempts) && hung.late_disturbances == 0, "{hung:?}");
+}
+
+#[test]
 fn a_reader_of_every_node_seldom_pings_and_yet_follows_a_frozen_leaders_heir_at_once() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None);
     let (reader, tags) = (stage.user(), [0, 1, 2].map(|it| Tag::local(ShardId(it), 100, 0)));

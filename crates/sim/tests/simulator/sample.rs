@@ -24,9 +24,10 @@ const LOG_BRANCHES: [&str; 18] = [
     "reads trimmed",
 ];
 
-const JOB_BRANCHES: [&str; 5] = [
+const JOB_BRANCHES: [&str; 6] = [
     "replaced by a later instance",
     "zombies refused",
+    "abandoning a thread that hangs",
     "inputs trimmed",
     "shuffles trimmed",
     "changelogs long enough to be renewed",

@@ -75,6 +75,8 @@ impl Scene<'_> {
             Fault::Drain(victim) => {
                 self.choose(victim)?.into_iter().try_for_each(|it| self.drain(it))
             }
+            Fault::Hang => self.hang(),
+            Fault::RestartBesideDead => self.restart_beside_a_dead_peer(),
             Fault::Upgrade => self.upgrade(),
         }
     }

@@ -7,6 +7,7 @@ mod caller;
 mod disk;
 mod faults;
 mod growth;
+mod healing;
 mod network;
 mod planned;
 mod schedule;

@@ -14,6 +14,8 @@ use crate::cluster::Layout;
 
 /// How long a zombie sleeps.
 const ZOMBIE_SLEEP: Duration = Duration::from_secs(5);
+/// How long the cluster has for each stage of a fault that it must heal by itself.
+const HEALING_LIMIT: Duration = Duration::from_secs(10);
 /// The calm at each end of a run.
 const MARGIN: Duration = Duration::from_secs(2);
 
@@ -79,6 +81,10 @@ pub(crate) enum Fault {
     Restart(Victim),
     Drain(Victim),
     Upgrade,
+    /// A worker's task threads stop, and its beats go on.
+    Hang,
+    /// With one replica of a shard dead, the other two are restarted in turn by SIGTERM.
+    RestartBesideDead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +123,18 @@ impl Schedule {
         tracks.iter_mut().for_each(|track| track.retain(is_plain));
         tracks.push(track(&mut Dice::seed_from_u64(!seed), duration, |it| changes(it, layout)));
         Self { tracks }
+    }
+
+    /// Faults that must heal while they last, with nothing else going on, and how long that takes.
+    pub fn healing(seed: u64) -> (Self, Duration) {
+        let step = |(at_s, fault)| Step {
+            at: Duration::from_secs(at_s),
+            fault,
+            lasts: HEALING_LIMIT,
+            seed,
+        };
+        let steps = [(4, Fault::Hang), (10, Fault::RestartBesideDead), (24, Fault::Hang)].map(step);
+        (Self { tracks: vec![steps.into()] }, Duration::from_secs(30))
     }
 
     /// Each kind of zombie in turn, with nothing else going on, and how long that takes.
@@ -267,6 +285,8 @@ impl fmt::Display for Fault {
             Self::Fill(node) => write!(f, "fill the disk of log node {node}"),
             Self::Restart(victim) => write!(f, "restart {victim}"),
             Self::Drain(victim) => write!(f, "drain {victim}"),
+            Self::Hang => write!(f, "hang a worker's task threads"),
+            Self::RestartBesideDead => write!(f, "restart log nodes beside a dead one"),
             Self::Upgrade => write!(f, "upgrade the job"),
         }
     }

@@ -37,6 +37,10 @@ pub struct Chaos {
     /// no charge may wait for one
     #[arg(long, conflicts_with = "seconds")]
     zombies: bool,
+    /// Only hang task threads, and restart log nodes beside a dead one. Every task must run again
+    /// while each lasts
+    #[arg(long, conflicts_with_all = ["seconds", "zombies", "planned", "grow"])]
+    healing: bool,
     /// Keep the outputs only this long, such as 2m, so that a long run's disk can level off. Each
     /// is then read again halfway through that time
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
@@ -85,6 +89,8 @@ impl Chaos {
         let mut schedule = Schedule::random(seed, duration, &layout);
         if self.zombies {
             (schedule, duration) = Schedule::zombies(seed);
+        } else if self.healing {
+            (schedule, duration) = Schedule::healing(seed);
         } else if self.planned {
             schedule = Schedule::planned(seed, duration, &layout);
         }
