@@ -9,6 +9,9 @@
 use std::time::Duration;
 
 const MIN_WINDOW_BYTES: usize = 8 << 10;
+/// A new leader may be met by a backlog, and by the slow disks that made the last one hand over.
+const FIRST_WINDOW_BYTES: usize = 256 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// The queueing that bulk may cause.
 const TARGET: Duration = Duration::from_millis(10);
 /// The longer that bulk has waited, the more it may cause, up to twice as much. Otherwise jitter that
@@ -28,7 +31,11 @@ pub struct Throttle {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { window_bytes: usize::MAX, quickest: [Duration::MAX; 2], period_end: Duration::ZERO }
+        Self {
+            window_bytes: FIRST_WINDOW_BYTES,
+            quickest: [Duration::MAX; 2],
+            period_end: Duration::ZERO,
+        }
     }
 }
 
@@ -52,7 +59,7 @@ impl Throttle {
         let impatience = waited.div_duration_f64(TARGET_DOUBLES_AFTER).min(1.0);
         let allowed = self.quickest[0].min(self.quickest[1]) + TARGET.mul_f64(1.0 + impatience);
         self.window_bytes = if latency <= allowed {
-            self.window_bytes.saturating_add(self.window_bytes.max(bytes) / GROWTH_DIVISOR)
+            MAX_WINDOW_BYTES.min(self.window_bytes + self.window_bytes.max(bytes) / GROWTH_DIVISOR)
         } else {
             let share = allowed.div_duration_f64(latency).max(0.5);
             MIN_WINDOW_BYTES.max((self.window_bytes.min(bytes) as f64 * share) as usize)

@@ -37,7 +37,7 @@ impl Default for Tuning {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
             proposal_bytes: 2 << 20,
-            value_log_bytes: 24 << 10,
+            value_log_bytes: 80 << 10,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,

@@ -127,20 +127,22 @@ impl Producers {
         mut at: Published,
         now_ms: u64,
     ) -> bool {
-        let mut undo = Vec::with_capacity(parts.len());
-        for &Part { serial, count } in parts {
-            let before = self
-                .active_or_reactivated(serial.source)
-                .and_then(|it| it.windows.get(&tag).copied());
+        // Fetching all the windows first also lets their cache misses overlap.
+        let window = |part: &Part| {
+            self.active_or_reactivated(part.serial.source)?.windows.get(&tag).copied()
+        };
+        let before = Vec::from_iter(parts.iter().map(window));
+        for (done, &Part { serial, count }) in parts.iter().enumerate() {
             let if_new = |verdict| match verdict {
                 Ok(Verdict::New) => Ok(at),
                 _ => Err(Refusal::SendSingly),
             };
             if self.judge((tag, serial, count), now_ms, if_new).is_err() {
-                undo.into_iter().rev().for_each(|(id, window)| self.restore(id, tag, window));
+                for (part, window) in parts[..done].iter().zip(before) {
+                    self.restore(part.serial.source, tag, window);
+                }
                 return false;
             }
-            undo.push((serial.source, before));
             at.offset += u64::from(count);
         }
         true
@@ -154,9 +156,9 @@ impl Producers {
         }
     }
 
-    /// Puts back the window that an active producer had on a tag, or that it had none.
+    /// Puts back the window that a producer had on a tag, or that it had none.
     fn restore(&mut self, id: u64, tag: Tag, window: Option<Window>) {
-        let windows = &mut self.active.get_mut(&id).expect("it has just written").windows;
+        let Some(Active { windows, .. }) = self.active.get_mut(&id) else { return };
         match window {
             Some(window) => drop(windows.insert(tag, window)),
             None => self.active_pairs -= usize::from(windows.remove(&tag).is_some()),
