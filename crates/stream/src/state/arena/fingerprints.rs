@@ -7,18 +7,24 @@
 //! The low bits of a fingerprint choose a *part* (linear hashing), and are not stored. Each part is
 //! a small table of buckets of one cache line, and is rebuilt by itself when it is full, so no
 //! insert moves more than a few thousand items.
+//!
+//! A part's buckets lie in pages of the same size as a block. So memory that blocks give up is what a
+//! growing index takes, and the allocator is not left with holes of sizes that nothing needs any more.
 
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
+
+use smallvec::SmallVec;
 
 const BUCKET_ITEMS: usize = 12;
+const PAGE_BUCKETS: usize = 64;
 /// A part is split off whenever there are this many items for each.
-const PART_ITEMS: usize = 2048;
+const PART_ITEMS: usize = 4096;
 /// The same for live blocks, so that a part has enough bits for their numbers.
 const PART_BLOCKS: u64 = 64;
 /// A part is rebuilt when its buckets have this many quarters of an item on average.
 const FULL_QUARTERS: usize = 45;
 /// It then gets a bucket for at most this many.
-const REBUILT_QUARTERS: usize = 41;
+const REBUILT_QUARTERS: usize = 42;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -51,8 +57,36 @@ impl Bucket {
     }
 }
 
+#[derive(Default)]
+struct Buckets(SmallVec<[Box<[Bucket; PAGE_BUCKETS]>; 13]>);
+
+impl Buckets {
+    #[inline]
+    fn len(&self) -> usize {
+        self.0.len() * PAGE_BUCKETS
+    }
+}
+
+impl Index<usize> for Buckets {
+    type Output = Bucket;
+
+    #[inline]
+    fn index(&self, at: usize) -> &Bucket {
+        &self.0[at / PAGE_BUCKETS][at % PAGE_BUCKETS]
+    }
+}
+
+impl IndexMut<usize> for Buckets {
+    #[inline]
+    fn index_mut(&mut self, at: usize) -> &mut Bucket {
+        &mut self.0[at / PAGE_BUCKETS][at % PAGE_BUCKETS]
+    }
+}
+
+#[derive(Default)]
 struct Part {
-    buckets: Box<[Bucket]>,
+    /// There are none until the first item comes.
+    buckets: Buckets,
     /// No item points before this block.
     base: u64,
     len: u32,
@@ -61,11 +95,11 @@ struct Part {
 }
 
 impl Part {
-    /// A part with room for `items`, in a size that allocators keep without waste.
+    /// A part with room for `items`.
     fn new(depth: u32, base: u64, items: usize) -> Self {
-        let buckets = 4 * items / REBUILT_QUARTERS + 1;
-        let buckets = buckets.next_multiple_of(1 << buckets.ilog2().saturating_sub(2));
-        Self { buckets: vec![Bucket::default(); buckets].into(), base, len: 0, depth }
+        let pages = 0..(4 * items / REBUILT_QUARTERS + 1).div_ceil(PAGE_BUCKETS);
+        let pages = pages.map(|_| Box::new([Bucket::default(); PAGE_BUCKETS]));
+        Self { buckets: Buckets(pages.collect()), base, len: 0, depth }
     }
 
     #[inline]
@@ -98,6 +132,9 @@ impl Part {
     fn find(&self, fingerprint: u32) -> Option<(usize, usize)> {
         let (print, rest) = ((fingerprint >> self.depth) as u8, fingerprint >> (self.depth + 8));
         let (mut at, mask) = (self.home(fingerprint), (1 << self.rest_bits()) - 1);
+        if self.len == 0 {
+            return None;
+        }
         loop {
             let bucket = &self.buckets[at];
             match bucket.places(print).find(|&place| bucket.words[place] & mask == rest) {
@@ -132,7 +169,7 @@ impl Part {
     /// The items that point at `first` or later. The part has this `number`.
     fn live(&self, number: usize, first: u64) -> Vec<(u32, u64)> {
         let (mut items, mut kept) = (vec![(0, 0); self.len as usize], 0);
-        for bucket in &self.buckets {
+        for bucket in self.buckets.0.iter().flat_map(|page| page.iter()) {
             for (&print, &word) in bucket.prints.iter().zip(&bucket.words).take(bucket.len.into()) {
                 let high = word << (self.depth + 8) | u32::from(print) << self.depth;
                 items[kept] = (high | number as u32, self.block(word));
@@ -161,7 +198,7 @@ pub(super) struct Fingerprints {
 
 impl Default for Fingerprints {
     fn default() -> Self {
-        Self { parts: vec![Part::new(0, 0, 0)], len: 0, buckets: 1, next_to_shrink: 0 }
+        Self { parts: vec![Part::default()], len: 0, buckets: 0, next_to_shrink: 0 }
     }
 }
 
@@ -188,7 +225,7 @@ impl Fingerprints {
     pub fn warm(&self, fingerprints: impl Iterator<Item = u32>) {
         let len_at_home = |fingerprint| {
             let part = &self.parts[self.part(fingerprint)];
-            part.buckets[part.home(fingerprint)].len
+            if part.len == 0 { 0 } else { part.buckets[part.home(fingerprint)].len }
         };
         std::hint::black_box(fingerprints.map(len_at_home).fold(0, u16::wrapping_add));
     }
