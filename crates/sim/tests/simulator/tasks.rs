@@ -2,8 +2,8 @@
 //! the job's whole output against its input.
 
 use tagline_control::Phase;
-use tagline_log::{Counters, NodeId, ShardId};
-use tagline_sim::{Deployment, Setup, Shape, Stop, WorkerId, World, ms};
+use tagline_log::{Counters, NodeId, Query, ShardId};
+use tagline_sim::{Deployment, Program, Setup, Shape, Stop, WorkerId, World, ms};
 
 /// Two data shards, led by nodes 2 and 3. Each has a task of either stage.
 const SHAPE: Shape = Shape { nodes: 3, shards: 3, replicas: 3 };
@@ -207,18 +207,26 @@ fn a_worker_that_fences_only_after_it_was_replaced_does_not_unseat_its_successor
 
 #[test]
 fn a_restore_from_a_follower_that_lags_waits_for_the_last_marker() {
-    let mut scene = Scene::new(SETUP);
-    // Node 1 follows both data shards. It hears from their leaders, and applies nothing.
-    scene.world.slow_disk(NodeId(1), ms(2000));
-    scene.pay_and_wait(4);
-    scene.job.kill(&mut scene.world, scene.first);
-    let heir = scene.replace();
-    scene.world.run_for(ms(500));
-    assert!(!scene.is_all(heir, Phase::Running));
+    // A session's reads take turns between the two followers, so either is made to come first.
+    let has_waited = [false, true].map(|skips_a_turn| {
+        let mut scene = Scene::new(SETUP);
+        // Node 1 follows both data shards. It hears from their leaders, and applies nothing.
+        scene.world.slow_disk(NodeId(1), ms(2000));
+        scene.pay_and_wait(4);
+        scene.job.kill(&mut scene.world, scene.first);
+        let heir = scene.replace();
+        if skips_a_turn {
+            scene.world.client(heir).session().call(ShardId::CONTROL, Query::Time);
+        }
+        scene.world.run_for(ms(500));
+        let has_waited = !scene.is_all(heir, Phase::Running);
 
-    scene.world.slow_disk(NodeId(1), ms(0));
-    scene.pay_and_wait(4);
-    scene.finish();
+        scene.world.slow_disk(NodeId(1), ms(0));
+        scene.pay_and_wait(4);
+        scene.finish();
+        has_waited
+    });
+    assert!(has_waited.contains(&true));
 }
 
 #[test]

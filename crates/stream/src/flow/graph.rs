@@ -192,7 +192,15 @@ pub(crate) struct NamedStore {
     pub stage: usize,
     pub name: String,
     pub store: SharedStore,
+    /// Where a table keeps all but its newest entries.
+    pub overflow: Option<SharedStore>,
     pub view: View,
+}
+
+impl NamedStore {
+    pub fn parts(&self) -> impl Iterator<Item = &SharedStore> {
+        [&self.store].into_iter().chain(&self.overflow)
+    }
 }
 
 #[derive(Default)]
@@ -232,7 +240,7 @@ impl Graph {
         self.types.push((format!("{subject} key"), StoredType::of::<K>()));
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
-        self.stores.push(NamedStore { stage, name: name.into(), store, view });
+        self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
     }
 
     /// Keeps these inlets in the feeds that their sources asked for.

@@ -47,7 +47,7 @@ impl<K: Key, L: Data> Keyed<K, L> {
         rows: Keyed<K, R>,
     ) -> Stream<(L, Option<R>)> {
         self.connect(rows)
-            .process(|state| TableJoin { rows: state.table(name), events: PhantomData })
+            .process(|state| TableJoin { rows: state.table(name).on_demand(), events: PhantomData })
     }
 }
 
@@ -141,5 +141,9 @@ impl<K: Key, L: 'static, R: Data + Clone> Process for TableJoin<K, L, R> {
             Either::Left(event) => out.emit((event, self.rows.get(key).map(|row| row.clone()))),
             Either::Right(row) => self.rows.insert(key, row),
         }
+    }
+
+    fn prefetch(&mut self, key: &K, _: &Self::In) {
+        self.rows.prefetch(key);
     }
 }

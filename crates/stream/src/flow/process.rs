@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
-use crate::state::{Agenda, Arena, SharedStore, View};
+use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
 
@@ -30,7 +30,7 @@ pub trait Process: 'static {
     /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
     fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
 
-    /// Announces the keys that handling this event will use in maps that are
+    /// Announces the keys that handling this event will use in maps and tables that are
     /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
     ///
     /// It is called, perhaps more than once, before each event while some entries are still only in the
@@ -110,22 +110,29 @@ pub struct State<K> {
     sides: Option<[Clock; 2]>,
     timers: Vec<Timers<K>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
+    evictors: Vec<Evictor>,
 }
 
 impl<K: Key> State<K> {
     /// A map whose entries stay until they are removed.
     pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
-        let table = Table::new();
+        let mut table = Table::new();
+        let overflow = self.add_overflow(&mut table);
         self.keep::<Q, V>("a table", name, table.store(), table.view());
+        self.keep_overflow(overflow);
         table
     }
 
     /// A queue for each key, whose items stay until they are taken.
     pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
-        let queues = Queues::new();
+        let mut queues = Queues::new();
+        let overflow = self.add_overflow(&mut queues.items);
         self.keep::<Q, V>("queues", name, queues.items.store(), queues.view());
+        self.keep_overflow(overflow);
+        let overflow = self.add_overflow(&mut queues.spans);
         let (name, spans) = (format!("{name} spans"), &queues.spans);
         self.keep::<Q, ()>("queues", &name, spans.store(), spans.view());
+        self.keep_overflow(overflow);
         queues
     }
 
@@ -160,6 +167,18 @@ impl<K: Key> State<K> {
         timers
     }
 
+    fn add_overflow<Q: Data, V: Data>(&mut self, table: &mut Table<Q, V>) -> SharedStore {
+        let arena = Rc::new(RefCell::new(Arena::new()));
+        self.evictors.push(table.overflow_to(arena.clone()));
+        self.arenas.push(arena.clone());
+        arena
+    }
+
+    /// Makes it part of the store that was kept last.
+    fn keep_overflow(&mut self, overflow: SharedStore) {
+        self.graph.borrow_mut().stores.last_mut().expect("one was kept").overflow = Some(overflow);
+    }
+
     fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
         self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view);
     }
@@ -169,6 +188,9 @@ struct Running<P: Process> {
     process: P,
     timers: Vec<Timers<P::Key>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
+    /// Whether no arena has anything that is only in the log. A running task's never get more of that.
+    is_all_here: bool,
+    evictors: Vec<Evictor>,
     input: Clock,
     output: Clock,
     outlet: Outlet<P::Out>,
@@ -188,8 +210,9 @@ struct Waiting<P: Process> {
 impl<P: Process> Running<P> {
     #[inline]
     fn push(&mut self, step: &mut Step, key: P::Key, event: P::In) {
-        let is_all_here = self.arenas.iter().all(|arena| arena.borrow().is_all_here());
-        if (is_all_here || self.is_ready_for(&key, &event)) && self.waiting.is_empty() {
+        self.is_all_here =
+            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
+        if (self.is_all_here || self.is_ready_for(&key, &event)) && self.waiting.is_empty() {
             let (outlet, input) = (&self.outlet, &self.input);
             let out = &mut Out { step, outlet, input, watermark_then: None };
             return self.process.on_event(&key, event, out);
@@ -247,6 +270,9 @@ impl<P: Process> Operator for Running<P> {
         for arena in &self.arenas {
             while arena.borrow_mut().expire(watermark) && step.spend(BLOCK_FUEL) {}
         }
+        for evict in &mut self.evictors {
+            while evict() && step.spend(1) {}
+        }
         self.output.raise(watermark);
     }
 }
@@ -266,6 +292,10 @@ impl<K: Key, T: 'static, S: Data + Default, U: 'static> Process for Scan<K, T, S
     fn on_event(&mut self, key: &K, event: T, out: &mut Out<'_, U>) {
         (self.handle)(&mut self.states.entry(key), event, out);
     }
+
+    fn prefetch(&mut self, key: &K, _: &T) {
+        self.states.prefetch(key);
+    }
 }
 
 impl<K: Key, T: Data> Keyed<K, T> {
@@ -277,16 +307,27 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
         graph.borrow_mut().require_order(&stream.origins);
-        let (timers, arenas) = (Vec::new(), Vec::new());
-        let mut state = State { graph, stage, clock: input.clone(), sides, timers, arenas };
+        let (timers, arenas, evictors) = Default::default();
+        let mut state =
+            State { graph, stage, clock: input.clone(), sides, timers, arenas, evictors };
         let process = make(&mut state);
-        let State { graph, timers, arenas, .. } = state;
+        let State { graph, timers, arenas, evictors, .. } = state;
 
         let output = Clock::behind(vec![input.clone()]);
         let next = Stream { clock: output.clone(), ..stream.sibling() };
         let outlet = next.outlet.clone();
         let waiting = VecDeque::new();
-        let running = Running { process, timers, arenas, input, output, outlet, waiting };
+        let running = Running {
+            process,
+            timers,
+            arenas,
+            is_all_here: false,
+            evictors,
+            input,
+            output,
+            outlet,
+            waiting,
+        };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
         let push =
@@ -302,6 +343,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
         name: &str,
         handle: impl Fn(&mut S, T, &mut Out<'_, U>) + 'static,
     ) -> Stream<U> {
-        self.process(|state| Scan { states: state.table(name), handle: Box::new(handle) })
+        self.process(|state| Scan {
+            states: state.table(name).on_demand(),
+            handle: Box::new(handle),
+        })
     }
 }

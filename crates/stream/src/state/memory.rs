@@ -67,10 +67,10 @@ pub struct Sizes {
 impl Sizes {
     /// What real workers use.
     pub const USUAL: Self =
-        Self { block_bytes: 4096, index_blocks: 64, decoded_bytes: 2 << 20, fingerprint_bits: 32 };
+        Self { block_bytes: 4096, index_blocks: 64, decoded_bytes: 4 << 20, fingerprint_bits: 32 };
     /// So small that a short test or simulation takes every path.
     pub const TINY: Self =
-        Self { block_bytes: 128, index_blocks: 2, decoded_bytes: 32, fingerprint_bits: 7 };
+        Self { block_bytes: 128, index_blocks: 2, decoded_bytes: 100, fingerprint_bits: 7 };
 
     /// A changelog this short is not worth shortening.
     pub(crate) fn slack_bytes(&self) -> u64 {

@@ -187,6 +187,14 @@ impl<V> Slots<V> {
     }
 
     #[inline]
+    /// The entry that was logged whole the longest ago.
+    pub fn oldest_slot(&mut self) -> Option<u32>
+    where
+        V: Data,
+    {
+        self.oldest().map(|_| self.ages[0].1)
+    }
+
     fn touch(&mut self, slot: u32) {
         if !std::mem::replace(&mut self.slot_mut(slot).dirty, true) {
             self.dirty.push(slot);

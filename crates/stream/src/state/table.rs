@@ -8,23 +8,58 @@ use std::rc::Rc;
 
 use serde::Serialize;
 
+use super::arena::{Arena, Entry};
+use super::overflow::{Evictor, evictor};
 use super::slots::Slots;
 use super::{SharedStore, View};
-use crate::Data;
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
+use crate::{Data, Time};
 
 /// A map that is saved with each of its task's commits. Made by
 /// [`State::table`](crate::State::table).
 pub struct Table<K, V> {
     slots: Rc<RefCell<Slots<V>>>,
+    /// A job's tables have an [overflow](super::overflow). A task's own are small, and do not.
+    overflow: Option<Rc<RefCell<Arena>>>,
+    /// The last value that was read from there.
+    decoded: RefCell<Option<V>>,
     key: Vec<u8>,
     keys: PhantomData<K>,
 }
 
 impl<K: Data, V: Data> Table<K, V> {
     pub(crate) fn new() -> Self {
-        Self { slots: Rc::new(RefCell::new(Slots::new())), key: Vec::new(), keys: PhantomData }
+        Self::of(Rc::new(RefCell::new(Slots::new())), None)
+    }
+
+    fn of(slots: Rc<RefCell<Slots<V>>>, overflow: Option<Rc<RefCell<Arena>>>) -> Self {
+        Self { slots, overflow, decoded: RefCell::new(None), key: Vec::new(), keys: PhantomData }
+    }
+
+    /// Gives a new table an overflow.
+    pub(crate) fn overflow_to(&mut self, arena: Rc<RefCell<Arena>>) -> Evictor {
+        self.overflow = Some(arena.clone());
+        evictor(self.slots.clone(), arena)
+    }
+
+    /// Lets a task take over without reading most of a large table first. Its
+    /// [`Process::prefetch`](crate::Process::prefetch) must then announce the keys that it will use.
+    pub fn on_demand(self) -> Self {
+        self.overflow.iter().for_each(|arena| arena.borrow_mut().is_on_demand = true);
+        self
+    }
+
+    /// Announces that the key is about to be used. Call it only from
+    /// [`Process::prefetch`](crate::Process::prefetch).
+    pub fn prefetch<Q>(&mut self, key: &Q)
+    where
+        K: Borrow<Q>,
+        Q: Serialize + ?Sized,
+    {
+        if let (None, Some(arena)) = (self.find_decoded(key), &self.overflow) {
+            arena.borrow_mut().prefetch(&self.key);
+        }
     }
 
     pub(crate) fn store(&self) -> SharedStore {
@@ -33,7 +68,7 @@ impl<K: Data, V: Data> Table<K, V> {
 
     /// Another handle on the same entries.
     pub(super) fn share(&self) -> Self {
-        Self { slots: self.slots.clone(), key: Vec::new(), keys: PhantomData }
+        Self::of(self.slots.clone(), self.overflow.clone())
     }
 
     pub(crate) fn view(&self) -> View {
@@ -46,7 +81,34 @@ impl<K: Data, V: Data> Table<K, V> {
         RefCell::borrow(&self.slots).ignored
     }
 
+    /// The overflow's value for the key that was looked for last.
+    #[inline]
+    fn read_overflow(&self) -> Option<V> {
+        let mut arena = self.overflow.as_ref()?.borrow_mut();
+        if arena.is_empty() {
+            return None;
+        }
+        arena.get(&self.key).map(|entry| recall(entry.value))
+    }
+
+    /// Takes that value out of the overflow.
+    #[inline]
+    fn take_overflow(&self) -> Option<V> {
+        let value = self.read_overflow()?;
+        let removal = Entry { key: &self.key, value: &[], expiry: Time::MIN };
+        self.overflow.as_ref()?.borrow_mut().write(removal);
+        Some(value)
+    }
+
+    /// The key's slot. If it was in the overflow, it is moved to one.
     fn find(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
+        self.find_decoded(key).or_else(|| {
+            let value = self.take_overflow()?;
+            Some(self.slots.borrow_mut().insert(&self.key, value))
+        })
+    }
+
+    fn find_decoded(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
         self.key.clear();
         put(&mut self.key, key);
         RefCell::borrow(&self.slots).find(&self.key)
@@ -58,8 +120,11 @@ impl<K: Data, V: Data> Table<K, V> {
         K: Borrow<Q>,
         Q: Serialize + ?Sized,
     {
-        let slot = self.find(key)?;
-        Some(Ref::map(RefCell::borrow(&self.slots), |slots| slots.value(slot)))
+        if let Some(slot) = self.find_decoded(key) {
+            return Some(Ref::map(RefCell::borrow(&self.slots), |slots| slots.value(slot)));
+        }
+        *self.decoded.get_mut() = Some(self.read_overflow()?);
+        Ref::filter_map(RefCell::borrow(&self.decoded), Option::as_ref).ok()
     }
 
     /// The key's value, to be changed.
@@ -104,13 +169,18 @@ impl<K: Data, V: Data> Table<K, V> {
         K: Borrow<Q>,
         Q: Serialize + ?Sized,
     {
-        let slot = self.find(key)?;
-        Some(self.slots.borrow_mut().remove(slot))
+        match self.find_decoded(key) {
+            Some(slot) => Some(self.slots.borrow_mut().remove(slot)),
+            None => self.take_overflow(),
+        }
     }
 
     /// Visits every entry, in no particular order.
     pub fn for_each(&self, mut visit: impl FnMut(K, &V)) {
         let slots = RefCell::borrow(&self.slots);
         slots.occupied().for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot)));
+        if let Some(arena) = &self.overflow {
+            arena.borrow_mut().for_each(|entry| visit(recall(entry.key), &recall(entry.value)));
+        }
     }
 }

@@ -187,7 +187,8 @@ impl Task {
         }
 
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
-        let jobs = lanes.iter().flat_map(|lane| &lane.graph.stores).map(|it| it.store.clone());
+        let jobs =
+            lanes.iter().flat_map(|lane| &lane.graph.stores).flat_map(NamedStore::parts).cloned();
         let pacing = Pacing::new();
         let changelog = Changelog::new(own.chain(jobs).chain([pacing.store()]).collect());
         let streams = &wiring.job.plan.streams;

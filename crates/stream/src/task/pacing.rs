@@ -19,7 +19,7 @@ use tagline_log::{Slice, Tag};
 use super::backlog::Backlog;
 use super::inputs::{Input, Reached};
 use super::{Fault, Task};
-use crate::flow::{Feed, Inlet, Timing};
+use crate::flow::{Feed, Inlet, NamedStore, Timing};
 use crate::state::SharedStore;
 use crate::{Message, Table, Time};
 
@@ -261,7 +261,13 @@ impl Task {
     }
 
     fn lane_bytes(&self, paced: Paced) -> u64 {
-        self.lanes[paced.lane].graph.stores.iter().map(|it| it.store.borrow().live_bytes()).sum()
+        self.lanes[paced.lane]
+            .graph
+            .stores
+            .iter()
+            .flat_map(NamedStore::parts)
+            .map(|it| it.borrow().live_bytes())
+            .sum()
     }
 
     /// By how much a partition is more than the leeway ahead, if its partner has this watermark.

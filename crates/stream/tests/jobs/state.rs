@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Budget, CacheFile, Expiring, Job, Memory, Out, Process, Rehearsal, Sink, Sizes, Source, Table,
-    Time,
+    Budget, CacheFile, Expiring, Job, Memory, Out, Process, Queues, Rehearsal, Sink, Sizes, Source,
+    Table, Time,
 };
 
 use crate::rehearse;
@@ -65,6 +65,7 @@ impl Process for Stores {
     }
 
     fn prefetch(&mut self, key: &u32, _: &Swap) {
+        self.0.prefetch(key);
         self.1.prefetch(key);
     }
 }
@@ -99,7 +100,7 @@ fn stores(job: &mut Job) {
     let swaps = job.read(Source::json("in").timed_by(|swap: &Swap| swap.time));
     let keyed = swaps.key_by(|swap| swap.key).already_partitioned();
     keyed
-        .process(|state| Stores(state.table("t"), state.expiring("e").on_demand()))
+        .process(|state| Stores(state.table("t").on_demand(), state.expiring("e").on_demand()))
         .write(Sink::json("out"));
 }
 
@@ -185,6 +186,55 @@ fn a_changelog_is_trimmed_though_no_instance_has_replayed_its_oldest_part() {
     });
     // 1.1 MB is live, and 7 MB were written.
     assert!(longest < 1_400_000, "{longest}");
+}
+
+#[test]
+fn a_large_table_is_kept_in_the_cache_and_its_changelog_does_not_grow_with_history() {
+    let mut job = cramped(Sizes { decoded_bytes: 50_000, ..Sizes::USUAL });
+    let before = job.memory_bytes();
+    let longest = check(&mut job, 100_000, |rng, time| {
+        let key = if time < 10_000 { time as u32 } else { rng.random_range(0..2_000) };
+        Swap { key, table: Set(text(time, 200)), expiring: Keep, time }
+    });
+    // 2 MB is live, and 20 MB were written.
+    assert!(longest < 7_000_000, "{longest}");
+    assert!(job.memory_bytes() - before < 1_000_000, "{}", job.memory_bytes() - before);
+}
+
+#[test]
+fn queues_keep_their_order_through_crashes_when_they_are_in_the_cache() {
+    struct Delay(Queues<u32, u32>);
+
+    /// An odd number joins its queue, and an even one takes the number at the front.
+    impl Process for Delay {
+        type Key = u32;
+        type In = u32;
+        type Out = Option<u32>;
+
+        fn on_event(&mut self, key: &u32, number: u32, out: &mut Out<'_, Option<u32>>) {
+            match number % 2 {
+                1 => self.0.push(key, number),
+                _ => out.emit(self.0.pop_if(key, |_| true)),
+            }
+        }
+    }
+    fn define(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("in")).key_by(|it| it / 2 % 50);
+        let delayed = numbers.already_partitioned().process(|state| Delay(state.queues("q")));
+        delayed.write(Sink::json("out"));
+    }
+    let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
+    let mut job = rehearse(define, 1, 1).with_memory(memory);
+    let odd = || (1..4_000).step_by(2);
+    for number in odd().chain((0..4_000).step_by(2)) {
+        job.send("in", "", &number);
+        match number % 100 {
+            0..=1 => job.crash(),
+            2..=9 => _ = job.step(),
+            _ => {}
+        }
+    }
+    assert!(job.take::<Option<u32>>("out").into_iter().eq(odd().map(Some)));
 }
 
 #[test]

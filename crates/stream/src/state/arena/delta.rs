@@ -54,6 +54,9 @@ impl Unlogged {
     }
 }
 
+/// A block's number, an offset in it, and the bytes from there.
+type Piece<'a> = (u64, usize, &'a [u8]);
+
 pub(super) struct Delta<'a> {
     watermark: Time,
     first: u64,
@@ -67,8 +70,7 @@ impl<'a> Delta<'a> {
         Ok(Self { watermark, first, seal, pieces: bytes })
     }
 
-    /// The next piece's block, its offset there, and its bytes.
-    pub fn next_piece(&mut self) -> Result<Option<(u64, usize, &'a [u8])>, Misfit> {
+    pub fn next_piece(&mut self) -> Result<Option<Piece<'a>>, Misfit> {
         if self.pieces.is_empty() {
             return Ok(None);
         }
@@ -120,7 +122,7 @@ impl Arena {
     fn apply_piece(
         &mut self,
         place: u64,
-        (number, mut offset, mut piece): (u64, usize, &[u8]),
+        (number, mut offset, mut piece): Piece<'_>,
     ) -> Result<bool, Misfit> {
         if offset == 0 && number >= self.ring.live().end {
             (self.seed, _) = entry::parse_header(piece)?;
@@ -229,9 +231,10 @@ impl Store for Arena {
         }
     }
 
-    /// Left alone, entries expire, so renewing them early is mostly wasted.
+    /// Left alone, entries expire, so renewing them early is mostly wasted. A table's never do.
     fn patience(&self) -> u64 {
-        4
+        let last = self.ring.get(self.ring.live().end.wrapping_sub(1));
+        if last.is_some_and(|block| block.summary.last_expiry == Time::MAX) { 2 } else { 4 }
     }
 
     fn as_arena(&mut self) -> Option<&mut Arena> {

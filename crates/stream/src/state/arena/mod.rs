@@ -35,7 +35,7 @@ use fingerprints::Fingerprints;
 use ring::{Block, Body, Ring, Summary, UNLOGGED, checksum};
 use seal::Seals;
 
-use super::Memory;
+use super::{Memory, Sizes};
 use crate::Time;
 
 /// Entries that expire within this many milliseconds of each other are dropped together.
@@ -104,6 +104,15 @@ impl Arena {
     pub fn attach(&mut self, memory: &Memory) {
         (self.seed, self.ring) = (memory.seed(), Ring::new(memory.clone(), 0));
         self.fingerprint_mask = u32::MAX >> (32 - memory.sizes().fingerprint_bits);
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        self.ring.memory.sizes()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.ring.live().is_empty()
     }
 
     #[inline]

@@ -1,0 +1,39 @@
+//! Where a large table keeps all but its newest entries.
+//!
+//! A table holds decoded values, which are quick to change, take several times their encoded size, and
+//! must all be replayed. So once they pass a few megabytes the oldest move to an [`Arena`], which stays
+//! within the worker's budget and can be fetched on demand. An entry moves back when it is changed. A key
+//! is never in both, and a move is logged in one commit like any other change.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::Store;
+use super::arena::{Arena, Entry};
+use super::slots::Slots;
+use crate::read_back::put_readable;
+use crate::{Data, Time};
+
+/// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
+pub(crate) type Evictor = Box<dyn FnMut() -> bool>;
+
+pub(super) fn evictor<V: Data>(slots: Rc<RefCell<Slots<V>>>, arena: Rc<RefCell<Arena>>) -> Evictor {
+    let mut value = Vec::new();
+    Box::new(move || {
+        let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
+        if slots.live_bytes() <= arena.sizes().decoded_bytes {
+            return false;
+        }
+        let Some(slot) = slots.oldest_slot() else { return false };
+        // Even a write may need a block. If that is only in the log, this is tried again when it comes.
+        arena.prefetch(slots.key(slot));
+        if arena.take_missed() {
+            return false;
+        }
+        value.clear();
+        put_readable(&mut value, slots.value(slot));
+        arena.write(Entry { key: slots.key(slot), value: &value, expiry: Time::MAX });
+        slots.remove(slot);
+        true
+    })
+}
