@@ -17,7 +17,7 @@ sleep 2 && "$tagline" wait
 worker one && one=$!
 worker two && two=$!
 sleep 1
-"$tagline" job start billing --tasks 24 --input-retention 10s --param "attribution=${attribution}s"
+"$tagline" job start billing --tasks 15 --partitions 12 --input-retention 10s --param "attribution=${attribution}s"
 "$tagline" bench billing --cluster "$TAGLINE_CLUSTER" --rate 500000 --attribution "${attribution}s" \
     --seconds $((attribution + 50)) &
 load=$!
@@ -25,7 +25,7 @@ load=$!
 sleep $((attribution + 25))
 measure one "$one" && measure two "$two"
 worker three && three=$!
-until "$tagline" status | grep -q three; do sleep 0.01; done
+until [ "$("$tagline" status | grep -c " worker ")" = 3 ]; do sleep 0.01; done
 kill -9 "$two"
 wait "$load"
 measure one "$one" && measure three "$three"
