@@ -8,7 +8,7 @@ use tagline_log::Tag;
 use super::consumer::Output;
 use super::job::{Entry, Noted, Payment, WINDOW_MS};
 use crate::check::{Verdict, require};
-use crate::world::Fences;
+use crate::world::{Appends, Fences};
 use crate::{Breach, Promise};
 
 pub(super) struct Run<'a> {
@@ -16,6 +16,7 @@ pub(super) struct Run<'a> {
     pub input: Vec<Vec<Payment>>,
     pub output: Output,
     pub fences: &'a Fences,
+    pub appends: &'a Appends,
 }
 
 pub(super) fn judge(run: &Run) -> Vec<Breach> {
@@ -74,8 +75,15 @@ fn only_the_latest_instance_writes(run: &Run) -> Verdict {
     for (&(tag, _), (entry, position)) in &run.output.entries {
         let writer = owner(run.job, tag).writer();
         let fence = run.fences.range(..(writer, *position)).next_back();
+        // A successor delivers the outputs of a staged commit, which bear the name of their maker.
+        let has_delivered = |worker| {
+            let json = serde_json::to_vec(entry).expect("an entry is JSON");
+            let mut runs = run.appends.get(&worker).into_iter().flatten();
+            runs.any(|records| records.windows(json.len()).any(|bytes| bytes == json))
+        };
+        let is_from = |worker| worker == entry.author || has_delivered(worker);
         require!(
-            fence.is_some_and(|(&(fenced, _), &worker)| (fenced, worker) == (writer, entry.author)),
+            fence.is_some_and(|(&(fenced, _), &worker)| fenced == writer && is_from(worker)),
             "{entry:?} is at {position}, where the last fence and its worker are {fence:?}"
         );
     }

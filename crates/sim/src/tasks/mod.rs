@@ -225,7 +225,8 @@ impl Deployment {
         let ending = self.drain(world);
         let input = world.client(self.producer).sent.clone();
         let output = std::mem::take(&mut world.client(self.consumer).output);
-        let run = check::Run { job: &self.job, input, output, fences: world.fences() };
+        let (fences, appends) = (world.fences(), world.appends());
+        let run = check::Run { job: &self.job, input, output, fences, appends };
         let mut breaches = check::judge(&run);
         breaches.extend(match ending {
             Ok(replayed) if replayed == run.output => None,

@@ -28,8 +28,8 @@ use machines::Machines;
 pub use machines::{Packets, Purpose};
 use network::Network;
 pub use network::Weather;
-pub(crate) use wiretap::Fences;
 use wiretap::Wiretap;
+pub(crate) use wiretap::{Appends, Fences};
 
 use crate::sabotage::Saboteur;
 use crate::trace::Trace;
@@ -273,6 +273,10 @@ impl World {
 
     pub(crate) fn fences(&self) -> &Fences {
         &self.wiretap.fences
+    }
+
+    pub(crate) fn appends(&self) -> &Appends {
+        &self.wiretap.appends
     }
 
     pub(crate) fn mark(&mut self, party: impl Into<Party>, mark: &str, detail: impl fmt::Display) {
