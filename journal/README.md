@@ -24,6 +24,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
 - [state.md](state.md): why there is no snapshot
+- [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing

@@ -1,5 +1,7 @@
 # State, and why there is no snapshot
 
+The layout of an `Expiring`, and what a takeover reads, have since changed: see [state-on-demand.md](state-on-demand.md).
+
 ## The problem
 
 Recovery must replay a small multiple of live state whatever the history, nothing may pause a task, a held impression may take 80 bytes,
