@@ -15,6 +15,8 @@ mod key_batch;
 mod memory;
 mod overflow;
 mod queues;
+#[cfg(test)]
+mod race;
 mod slots;
 mod table;
 mod view;
