@@ -15,8 +15,6 @@ mod key_batch;
 mod memory;
 mod overflow;
 mod queues;
-#[cfg(test)]
-mod race;
 mod slots;
 mod table;
 mod view;
