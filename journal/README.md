@@ -8,6 +8,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [ordering.md](ordering.md): one order over many shards, without a sequencer; [ordering-model](ordering-model) is the experiment behind it
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
+- [value-logs.md](value-logs.md): input is written once, and nothing is rewritten that is about to die
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
 - [clean-stops.md](clean-stops.md): a replica that was stopped cleanly returns beside a dead peer
 - [cluster-identity.md](cluster-identity.md): a random id, agreed before any node runs, and checked before a folder is written
@@ -38,6 +39,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 **The Kafka door**
 
 - [record-batches.md](record-batches.md): reading and checking batches ourselves
+- [accumulator.md](accumulator.md): merging a fleet's small batches, and holding back bulk
 - [fetch.md](fetch.md): serving polls from a log that pushes
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
 - [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"
