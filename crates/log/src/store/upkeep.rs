@@ -13,7 +13,10 @@ use super::scrub::Scrubber;
 use super::shard::{Gap, Shard, Trims};
 use super::shelf::Situation;
 use super::table::Table;
-use super::{FileName, Space, Store};
+use super::{FileName, Space, Store, WriteMark};
+
+/// After a sync that took a whole tick, rewriting pauses for this many rounds if it can afford to.
+const PAUSE_ROUNDS: u32 = 4;
 
 pub(super) struct Upkeep {
     pub last_table: u32,
@@ -29,6 +32,9 @@ pub(super) struct Upkeep {
     /// How much a rewrite may write before it has to wait.
     allowance_bytes: i64,
     synced_bytes_at_tick: u64,
+    /// How far the log was synced at the last tick, if more was waiting then.
+    stuck_at: Option<WriteMark>,
+    paused_until: Duration,
     pub rewritten_bytes: u64,
     /// Files in use in which damage was seen.
     pub suspects: BTreeSet<FileName>,
@@ -47,6 +53,8 @@ impl Upkeep {
             rewrite: None,
             allowance_bytes: 0,
             synced_bytes_at_tick: 0,
+            stuck_at: None,
+            paused_until: Duration::ZERO,
             rewritten_bytes: 0,
             suspects: BTreeSet::new(),
             scrubber: Scrubber::default(),
@@ -61,6 +69,12 @@ impl Store {
             upkeep.next_round_at = now + self.config.round_interval;
             (upkeep.is_survey_due, upkeep.is_resting) = (true, false);
             self.logs.all_mut().for_each(|log| log.retry());
+        }
+        let stuck_at = Some(self.logs.synced).filter(|&synced| synced < self.logs.wal.written);
+        if std::mem::replace(&mut upkeep.stuck_at, stuck_at)
+            .is_some_and(|mark| Some(mark) == stuck_at)
+        {
+            upkeep.paused_until = now + PAUSE_ROUNDS * self.config.round_interval;
         }
         let base = (self.config.rewrite_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
         let synced_bytes: u64 = self.logs.all().map(|log| log.synced_bytes).sum();
@@ -114,7 +128,9 @@ impl Store {
         if self.upkeep.rewrite.is_none() && std::mem::take(&mut self.upkeep.is_choice_due) {
             self.upkeep.rewrite = self.choose_rewrite();
         }
-        let may_write = self.upkeep.allowance_bytes > 0 && !self.upkeep.is_resting;
+        let can_wait = self.folder.is_roomy(&self.config) && self.upkeep.suspects.is_empty();
+        let is_paused = self.upkeep.is_resting || can_wait && self.now < self.upkeep.paused_until;
+        let may_write = self.upkeep.allowance_bytes > 0 && !is_paused;
         self.upkeep.rewrite.take_if(|_| may_write).map(Chore::Rewrite).or_else(|| self.scrub())
     }
 

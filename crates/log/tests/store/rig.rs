@@ -146,6 +146,17 @@ impl Rig {
         }
     }
 
+    /// Writes an entry whose sync takes two ticks.
+    pub fn write_slowly(&mut self) {
+        self.store.append(SHARD, vec![entry(1, self.applied + 1, "slow")]);
+        for _ in 0..2 {
+            self.now += TICK;
+            self.store.handle_tick(self.now);
+        }
+        self.applied += 1;
+        self.drain();
+    }
+
     /// Lets enough time pass for all background work, scrubbing included.
     pub fn settle(&mut self) {
         self.wait(Duration::from_secs(30));

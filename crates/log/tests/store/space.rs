@@ -88,6 +88,17 @@ fn a_store_with_room_to_spare_lets_slices_die_where_they_are_and_one_without_mov
 }
 
 #[test]
+fn rewriting_waits_while_syncs_are_slow() {
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), brisk());
+    (0..50).for_each(|_| drop(rig.write(&[(tag(0), 200_000), (tag(1), 50_000)])));
+    rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
+    (0..300).for_each(|_| rig.write_slowly());
+    assert!(rig.store.usage().rewritten_bytes < 500_000, "{:?}", rig.store.usage());
+    rig.settle();
+    assert!(rig.store.usage().rewritten_bytes > 2_000_000, "{:?}", rig.store.usage());
+}
+
+#[test]
 fn slices_that_outlive_their_neighbours_for_a_while_are_moved_about_once() {
     let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), brisk());
     let record = [(tag(0), 20_000), (tag(1), 2000), (tag(2), 2000), (tag(3), 2000)];
