@@ -32,7 +32,7 @@ So the witness has heard of any such life, and has bound the record to the first
 | There is one witness, never changed. | The next life returns through one witness, and the other still believes that there was none. | `only_one_peer_…` |
 | The record's end is a floor for votes. | A replica on an old disk elects a witness that lacks a record. | `on_an_old_disk_…` |
 | The witness has stored no change of members since, and is itself sound. | In another group, a life could return without the witness. | `a_change_of_members_…` |
-| The record quotes a token, which changes whenever the witness hears another life. | A delayed record arrives after the next life has begun. | None. |
+| The record quotes a token, which changes whenever the witness hears another life. | A delayed record arrives after the next life has begun. | `a_record_that_arrives_…` |
 | The record is in memory. | It would go back with the witness's disk. | |
 
 A virtual machine that is restored *with its memory* is a running replica that has forgotten acknowledgements. No rule here covered that before, and none does now.
@@ -46,8 +46,8 @@ would show a stale record. [The guarantees](../docs/guarantees.md#what-is-assume
 Random runs now stop nodes cleanly, often beside a dead or cut-off peer, and then crash them, wipe them or roll them back. At `c780d7a`, no promise was broken in 6,000 seeds of `log`
 from 10,000, in which 1,429 replicas returned on a witness's word, nor in 400 of `job`, 150 of `growth` and 300 of `deletion`.
 
-Four conditions were then taken out, one at a time. Without the binding to one life, the floor or the check of members, the matching script fails. In 3,000 random seeds, only the
-missing floor was found, twice. The check of members was not tried there. **Nothing found the missing token,** which rests on the argument alone.
+Four conditions were then taken out, one at a time. Without the binding to one life, the floor, the check of members or the token, the matching script fails. In 3,000 random
+seeds, only the missing floor was found, twice; the check of members was not tried there. So random runs alone say little about the others.
 
 ## Five replicas for the control shard
 

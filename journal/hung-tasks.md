@@ -39,6 +39,12 @@ and abandons about ten threads in a day. Ten minutes without a hang clear the co
 The first version let balancing move such a task, which gave it an attempt ahead of its time. The controller's test of the backoff showed that. And each
 attempt made its new worker look overloaded, so that a healthy task was moved away. The simulator showed that, and a task that keeps hanging now weighs nothing.
 
+## What was checked
+
+`tagline chaos --healing` stops a worker's task threads as a debugger would. In four such faults, on a busy machine with little state and one standby each, all of its tasks ran again
+after 1,237 to 1,387 ms, which includes polling `status`. The simulator hangs threads in its random runs of the job, under the real supervisor, and `tests/simulator/crowd.rs`
+plays out both kinds of hang under the real controller.
+
 ## What is left
 
 - An abandoned thread keeps its memory and its connections until it wakes or the worker restarts. If it spins, it does so at the lowest priority.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_control::controller::TICK;
 
-use crate::world::{World, millis, plan};
+use crate::world::{Usage, World, millis, plan};
 
 const JOINS: u32 = 24;
 
@@ -15,7 +15,7 @@ fn noisy(index: u32, now: Duration) -> (u32, u64) {
     ((millicores * percent / 100) as u32, (megabytes << 20) * percent / 100)
 }
 
-fn billing(usage: fn(u32, Duration) -> (u32, u64)) -> World {
+fn billing(usage: Usage) -> World {
     let (mut world, mut plan) = (World::new(3), plan(2 * JOINS, 0));
     for (index, task) in (0..).zip(&mut plan.tasks) {
         task.name = format!("{}-{}", if index < JOINS { "join" } else { "ledger" }, index % JOINS);

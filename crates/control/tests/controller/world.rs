@@ -10,6 +10,9 @@ use tagline_control::protocol::{NodeBeat, Reply, WorkerBeat, decode};
 use tagline_control::*;
 use tagline_log::{NodeId, ShardId};
 
+/// The thousandths of a core and the bytes that a task takes, by its index and the time.
+pub type Usage = fn(u32, Duration) -> (u32, u64);
+
 #[derive(Default)]
 pub struct Process {
     pub worker: Worker,
@@ -41,8 +44,7 @@ pub struct World {
     pub is_copying: bool,
     pub log: Vec<Draft>,
     pub beats: u64,
-    /// The thousandths of a core and the bytes that a task takes, by its index and the time.
-    pub usage: Option<fn(u32, Duration) -> (u32, u64)>,
+    pub usage: Option<Usage>,
     askers: BTreeMap<Asker, usize>,
     verdicts: BTreeMap<Asker, Result<u64, Rejection>>,
     counter: u64,

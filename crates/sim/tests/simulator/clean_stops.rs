@@ -98,6 +98,27 @@ fn a_copy_of_the_folder_from_the_stop_is_not_believed_after_another_life() {
 }
 
 #[test]
+fn a_record_that_arrives_after_the_next_life_has_run_is_refused() {
+    // The network turns slow at each moment of the exchange in turn.
+    for quarter_ms in 0..60 {
+        let mut stage = Stage::group(3);
+        let (writer, copy) = (stage.writer(HOME), stage.disk(STOPPED).snapshot());
+        stage.prepare_to_stop(STOPPED);
+        stage.run_for(ms(quarter_ms) / 4);
+        let usual = std::mem::replace(&mut stage.weather.latency, ms(4000));
+        stage.run_for(ms(20));
+        stage.weather.latency = usual;
+        stage.restart(STOPPED, |_| {});
+        stage.wait_for("it to return", |it| it.role(STOPPED) == Role::Follower);
+        save_without_the_witness(&mut stage, writer);
+        stage.run_for(ms(4000));
+        stage.restart(STOPPED, |disk| disk.restore(&copy));
+        stage.run_for(ms(1000));
+        assert_eq!(stage.role(STOPPED), Role::Returning);
+    }
+}
+
+#[test]
 fn only_one_peer_is_a_witness_since_the_other_may_miss_the_next_life() {
     let mut stage = Stage::group(3);
     stop_cleanly(&mut stage, STOPPED);
