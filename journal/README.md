@@ -15,6 +15,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
+- [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out
@@ -43,6 +44,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [fetch.md](fetch.md): serving polls from a log that pushes
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
 - [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"
+- [leader-epochs.md](leader-epochs.md): epochs and hints, so that clients find a new leader at once
 
 **Running a cluster**
 

@@ -65,7 +65,7 @@ Only the third was built (`replica/patience.rs`).
 ### When to hand back
 
 1. **After a longer spell of keeping up.** A busy follower may never manage half a minute without a slip, and `tagline wait` would never return.
-2. **After a time that doubles with each loss**, and then the usual 1.5 s. It has an end. This was built (`replica/probation.rs`).
+2. **After a time that doubles with each loss**, and then the usual 1.5 s. It has an end. This was built, and is now part of a node's [health](sick-nodes.md).
 
 A handover that times out is not counted as a loss. Under heavy load that could hold up a planned restart.
 

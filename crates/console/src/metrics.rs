@@ -21,6 +21,12 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     let one = |value: u64| [(Labels::new(), value as f64)];
     page.gauge("disk_bytes", "What the node's files take", one(status.disk_bytes));
     page.gauge("disk_full", "1 while producers are refused", one(status.disk_full.into()));
+    let is_sick = status.symptom.is_some();
+    page.gauge(
+        "sick",
+        "1 while the node avoids leading, being worse than its peers",
+        one(is_sick.into()),
+    );
     page.counter("disk_written_bytes", "Bytes written", [(Labels::new(), status.written_bytes)]);
 
     let each = |of: fn(&ReplicaStatus) -> u64| {

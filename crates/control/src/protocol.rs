@@ -6,7 +6,7 @@ use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, ShardId};
+use tagline_log::{NodeId, ShardId, Symptom};
 
 use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
 
@@ -98,6 +98,8 @@ pub struct NodeBeat {
     pub topology_version: u64,
     /// The voters of each shard that it leads, unless a learner shows that a move is under way.
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
+    /// What it finds wrong with itself, if it is doing much worse than its peers.
+    pub symptom: Option<Symptom>,
 }
 
 impl NodeBeat {

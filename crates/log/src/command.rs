@@ -211,6 +211,8 @@ pub enum Query {
     /// Gives [`Answer::Aged`] for this age in milliseconds. Age counts only the time for which the
     /// shard had a leader, as measured by monotonic clocks.
     OlderThan(u64),
+    /// Gives [`Answer::Leader`].
+    Leader,
 }
 
 /// Anything that a shard can be asked.
@@ -259,6 +261,17 @@ pub enum Answer {
     Sealed(Box<Handover>),
     /// Every record at or below this stamp has reached the age. A few above it may have too.
     Aged(Stamp),
+    /// Who has just committed the question.
+    Leader(Leader),
+}
+
+/// A shard's leader, and the Raft term in which it leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    /// The node.
+    pub node: NodeId,
+    /// No other node leads the shard in this term.
+    pub term: u64,
 }
 
 /// The start of a writer's instance.

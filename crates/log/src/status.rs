@@ -19,6 +19,22 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// What it has written since it started.
     pub written_bytes: u64,
+    /// Why it avoids leading, if it is doing much worse than its peers or was a moment ago.
+    pub symptom: Option<Symptom>,
+}
+
+/// What a node finds wrong with itself, and not with most of its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Symptom {
+    /// Its syncs take several times as long as theirs, or do not end.
+    #[error("its disk is slow")]
+    SlowDisk,
+    /// TCP has to send segments again on most of its links.
+    #[error("its network loses packets")]
+    LossyLinks,
+    /// Its answers to Kafka clients were not delivered, and none has reached it since.
+    #[error("Kafka clients cannot reach it")]
+    UnreachableByClients,
 }
 
 /// One replica of a shard.

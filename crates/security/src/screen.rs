@@ -69,6 +69,7 @@ impl Screen {
                     || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
             }),
             Operation::Query(Query::Seek(tag, _) | Query::Last(tag)) => self.may_read(*tag),
+            Operation::Query(Query::Leader) => true,
             Operation::Query(Query::List | Query::Time | Query::OlderThan(_))
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {

@@ -20,11 +20,13 @@ const ROOMY_BYTES: u64 = 1 << 40;
 const HOUR_MS: i64 = 3_600_000;
 /// How long an operator gives the cluster to recover by itself before vouching for any disk.
 const VOUCH_AFTER: Duration = ms(4000);
+/// The least time that a mild fault lasts.
+const SICKNESS_TIME: Duration = ms(1000);
 
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 19] = [
+const FAULTS: [(Fault, u32); 21] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -33,6 +35,8 @@ const FAULTS: [(Fault, u32); 19] = [
     (Nemesis::break_connection, 6),
     (Nemesis::jump_clock, 2),
     (Nemesis::slow_disk, 3),
+    (Nemesis::slow_syncs, 2),
+    (Nemesis::lose_packets, 2),
     (Nemesis::fill_disk, 2),
     (Nemesis::fail_sync, 2),
     (Nemesis::flip_bits, 2),
@@ -51,6 +55,7 @@ enum Relief {
     Resume(Party),
     Mend(Vec<(Party, Party)>),
     SpeedUp(NodeId),
+    StopLosing(NodeId),
     MakeRoom(NodeId),
 }
 
@@ -163,6 +168,7 @@ impl Nemesis {
                     cuts.into_iter().for_each(|(from, to)| world.mend(from, to));
                 }
                 Relief::SpeedUp(node) => world.slow_disk(node, Duration::ZERO),
+                Relief::StopLosing(node) => world.lose_packets(node, 0.0),
                 Relief::MakeRoom(node) => world.disk(node).set_capacity(ROOMY_BYTES),
             }
         }
@@ -315,6 +321,21 @@ impl Nemesis {
         world.mark(node, "fault: slow disk", format_args!("{delay:?}"));
         world.slow_disk(node, delay);
         self.later(world, Relief::SpeedUp(node));
+    }
+
+    /// Too little to miss a timeout, but for long enough to be found sick.
+    fn slow_syncs(&mut self, world: &mut World, node: NodeId) {
+        let delay = ms(world.rng.random_range(10..=50));
+        world.mark(node, "fault: slow syncs", format_args!("{delay:?}"));
+        world.slow_disk(node, delay);
+        self.reliefs.push((self.end_time(world) + SICKNESS_TIME, Relief::SpeedUp(node)));
+    }
+
+    fn lose_packets(&mut self, world: &mut World, node: NodeId) {
+        let share = world.rng.random_range(0.02..0.1);
+        world.mark(node, "fault: lossy links", format_args!("{share:.2}"));
+        world.lose_packets(node, share);
+        self.reliefs.push((self.end_time(world) + SICKNESS_TIME, Relief::StopLosing(node)));
     }
 
     fn fill_disk(&mut self, world: &mut World, node: NodeId) {

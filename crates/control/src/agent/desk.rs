@@ -152,7 +152,7 @@ impl Desk {
                 controller.into_iter().for_each(|it| it.handle_worker(now, asker, &beat));
                 self.sight(asker, beat);
             }
-            (Some(Request::Node(beat)), Some(it)) => it.handle_node(asker, &beat),
+            (Some(Request::Node(beat)), Some(it)) => it.handle_node(now, asker, &beat),
             (Some(Request::Edit { token, edit }), Some(it)) => {
                 it.handle_edit(now, asker, token, &edit)
             }

@@ -145,8 +145,8 @@ async fn send_beat(
     let led =
         status.replicas.into_iter().filter(|it| it.role == Role::Leader && it.learners.is_empty());
     let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
-    let beat =
-        NodeBeat { id, node: node.clone(), topology_version: status.topology_version, voters };
+    let (topology_version, symptom) = (status.topology_version, status.symptom);
+    let beat = NodeBeat { id, node: node.clone(), topology_version, voters, symptom };
     if last.as_ref().is_some_and(|(_, last)| *last == beat) {
         return Some(Reply::Noted);
     }

@@ -31,6 +31,11 @@ impl Catalog {
         self.trail(tag).last().map_or(tag.anchor(), |&(shard, _)| shard)
     }
 
+    /// How often a partition or a changelog has been moved.
+    pub fn times_moved(&self, tag: Tag) -> usize {
+        self.trail(tag).len()
+    }
+
     /// Whether `shard` is or was the tag's home.
     pub fn has_been_on(&self, tag: Tag, shard: ShardId) -> bool {
         tag.anchor() == shard || self.trail(tag).iter().any(|&(home, _)| home == shard)

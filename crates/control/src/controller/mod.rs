@@ -15,6 +15,7 @@ mod pool;
 mod replica_moves;
 mod restore;
 mod scribe;
+mod sick_hosts;
 mod weights;
 mod word;
 
@@ -29,6 +30,7 @@ use liveness::{Liveness, Standing};
 use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
+use sick_hosts::SickHosts;
 use weights::Weights;
 use word::Word;
 
@@ -81,6 +83,7 @@ pub struct Controller {
     healer: Healer,
     hangs: Hangs,
     weights: Weights,
+    sick_hosts: SickHosts,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
@@ -110,6 +113,7 @@ impl Controller {
             placer: Placer::default(),
             weights: Weights::default(),
             healer: Healer::new(now),
+            sick_hosts: SickHosts::default(),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
             last_beats: BTreeMap::new(),
@@ -208,7 +212,7 @@ impl Controller {
     }
 
     /// Takes a log node's beat.
-    pub fn handle_node(&mut self, asker: Asker, beat: &NodeBeat) {
+    pub fn handle_node(&mut self, now: Duration, asker: Asker, beat: &NodeBeat) {
         let known = self.scribe.ahead().nodes.get(&beat.id);
         if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
             if **known != beat.node {
@@ -216,6 +220,9 @@ impl Controller {
             }
             let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
             self.scribe.stage(settled);
+            if self.sick_hosts.handle_beat(now, beat) {
+                self.stir(now);
+            }
         }
         self.replies.push_back((asker, Reply::Noted));
     }
@@ -339,7 +346,8 @@ impl Controller {
     /// Whether another worker could take over a task that this one runs.
     fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let scene = Scene { now, catalog, liveness, words, hung: &BTreeMap::new(), calm: false };
+        let (hung, sick_hosts) = (&BTreeMap::new(), Default::default());
+        let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, calm: false };
         let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
         let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
         jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
@@ -378,8 +386,9 @@ impl Controller {
         // Evening out and building standbys are work too, which a strained cluster can do without.
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let mut changes =
-            self.placer.place(&Scene { now, catalog, liveness, words, hung, calm }, &self.weights);
+        let sick_hosts = self.sick_hosts.avoided(catalog);
+        let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, calm };
+        let mut changes = self.placer.place(&scene, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {
                 tracing::warn!(?task, "replacing a task that hangs");

@@ -33,6 +33,8 @@ pub(crate) struct Scene<'a> {
     pub words: &'a BTreeMap<WorkerId, Word>,
     /// Tasks to be replaced because their thread hangs, each with whether it is the culprit.
     pub hung: &'a BTreeMap<TaskId, bool>,
+    /// The machines whose workers count as draining.
+    pub sick_hosts: BTreeSet<&'a str>,
     /// Whether workers have stopped coming and going.
     pub calm: bool,
 }
@@ -120,7 +122,9 @@ impl Scene<'_> {
     }
 
     pub fn is_draining(&self, worker: WorkerId) -> bool {
+        let host = || self.catalog.workers.get(&worker).map(|worker| worker.host.as_str());
         self.catalog.draining.contains(&worker.0)
+            || !self.sick_hosts.is_empty() && host().is_some_and(|it| self.sick_hosts.contains(it))
     }
 
     fn is_leaving(&self, worker: WorkerId) -> bool {

@@ -332,6 +332,9 @@ impl Survey {
                      and delete what node {id} could not read, run `tagline node vouch {id}`"
                 )
             }));
+            warnings.extend(node.symptom.map(|symptom| {
+                format!("node {id} avoids leading, because {symptom}: check its machine")
+            }));
             if node.disk_full {
                 warnings.push(format!(
                     "node {id}'s disk is full, so producers are refused: shorten retention, or let \

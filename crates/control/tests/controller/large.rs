@@ -82,8 +82,13 @@ fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
     let (shard, place) =
         world.catalog.shards.clone().into_iter().find(|it| is_moving(&it.1)).unwrap();
     let (id, voters) = (place.replicas[0], vec![(shard, place.replicas)]);
-    let beat =
-        NodeBeat { id, node: world.live_nodes[&id].clone(), topology_version: before, voters };
-    world.controller.handle_node(Asker(0), &beat);
+    let beat = NodeBeat {
+        id,
+        node: world.live_nodes[&id].clone(),
+        topology_version: before,
+        voters,
+        symptom: None,
+    };
+    world.controller.handle_node(world.now, Asker(0), &beat);
     assert!(world.controller.poll_draft().is_none());
 }

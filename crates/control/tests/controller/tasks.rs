@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tagline_control::controller::TICK;
 use tagline_control::{Code, Edit, Plan, Release, Setting};
-use tagline_log::ShardId;
+use tagline_log::{NodeId, ShardId, Symptom};
 
 use crate::world::{World, millis, plan};
 
@@ -357,4 +357,28 @@ fn a_drained_worker_loses_its_tasks_and_standbys_unless_it_is_the_last() {
     world.kill(1);
     world.run(millis(5000));
     assert_eq!(world.loads().iter().sum::<usize>(), 12);
+}
+
+#[test]
+fn a_worker_beside_a_sick_node_loses_its_tasks_and_gets_them_back_when_that_is_well() {
+    let mut world = World::new(0);
+    for at in 0..3 {
+        world.add_worker();
+        world.workers[at].worker.host = format!("host-{}", at + 1);
+    }
+    world.edit(Edit::Configure(vec![Setting::Colocate(false)])).unwrap();
+    world.start(plan(12, 0)).unwrap();
+    let mut loads_after = |symptoms: &[(u32, Symptom)], ms| {
+        world.symptoms = symptoms.iter().map(|&(id, symptom)| (NodeId(id), symptom)).collect();
+        world.run(millis(ms));
+        world.loads()
+    };
+    assert_eq!(loads_after(&[], 5000), [4, 4, 4]);
+    assert_eq!(loads_after(&[(1, Symptom::LossyLinks)], 1500), [0, 6, 6]);
+    assert_eq!(loads_after(&[], 5000), [4, 4, 4]);
+    assert_eq!(loads_after(&[(1, Symptom::SlowDisk)], 10_000), [4, 4, 4], "only a spell so far");
+    assert_eq!(loads_after(&[(1, Symptom::SlowDisk)], 10_000), [0, 6, 6]);
+    assert_eq!(loads_after(&[(1, Symptom::UnreachableByClients)], 5000), [4, 4, 4]);
+    let most = [1, 2].map(|id| (id, Symptom::LossyLinks));
+    assert_eq!(loads_after(&most, 8000), [4, 4, 4], "the rest might not cope");
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tagline_control::controller::{Asker, Controller, Draft, TICK};
 use tagline_control::protocol::{NodeBeat, Reply, WorkerBeat, decode};
 use tagline_control::*;
-use tagline_log::{NodeId, ShardId};
+use tagline_log::{NodeId, ShardId, Symptom};
 
 /// The thousandths of a core and the bytes that a task takes, by its index and the time.
 pub type Usage = fn(u32, Duration) -> (u32, u64);
@@ -39,6 +39,7 @@ pub struct World {
     pub catalog: Catalog,
     pub workers: Vec<Process>,
     pub live_nodes: BTreeMap<NodeId, Node>,
+    pub symptoms: BTreeMap<NodeId, Symptom>,
     pub log_is_up: bool,
     /// Whether replicas are still being copied, so that no move ends.
     pub is_copying: bool,
@@ -108,6 +109,7 @@ impl World {
             catalog: Catalog::default(),
             workers: Vec::new(),
             live_nodes: founders.into_iter().map(node).collect(),
+            symptoms: BTreeMap::new(),
             log_is_up: true,
             is_copying: false,
             log: Vec::new(),
@@ -288,7 +290,9 @@ impl World {
             let voters = led.map(|(&shard, place)| (shard, place.replicas.clone())).collect();
             let topology_version = self.catalog.topology_version();
             let asker = self.asker();
-            self.controller.handle_node(asker, &NodeBeat { id, node, topology_version, voters });
+            let symptom = self.symptoms.get(&id).copied();
+            let beat = NodeBeat { id, node, topology_version, voters, symptom };
+            self.controller.handle_node(self.now, asker, &beat);
         }
     }
 

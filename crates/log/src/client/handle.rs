@@ -15,8 +15,8 @@ use crate::protocol::{Inquiry, Reply};
 use crate::vetting::MAX_OPERATION_TAGS;
 use crate::{
     Answer, ClusterIdentity, Command, ConnectError, Contact, Failure, Fence, HolderId, Item,
-    MAX_RECORD_BYTES, Mark, NodeId, NodeStatus, Operation, Position, Published, Query, Record,
-    RecordError, Refusal, Seek, ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
+    Leader, MAX_RECORD_BYTES, Mark, NodeId, NodeStatus, Operation, Position, Published, Query,
+    Record, RecordError, Refusal, Seek, ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
 };
 
 /// How much a [`Writer`] may have unsaved before `append` waits.
@@ -276,9 +276,26 @@ impl Client {
 
     /// The node that leads `shard`, as proved by a commit just now.
     pub async fn leader(&self, shard: ShardId) -> Result<NodeId, Failure> {
-        self.describe(shard, Vec::new()).await?;
-        let leader = self.request(move |task, caller| _ = caller.send(task.session.leader(shard)));
-        leader.await?.ok_or(Failure::Unknown)
+        Ok(self.leadership(shard, None).await?.node)
+    }
+
+    /// The same with its term. It asks only `node`, and only once, if one is given.
+    pub async fn leadership(
+        &self,
+        shard: ShardId,
+        node: Option<NodeId>,
+    ) -> Result<Leader, Failure> {
+        let answer = self.request(move |task, caller| {
+            let call = match node {
+                Some(node) => task.session.call_once(node, shard, Query::Leader.into()),
+                None => task.session.call(shard, Query::Leader),
+            };
+            task.calls.insert(call, caller);
+        });
+        match answer.await?? {
+            Answer::Leader(leader) => Ok(leader),
+            _ => Err(Failure::Unknown),
+        }
     }
 
     fn run(&self, errand: impl FnOnce(&mut Task) + Send + 'static) {

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, Semaphore};
 
 use super::receive_budget::ReceiveBudget;
+use super::tcp_info::Endpoints;
 use super::traffic::EVICTED;
 
 const MAX_CONNECTIONS: usize = 20_000;
@@ -31,6 +32,10 @@ pub(super) struct Connections {
     table: Mutex<Table>,
     /// Counts accepted connections. It gives each its id, and serves as the clock for silence.
     accepted: AtomicU64,
+    /// The rounds of the [monitor](super::link_monitor), counted from one.
+    round: AtomicU64,
+    /// The last round in which a foreign client made a request, or zero.
+    foreign_round: AtomicU64,
     room_was_made: Notify,
     is_secured: bool,
     pub budget: ReceiveBudget,
@@ -49,6 +54,8 @@ struct Activity {
     last_request: AtomicU64,
     /// Has no permits, and is closed when the connection must close.
     eviction: Semaphore,
+    /// Set if it speaks another protocol, and then the round of its last request.
+    foreign: OnceLock<(Endpoints, AtomicU64)>,
 }
 
 /// A connection's place on its node, until the last clone is dropped. Keep it with the socket.
@@ -70,8 +77,25 @@ fn max_connections() -> usize {
 
 impl Connections {
     pub fn new(is_secured: bool) -> Arc<Self> {
-        let (table, accepted, room_was_made) = Default::default();
-        Arc::new(Self { table, accepted, room_was_made, is_secured, budget: ReceiveBudget::new() })
+        let (table, accepted, foreign_round, room_was_made) = Default::default();
+        let (round, budget) = (AtomicU64::new(1), ReceiveBudget::new());
+        Arc::new(Self { table, accepted, round, foreign_round, room_was_made, is_secured, budget })
+    }
+
+    /// Ends a round. Says for how many no foreign client has made a request, unless none ever has.
+    pub fn end_round(&self) -> Option<u64> {
+        let (ended, last) = (self.round.fetch_add(1, Relaxed), self.foreign_round.load(Relaxed));
+        (last > 0).then(|| ended.saturating_sub(last))
+    }
+
+    /// The foreign connections that made the latest requests.
+    pub fn last_to_ask(&self, count: usize) -> Vec<Endpoints> {
+        let table = self.table.lock();
+        let foreign = table.open.values().filter_map(|activity| activity.foreign.get());
+        let mut by_round =
+            Vec::from_iter(foreign.map(|(ends, round)| (round.load(Relaxed), *ends)));
+        by_round.sort_unstable_by_key(|&(round, _)| round);
+        by_round.into_iter().rev().take(count).map(|(_, endpoints)| endpoints).collect()
     }
 
     /// Makes room for a new connection, unless `host` has its share of strangers already.
@@ -100,7 +124,11 @@ impl Connections {
         }
 
         let id = self.accepted.fetch_add(1, Relaxed);
-        let activity = Arc::new(Activity { last_request: id.into(), eviction: Semaphore::new(0) });
+        let activity = Arc::new(Activity {
+            last_request: id.into(),
+            eviction: Semaphore::new(0),
+            foreign: OnceLock::new(),
+        });
         let mut table = self.table.lock();
         table.open.insert(id, Arc::clone(&activity));
         table.strangers.insert(id, host);
@@ -158,9 +186,19 @@ impl Slot {
         }
     }
 
+    pub(super) fn mark_foreign(&self, endpoints: Option<Endpoints>) {
+        if let Some(endpoints) = endpoints {
+            self.0.activity.foreign.get_or_init(|| (endpoints, AtomicU64::new(0)));
+        }
+    }
+
     pub(super) fn note_request(&self) {
         let Place { activity, connections, .. } = &*self.0;
         activity.last_request.store(connections.accepted.load(Relaxed), Relaxed);
+        let round = connections.round.load(Relaxed);
+        if activity.foreign.get().is_some_and(|(_, last)| last.swap(round, Relaxed) != round) {
+            connections.foreign_round.store(round, Relaxed);
+        }
     }
 
     pub(super) fn budget(&self) -> &ReceiveBudget {

@@ -15,6 +15,7 @@ use super::frame::MAGIC;
 use super::guard::{ADMISSION_TIME, Guard};
 use super::link::{Greeting, Hello, Input, Stream};
 use super::socket::tune;
+use super::tcp_info::Endpoints;
 use super::{Foreign, Pass, Screened, Slot, Socket};
 use crate::protocol::{Request, Response};
 use crate::store::{FolderState, Identity};
@@ -34,8 +35,7 @@ pub(super) struct Door {
 }
 
 impl Door {
-    pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let connections = Connections::new(self.guard.is_some());
+    pub async fn accept(self: Arc<Self>, listener: TcpListener, connections: Arc<Connections>) {
         loop {
             let (socket, from) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -67,6 +67,7 @@ impl Door {
         slot: Slot,
     ) -> Result<(), WireError> {
         tune(&socket)?;
+        let endpoints = Endpoints::of(&socket);
         let mut first = [0];
         let patience = if self.guard.is_some() { ADMISSION_TIME } else { SILENCE_TIME };
         let peeked = tokio::time::timeout(patience, socket.peek(&mut first)).await;
@@ -78,6 +79,7 @@ impl Door {
             None => (Socket::plain(socket), first[0], true),
         };
         if first_byte != MAGIC[0] {
+            slot.mark_foreign(endpoints);
             let foreign = Foreign { socket: socket.let_loose()?, first_byte, from, slot };
             return self.foreign.try_send(foreign).map_err(|_| WireError::Magic);
         }
@@ -104,9 +106,11 @@ impl Door {
             stream.input.limit_to(slot);
         }
         match (greeting, hello.from) {
-            (Greeting::Welcome, Some((peer, route))) => {
-                drop(self.arrivals.send(Arrival::Peer(peer, route, stream)).await)
-            }
+            (Greeting::Welcome, Some((peer, route))) => drop(
+                self.arrivals
+                    .send(Arrival::Peer(peer, route, Stream { endpoints, ..stream }))
+                    .await,
+            ),
             (Greeting::Welcome, None) => {
                 drop(self.arrivals.send(Arrival::Client(stream, from.to_string(), pass)).await)
             }

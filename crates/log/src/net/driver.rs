@@ -13,11 +13,14 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use super::connections::Connections;
 use super::door::{Door, report};
 use super::guard::Guard;
 use super::lanes::Lanes;
 use super::link::{Link, Stream};
+use super::link_monitor::LinkMonitor;
 use super::peers::Peers;
+use super::tcp_info::Endpoints;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
@@ -55,6 +58,8 @@ pub(super) enum Arrival {
     OwnerResponse(ConnectionId, Response),
     Disconnected(ConnectionId),
     Peer(NodeId, Route, Stream),
+    /// The live connection to a peer is now this one.
+    PeerLinked(NodeId, Endpoints),
     Envelopes(NodeId, Route, Vec<Envelope>),
     /// A peer's frame is slow to arrive, but is arriving.
     Trickle(NodeId, Route),
@@ -71,6 +76,7 @@ pub(super) struct Driver {
     done: mpsc::UnboundedReceiver<Done>,
     lanes: Lanes,
     peers: Peers,
+    link_monitor: LinkMonitor,
     clients: FxHashMap<ConnectionId, Guest>,
     last_connection: u64,
     /// Clients with responses that are not flushed yet.
@@ -121,7 +127,8 @@ impl Driver {
             guard: wiring.guard.clone(),
             arrivals: arrivals_in.clone(),
         });
-        tokio::spawn(Arc::clone(&door).accept(listener));
+        let connections = Connections::new(wiring.guard.is_some());
+        tokio::spawn(Arc::clone(&door).accept(listener, Arc::clone(&connections)));
         tokio::spawn(async move {
             while let Some(stream) = local.recv().await {
                 drop(arrivals_in.send(Arrival::Client(stream, "this process".into(), None)).await);
@@ -134,6 +141,7 @@ impl Driver {
                 wiring.credentials.clone(),
                 door.arrivals.clone(),
             ),
+            link_monitor: LinkMonitor::new(connections),
             wiring,
             door,
             arrivals,
@@ -203,7 +211,9 @@ impl Driver {
             Arrival::OwnerResponse(connection, response) => self.respond(connection, &response),
             Arrival::Disconnected(connection) => self.disconnect(connection),
             Arrival::Peer(peer, route, stream) => self.peers.adopt(peer, route, stream),
+            Arrival::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
             Arrival::Envelopes(peer, route, envelopes) => {
+                self.link_monitor.note_frame(peer);
                 self.peers.heard(peer, route);
                 if !envelopes.iter().all(Envelope::is_receipt) {
                     self.acknowledge(peer, route);
@@ -232,11 +242,12 @@ impl Driver {
 
     fn handle_tick(&mut self) {
         assert!(!self.lanes.is_broken(), "a disk thread has died");
+        self.link_monitor.handle_tick(&mut self.node);
         self.node.handle_tick();
         self.peers.handle_tick(self.node.patience_ticks());
     }
 
-    fn welcome(&mut self, Stream { input, output }: Stream, from: String, pass: Option<Pass>) {
+    fn welcome(&mut self, Stream { input, output, .. }: Stream, from: String, pass: Option<Pass>) {
         self.last_connection += 1;
         let (connection, door, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());

@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use super::delayed_ack::DelayedAck;
 use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
+use super::tcp_info::Endpoints;
 use super::traffic::CONNECTIONS;
 use crate::{ClusterId, ClusterIdentity, Credentials, Introduction, NodeId, Route};
 
@@ -68,17 +69,19 @@ pub enum ConnectError {
 pub(super) struct Stream {
     pub input: Input,
     pub output: Output,
+    /// Set for a connection between two nodes.
+    pub endpoints: Option<Endpoints>,
 }
 
 impl Stream {
     fn tcp(socket: TcpStream) -> Self {
         let (input, output) = socket.into_split();
-        Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
+        Self { input: Decoder::new(Box::new(input)), output: Box::new(output), endpoints: None }
     }
 
     fn split(both: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
         let (input, output) = tokio::io::split(both);
-        Self { input: Decoder::new(Box::new(input)), output: Box::new(output) }
+        Self { input: Decoder::new(Box::new(input)), output: Box::new(output), endpoints: None }
     }
 
     pub fn accepted(Socket(layers): Socket) -> Result<Self, WireError> {
@@ -115,13 +118,14 @@ impl Stream {
             let socket = TcpStream::connect(address).await?;
             on_reach();
             tune(&socket)?;
+            let endpoints = hello.from.and_then(|_| Endpoints::of(&socket));
             let mut stream = match credentials.secure(DelayedAck(socket)) {
                 Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
                 Err(socket) => Self::split(socket),
             };
             stream.greet(&Hello { login: credentials.login.clone(), ..hello.clone() }).await?;
             let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
-            Ok((stream, greeting))
+            Ok((Self { endpoints, ..stream }, greeting))
         };
         match tokio::time::timeout(GREETING_TIME, dial).await.unwrap_or(Err(WireError::Stalled)) {
             Ok((_, Greeting::Refused(why))) => Err(ConnectError::Refused(address.into(), why)),

@@ -165,7 +165,7 @@ impl Peers {
 async fn converse(
     peer: NodeId,
     route: Route,
-    Stream { mut input, output }: Stream,
+    Stream { mut input, output, endpoints }: Stream,
     backlog: Backlog,
     arrivals: mpsc::Sender<Arrival>,
 ) {
@@ -173,6 +173,9 @@ async fn converse(
         Route::Live => MAX_NODE_FRAME_BYTES,
         Route::Bulk => MAX_BULK_FRAME_BYTES,
     };
+    if let (Route::Live, Some(endpoints)) = (route, endpoints) {
+        drop(arrivals.send(Arrival::PeerLinked(peer, endpoints)).await);
+    }
     let reporter = arrivals.clone();
     input.on_progress(move || drop(reporter.try_send(Arrival::Trickle(peer, route))));
     let reporter = arrivals.clone();

@@ -318,7 +318,7 @@ impl Transport {
 }
 
 async fn carry(
-    Stream { mut input, output }: Stream,
+    Stream { mut input, output, .. }: Stream,
     backlog: Backlog,
     origin: Origin,
     inbox: &mpsc::Sender<News>,

@@ -10,6 +10,7 @@ use super::copy_pacer::CopyPacer;
 use super::envelope::{Contents, Envelope};
 use super::push_limit::PushLimiter;
 use super::{ConnectionId, Now, Output, Route, Tuning};
+use crate::health::{FRESH_TICKS, Fitness, Health, Vitals};
 use crate::protocol::{End, RequestId, Response};
 use crate::replica::{Errand, Letter};
 use crate::store::{Space, Store, Ticket};
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub topology: Topology,
     pub store: Store,
+    pub health: Health,
     pub rng: SmallRng,
     pub ticks: u64,
     /// Until this tick the node hands over whatever it leads, because it is about to stop.
@@ -60,6 +62,9 @@ pub(super) struct Peer {
     /// Its wall clock when our monotonic clock was zero.
     pub epoch_ns: u64,
     pub space: Space,
+    pub vitals: Vitals,
+    /// How many segments we have had to send to it again, and have not told it of.
+    pub untold_losses: u8,
     pub heard_tick: u64,
     pub told_topology_tick: Option<u64>,
 }
@@ -100,6 +105,19 @@ impl Context {
         self.silence_ticks(node) <= HEARD_TICKS
     }
 
+    /// How fit `node` is to lead, as it last said.
+    pub fn fitness(&self, node: NodeId) -> Fitness {
+        let own = (node == self.me).then_some(self.health.vitals);
+        own.or_else(|| Some(self.peers.get(&node)?.vitals)).unwrap_or_default().fitness
+    }
+
+    /// Compares this node with the peers that it has heard lately.
+    pub(super) fn judge_health(&mut self) {
+        let heard = self.peers.values().filter(|peer| self.ticks <= peer.heard_tick + FRESH_TICKS);
+        let vitals = Vec::from_iter(heard.map(|peer| peer.vitals));
+        self.health.end_period(self.ticks, &vitals);
+    }
+
     /// The time, by this node's clock unless most of the shard's holders disagree. So one bad
     /// clock can neither hold the log's time back nor drag it ahead.
     ///
@@ -132,7 +150,9 @@ impl Context {
 
     pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
-        let envelope = Envelope { wall_ns, space: self.store.space(), topology_version, contents };
+        let (space, vitals) = (self.store.space(), self.health.vitals);
+        let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
+        let envelope = Envelope { wall_ns, space, vitals, losses, topology_version, contents };
         self.outputs.push_back(Output::Send { to, route, envelope });
     }
 

@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Node;
 use super::context::Peer;
+use crate::health::Vitals;
 use crate::replica::Letter;
 use crate::store::Space;
-use crate::{NodeId, ShardId, Topology};
+use crate::{ClientContact, NodeId, ShardId, Topology};
 
 /// The least time between two attempts to bring a peer's topology into line.
 const GOSSIP_TICKS: u64 = 20;
@@ -16,6 +17,9 @@ const GOSSIP_TICKS: u64 = 20;
 pub struct Envelope {
     pub(super) wall_ns: u64,
     pub(super) space: Space,
+    pub(super) vitals: Vitals,
+    /// How many segments the sender has had to send to the receiver again since it last said.
+    pub(super) losses: u8,
     pub(super) topology_version: u64,
     pub(super) contents: Contents,
 }
@@ -61,7 +65,9 @@ impl Node {
             return;
         }
         let epoch_ns = envelope.wall_ns.saturating_sub(cx.now.monotonic.as_nanos() as u64);
-        let mut told_topology_tick = cx.peers.get(&from).and_then(|peer| peer.told_topology_tick);
+        let known = cx.peers.get(&from);
+        let mut told_topology_tick = known.and_then(|peer| peer.told_topology_tick);
+        let untold_losses = known.map_or(0, |peer| peer.untold_losses);
         // Without this, a shard could wait for a replica that learns of it only from that shard.
         if envelope.topology_version != cx.topology.version
             && told_topology_tick.is_none_or(|tick| cx.ticks >= tick + GOSSIP_TICKS)
@@ -69,8 +75,12 @@ impl Node {
             told_topology_tick = Some(cx.ticks);
             cx.send_contents(from, Route::Bulk, Contents::Topology(cx.topology.clone()));
         }
-        let (space, heard_tick) = (envelope.space, cx.ticks);
-        cx.peers.insert(from, Peer { epoch_ns, space, heard_tick, told_topology_tick });
+        let (space, vitals, heard_tick) = (envelope.space, envelope.vitals, cx.ticks);
+        let peer = Peer { epoch_ns, space, vitals, untold_losses, heard_tick, told_topology_tick };
+        cx.peers.insert(from, peer);
+        if envelope.losses > 0 {
+            cx.health.packet_loss.count(from, 0, envelope.losses.into());
+        }
 
         match envelope.contents {
             Contents::Topology(topology) => self.set_topology(topology),
@@ -102,6 +112,20 @@ impl Node {
     /// its peers wait longer for it.
     pub fn handle_strain(&mut self) {
         self.replicas.values_mut().for_each(|replica| replica.announce_strain(&mut self.context));
+    }
+
+    /// Notes that the live connection to `peer` has carried so many more segments, both ways, and
+    /// that this end has had to send so many again. Only a hint, which may make the node hand over.
+    pub fn handle_link_counts(&mut self, peer: NodeId, segments: u32, lost: u32) {
+        self.context.health.packet_loss.count(peer, segments, lost);
+        if let Some(peer) = self.context.peers.get_mut(&peer) {
+            peer.untold_losses = peer.untold_losses.saturating_add(lost.min(255) as u8);
+        }
+    }
+
+    /// Notes how the clients of the node's owner fare. Only a hint, of the same kind.
+    pub fn handle_client_contact(&mut self, contact: ClientContact) {
+        self.context.health.clients = contact;
     }
 
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.

@@ -23,6 +23,7 @@ pub(crate) use context::{Asker, Context};
 pub use envelope::{Envelope, Route};
 pub use tuning::Tuning;
 
+use crate::health::{self, Health};
 use crate::protocol::{RequestId, Response};
 use crate::replica::{Errand, Replica};
 use crate::store::{
@@ -132,6 +133,7 @@ impl Node {
             tuning: config.tuning,
             topology,
             store,
+            health: Health::default(),
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,
             shuns_lead_until: 0,
@@ -198,6 +200,9 @@ impl Node {
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
         cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
         cx.store.handle_tick(cx.now.monotonic);
+        if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
+            cx.judge_health();
+        }
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {
@@ -263,6 +268,7 @@ impl Node {
     fn release_output(&mut self) {
         let cx = &mut self.context;
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
+        cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
         // The disk is the slowest, so its work starts first.
         while let Some(job) = self.context.store.poll_job() {
             self.context.outputs.push_front(Output::Job(job));
@@ -323,6 +329,7 @@ impl Node {
             disk_full: cx.store.space() > Space::Plenty,
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
+            symptom: cx.health.symptom,
         }
     }
 }

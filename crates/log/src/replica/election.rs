@@ -171,9 +171,9 @@ impl Replica {
         }
         raft.tick();
         let is_alone = self.state.members.voters == [cx.me];
-        if raft.state == StateRole::Leader
-            || (raft.election_elapsed < self.election_ticks && !is_alone)
-        {
+        // A sick node lets the others try first.
+        let timeout_ticks = self.election_ticks + SPREAD_TICKS * usize::from(cx.health.is_sick());
+        if raft.state == StateRole::Leader || (raft.election_elapsed < timeout_ticks && !is_alone) {
             return;
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);

@@ -238,6 +238,9 @@ impl Replica {
         let term = is_leader.then_some(self.raft.raft.term);
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
+            if self.leadership.as_ref().is_some_and(|lost| lost.steering.heir.is_none()) {
+                cx.health.note_lost_lead(cx.ticks);
+            }
             self.abdicate(cx);
             self.leadership = term.map(Leadership::new);
         }

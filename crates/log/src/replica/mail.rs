@@ -13,7 +13,6 @@ impl Replica {
             self.forget_progress(from);
             self.witness.note_life(from, letter.from);
             self.patience.note_restart(from, cx.me);
-            self.probation.note_restart(from);
             self.comparison.is_due = true;
         }
         match letter.message {

@@ -18,7 +18,6 @@ mod leader;
 mod mail;
 mod message;
 mod patience;
-mod probation;
 mod quiescence;
 mod reading;
 mod ready;
@@ -42,7 +41,6 @@ use leader::Leadership;
 pub(crate) use message::Letter;
 use message::Life;
 use patience::Patience;
-use probation::Probation;
 use quiescence::Quiescence;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
@@ -67,7 +65,6 @@ pub(crate) struct Replica {
     /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
     election_ticks: usize,
     patience: Patience,
-    probation: Probation,
     quiescence: Quiescence,
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
@@ -126,7 +123,6 @@ impl Replica {
             raft,
             election_ticks: election::draw_timeout(cx),
             patience: Patience::default(),
-            probation: Probation::default(),
             quiescence: Quiescence::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
@@ -193,7 +189,7 @@ impl Replica {
         self.accept_offer(cx);
         loop {
             self.propose(cx);
-            self.hand_over();
+            self.hand_over(cx);
             if !self.raft.has_ready() {
                 break;
             }

@@ -90,6 +90,7 @@ impl Replica {
             && raft.prs().iter().all(|(_, progress)| progress.matched == self.applied.index)
             && leadership.steering.heir.is_none()
             && cx.ticks >= cx.shuns_lead_until
+            && !cx.health.is_sick()
             && self.patience.factor() == 1
             && wanted.first() == Some(&cx.me)
             && members.learners.is_empty()

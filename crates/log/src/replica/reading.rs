@@ -7,7 +7,7 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
-use crate::{Answer, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
+use crate::{Answer, Leader, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -74,6 +74,7 @@ impl Replica {
                 Ok(infos) => Answer::Tags(infos),
                 Err(refusal) => return cx.answer(asker, Err(refusal.into())),
             },
+            Query::Leader => Answer::Leader(Leader { node: cx.me, term: self.applied.term }),
             Query::Time => Answer::Time(self.state.clock.logged_ms()),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
             Query::List => Answer::Tags(tags.list()),

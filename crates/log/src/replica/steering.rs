@@ -1,6 +1,6 @@
 //! A leader's housekeeping: changing the group towards the topology, and handing over when another
-//! replica should lead, because it is preferred, or this one's disk has fallen behind, or its node
-//! is about to stop. Only in the first case does it heed [`probation`](super::probation).
+//! replica should lead, because it is preferred, or this node is [sick](crate::health) or about to
+//! stop.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use raft::{ProgressState, SnapshotStatus};
 
 use super::{Replica, entry};
 use crate::NodeId;
+use crate::health::Fitness;
 use crate::node::Context;
 use crate::shard::Change;
 
@@ -17,10 +18,12 @@ const PERIOD_TICKS: u64 = 10;
 /// A replica is trusted with a vote, or with the lead, after keeping up for so many periods.
 const PROMOTION_PERIODS: u32 = 2;
 const HANDOVER_PERIODS: u32 = 15;
-/// A leader hands over when its own disk has been behind the commit for so many periods.
-const SLOW_DISK_PERIODS: u32 = 3;
 /// A handover pauses appends, so it is given up after this long.
 const HANDOVER_TICKS: u64 = 15;
+/// A sick leader waits this long for its proposals to commit, and then leaves them in doubt.
+const SICK_DRAIN_TICKS: u64 = 12;
+/// After a handover has been given up, sickness is no reason for another for this long.
+const SICK_RETRY_TICKS: u64 = 50;
 /// A snapshot may have been lost, so it is offered again this often.
 const SNAPSHOT_TICKS: u64 = 50;
 
@@ -30,22 +33,22 @@ pub(super) struct Steering {
     committed: u64,
     /// For how many periods in a row each peer has had all that was committed a period before.
     streaks: BTreeMap<NodeId, u32>,
-    slow_periods: u32,
     /// Who is being handed the lead. No proposals are made meanwhile.
     pub heir: Option<NodeId>,
     handover_deadline: u64,
+    /// When the heir takes over although proposals are in flight.
+    drain_deadline: Option<u64>,
+    sick_retry_tick: u64,
 }
 
 impl Replica {
     pub(super) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
-        if let Some(leader) = self.leader() {
-            self.probation.note_leader(leader, cx.wanted(self.shard), cx.ticks);
-        }
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
             self.raft.raft.abort_leader_transfer();
-            leadership.steering = Steering::default();
+            let sick_retry_tick = cx.ticks + SICK_RETRY_TICKS;
+            leadership.steering = Steering { sick_retry_tick, ..Steering::default() };
         }
         if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
             for peer in self.state.members.all() {
@@ -80,37 +83,49 @@ impl Replica {
         };
         let peers = self.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
         let streaks = peers.map(|node| (node, self.streak(node).saturating_add(1))).collect();
-        let log = &self.raft.raft.raft_log;
-        let (committed, is_slow) = (log.committed, log.persisted < due);
-        let slow_periods = if is_slow { self.steering().slow_periods + 1 } else { 0 };
-        *self.steering() = Steering { committed, streaks, slow_periods, ..Steering::default() };
+        let committed = self.raft.raft.raft_log.committed;
+        (self.steering().committed, self.steering().streaks) = (committed, streaks);
     }
 
+    /// The fittest replica that should lead instead, and of equals the most preferred.
     fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
-        let is_slow = self.steering().slow_periods >= SLOW_DISK_PERIODS;
-        let is_urgent = is_slow || cx.ticks < cx.shuns_lead_until;
+        let wanted = cx.wanted(self.shard);
+        let is_sick = cx.health.is_sick() && cx.ticks >= self.steering().sick_retry_tick;
+        let is_stopping = cx.ticks < cx.shuns_lead_until;
+        let least_fit = if is_stopping || !wanted.contains(&cx.me) {
+            Fitness::Sick
+        } else if is_sick {
+            Fitness::OnProbation
+        } else {
+            Fitness::Fit
+        };
+        let is_urgent = is_sick || is_stopping;
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
-        let preferred = cx.wanted(self.shard).iter().take_while(|&&it| is_urgent || it != cx.me);
-        let voters = &self.state.members.voters;
-        let may_stay = !is_urgent && cx.wanted(self.shard).contains(&cx.me);
-        let is_barred = |node| may_stay && self.probation.bars(node, cx.ticks);
-        let mut able = preferred.filter(|&&node| {
-            voters.contains(&node) && self.streak(node) >= needed && !is_barred(node)
+        let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
+        let able = preferred.filter(|&node| {
+            self.state.members.voters.contains(&node)
+                && self.streak(node) >= needed
+                && cx.fitness(node) <= least_fit
         });
-        able.next().copied().filter(|_| is_slow || !self.raft.raft.has_pending_conf())
+        let heir = able.min_by_key(|&node| cx.fitness(node));
+        heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
     }
 
     fn begin_handover(&mut self, heir: NodeId, cx: &Context) {
         tracing::info!(shard = %self.shard, %heir, "handing over");
         self.steering().heir = Some(heir);
-        self.steering().handover_deadline = cx.ticks + HANDOVER_TICKS;
+        let drain_ticks = if cx.health.is_stalled() { 0 } else { SICK_DRAIN_TICKS };
+        let drain_deadline = cx.health.is_sick().then_some(cx.ticks + drain_ticks);
+        self.steering().drain_deadline = drain_deadline;
+        self.steering().handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;
     }
 
     /// Completes a handover once no client would be left in doubt, if the disk allows that.
-    pub(super) fn hand_over(&mut self) {
+    pub(super) fn hand_over(&mut self, cx: &Context) {
         if let Some(leadership) = &self.leadership
             && let Some(heir) = leadership.steering.heir
-            && (leadership.is_quiet() || leadership.steering.slow_periods >= SLOW_DISK_PERIODS)
+            && (leadership.is_quiet()
+                || leadership.steering.drain_deadline.is_some_and(|at| cx.ticks >= at))
         {
             self.raft.transfer_leader(heir.0.into());
         }

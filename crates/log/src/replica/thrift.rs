@@ -2,7 +2,8 @@
 //!
 //! The others get theirs at the next tick, in one packet, and sync them together. A follower that
 //! stalls is overtaken within a tick, and is then the one that waits. On a quiet shard all
-//! followers are level, so none waits. To Raft this is only a slow link.
+//! followers are level, so none waits. To Raft this is only a slow link. A [sick](crate::health)
+//! replica is never counted on, not even while it happens to be ahead.
 //!
 //! A follower that is far behind gets its entries a few messages at a time. All at once, they would
 //! keep the leader's thread, and then the follower's disk, from every other shard.
@@ -17,6 +18,7 @@ use raft::ProgressState;
 
 use super::{Letter, Replica};
 use crate::NodeId;
+use crate::health::Fitness;
 use crate::node::Context;
 
 /// How many messages of entries a follower may have left unanswered.
@@ -75,14 +77,18 @@ impl Replica {
         self.thrift.held = held;
     }
 
-    /// Whether this leader and the voters that are ahead of `follower` are a majority.
+    /// Whether this leader and the voters that are ahead of `follower` are a majority, without
+    /// any that is sick.
     fn can_spare(&self, follower: NodeId, cx: &Context) -> bool {
         let progress = |node: NodeId| self.raft.raft.prs().get(node.0.into());
         let matched = |node| progress(node).map(|it| it.matched);
         let voters = &self.state.members.voters;
-        let is_ahead = |&&voter: &&NodeId| voter != cx.me && matched(voter) > matched(follower);
+        let is_counted_on = |&&voter: &&NodeId| {
+            (voter == cx.me || matched(voter) > matched(follower))
+                && cx.fitness(voter) != Fitness::Sick
+        };
         // Finding out what a follower has takes several exchanges, and each would cost a tick.
         progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)
-            && voters.iter().filter(is_ahead).count() >= voters.len() / 2
+            && voters.iter().filter(is_counted_on).count() > voters.len() / 2
     }
 }

@@ -86,7 +86,13 @@ impl Agent {
 
     fn beat(&mut self) {
         let (id, topology_version) = (self.id, self.session.topology().version);
-        let beat = NodeBeat { id, node: self.node.clone(), topology_version, voters: Vec::new() };
+        let beat = NodeBeat {
+            id,
+            node: self.node.clone(),
+            topology_version,
+            voters: Vec::new(),
+            symptom: None,
+        };
         self.session.ask(self.controller_node, encode(&Request::Node(beat)));
     }
 }
@@ -133,7 +139,7 @@ impl Program for Agent {
                 self.lines.insert(connection, asker);
                 match (decode(&body), controller) {
                     (Some(Request::Worker(beat)), Some(it)) => it.handle_worker(now, asker, &beat),
-                    (Some(Request::Node(beat)), Some(it)) => it.handle_node(asker, &beat),
+                    (Some(Request::Node(beat)), Some(it)) => it.handle_node(now, asker, &beat),
                     _ => self.replies.push_back((asker, Reply::NotController)),
                 }
             }

@@ -208,6 +208,12 @@ impl World {
         }
     }
 
+    pub(super) fn count_segment(&mut self, id: NodeId, peer: NodeId, is_lost: bool) {
+        if let Some(process) = self.process(id) {
+            process.node.handle_link_counts(peer, 1, is_lost.into());
+        }
+    }
+
     pub(super) fn end_job(&mut self, id: NodeId, job: u64) {
         if let Some(job) = self.process(id).and_then(|process| process.jobs.remove(&job)) {
             self.tell_node(id, Input::Done(Box::new(job.run())));

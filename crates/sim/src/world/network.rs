@@ -17,6 +17,8 @@ use crate::ms;
 const RETRANSMIT_TIME: Duration = ms(20);
 /// The longest that a straggling message is held.
 const STRAGGLE_TIME: Duration = ms(1500);
+/// The longest that TCP takes to send a lost segment again, if no other follows it soon.
+const RESEND_TIME: Duration = ms(200);
 /// In a cramped world, a client with this many responses on their way counts as not reading its
 /// socket.
 const CONGESTED_FRAMES: usize = 12;
@@ -55,6 +57,8 @@ pub(super) struct Network {
     /// Nothing gets from the first to the second.
     cuts: BTreeSet<(Party, Party)>,
     connections: BTreeMap<ConnectionId, Connection>,
+    /// The share of its packets that a node loses, each way. TCP sends them again.
+    loss: BTreeMap<NodeId, f64>,
 }
 
 impl Network {
@@ -136,6 +140,24 @@ impl World {
         self.network.cuts.clear();
     }
 
+    /// Has a node's machine lose this share of the packets between it and its peers. To the nodes
+    /// that is a delay, and a count in their kernels.
+    pub fn lose_packets(&mut self, node: NodeId, share: f64) {
+        self.network.loss.insert(node, share);
+    }
+
+    /// How much longer an envelope takes for being lost once. Both ends count it.
+    fn resend_time(&mut self, from: NodeId, to: NodeId) -> Duration {
+        if self.network.loss.is_empty() {
+            return Duration::ZERO;
+        }
+        let share: f64 = [from, to].iter().filter_map(|end| self.network.loss.get(end)).sum();
+        let is_lost = self.rng.random_bool(share.min(1.0));
+        self.count_segment(from, to, is_lost);
+        self.count_segment(to, from, false);
+        if is_lost { self.up_to(RESEND_TIME) } else { Duration::ZERO }
+    }
+
     /// Breaks some client's connection. A part of what was on its way still arrives.
     pub(crate) fn break_connection(&mut self) {
         let Some((&id, it)) = self.network.connections.iter_mut().choose(&mut self.rng) else {
@@ -178,7 +200,7 @@ impl World {
         }
         let twin = self.rng.random_bool(self.weather.duplication).then(|| envelope.clone());
         for envelope in twin.into_iter().chain([envelope]).map(Box::new) {
-            let time = self.travel_time();
+            let time = self.travel_time() + self.resend_time(from, to);
             self.schedule(time, Event::Envelope { from, to, envelope });
         }
     }

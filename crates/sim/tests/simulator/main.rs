@@ -13,6 +13,7 @@ mod restores;
 mod returning;
 mod ruined;
 mod sample;
+mod sick;
 mod sluggish;
 mod stage;
 mod stalls;

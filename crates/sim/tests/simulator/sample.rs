@@ -3,12 +3,13 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 18] = [
+const LOG_BRANCHES: [&str; 19] = [
     "catching up from a snapshot",
     "copying slows down",
     "slices are damaged",
     "may have lost is made up for",
     "handing over",
+    "this node is sick",
     "membership changed",
     "deleting its replica",
     "an operator has vouched",

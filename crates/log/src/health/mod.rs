@@ -1,0 +1,189 @@
+//! Whether a node that is alive is also fit to lead, judged against its peers.
+//!
+//! Each node measures its own [`Vitals`], and every message to a peer carries them. A node is *sick*
+//! while one of them is far worse than at most of its peers, and for a while after. So when all are
+//! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
+//!
+//! A node can also look well and still stall whenever it leads. So one that loses a lead against its
+//! will is put *on probation*: it keeps what else it leads, but is handed nothing back.
+//!
+//! Both last longer with each setback in a row. A restart or a long calm clears the record. A wrong
+//! judgement costs a change of leader, and nothing that is promised depends on it.
+
+mod packet_loss;
+mod sync_time;
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use self::packet_loss::PacketLoss;
+use self::sync_time::SyncTime;
+use crate::Symptom;
+
+/// A node takes its vitals, and judges them, this often.
+pub(crate) const PERIOD_TICKS: u64 = 10;
+/// A peer's vitals count for this long.
+pub(crate) const FRESH_TICKS: u64 = 100;
+/// A vital is bad if it is so many times the peers' median, and not below its floor.
+const TIMES_WORSE: u32 = 3;
+/// The same if the median is not below the floor either. When all are bad, each is the worst in turn,
+/// and only one that has all but stopped should give way.
+const TIMES_WORSE_AMONG_BAD: u32 = 30;
+const SLOW_SYNC_MS: u16 = 8;
+const LOSSY_PER_MILLE: u16 = 5;
+/// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
+const SICK_SCORE: u8 = 6;
+/// How long each setback in a row is held against the node. The last is repeated.
+const PENALTY_TICKS: [u64; 5] = [0, 400, 800, 1600, 3200];
+/// Setbacks that are this close have one cause, as when a stalled node loses all its leads.
+const EPISODE_TICKS: u64 = 100;
+/// The record is cleared this long after the last penalty has ended.
+const CALM_TICKS: u64 = 3000;
+
+/// How fit a node is to lead, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Fitness {
+    #[default]
+    Fit,
+    OnProbation,
+    Sick,
+}
+
+/// How a node's own clients fare, apart from those that speak the log's protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientContact {
+    /// None has asked for anything lately.
+    #[default]
+    Idle,
+    /// Requests are coming.
+    Serving,
+    /// An answer could not be delivered, and no request has come since.
+    Lost,
+}
+
+/// What a node tells its peers of its health.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    /// The worse of the last two periods, because the nodes' periods do not begin together.
+    sync_ms: u16,
+    /// It falls slowly, lest a lull by chance make a peer look worse than this node.
+    loss_per_mille: u16,
+    clients: ClientContact,
+    pub fitness: Fitness,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    pub sync_time: SyncTime,
+    pub packet_loss: PacketLoss,
+    pub clients: ClientContact,
+    pub vitals: Vitals,
+    last_sync_ms: u16,
+    /// One for each kind of symptom.
+    scores: [u8; 3],
+    /// Set while the node is sick.
+    pub symptom: Option<Symptom>,
+    setbacks: usize,
+    episode_until_tick: u64,
+    penalty_until_tick: u64,
+}
+
+impl Health {
+    pub fn is_sick(&self) -> bool {
+        self.symptom.is_some()
+    }
+
+    /// Whether it is sick, and no use waiting for its disk.
+    pub fn is_stalled(&self) -> bool {
+        self.is_sick() && self.sync_time.is_stalled()
+    }
+
+    /// Takes the vitals of the period that has ended, and compares them with those of `peers`.
+    pub fn end_period(&mut self, tick: u64, peers: &[Vitals]) {
+        let sync_ms = self.sync_time.end_period();
+        let was_lossy = self.symptom == Some(Symptom::LossyLinks);
+        let loss = self.packet_loss.end_period(was_lossy);
+        if let Some(latest_ms) = sync_ms {
+            let previous_ms = std::mem::replace(&mut self.last_sync_ms, latest_ms);
+            self.vitals.sync_ms = latest_ms.max(previous_ms);
+        }
+        let faded = self.vitals.loss_per_mille - self.vitals.loss_per_mille.div_ceil(20);
+        self.vitals.loss_per_mille = loss.per_mille.max(faded);
+        self.vitals.clients = self.clients;
+
+        let is_worse = |own: u16, floor: u16, vital: fn(&Vitals) -> u16| {
+            let usual = median(peers, vital);
+            let times = if usual < floor { TIMES_WORSE } else { TIMES_WORSE_AMONG_BAD };
+            own >= floor && u32::from(own) >= times * u32::from(usual)
+        };
+        let is_slow =
+            sync_ms.is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms));
+        // A few losses may be chance, but they are enough to show that known loss goes on.
+        let is_lossy = (loss.is_certain || was_lossy)
+            && is_worse(loss.per_mille, LOSSY_PER_MILLE, |peer| peer.loss_per_mille);
+        // If no peer is serving, it is the clients that have gone.
+        let is_unreachable = self.clients == ClientContact::Lost
+            && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
+            && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
+        let findings = [
+            (Symptom::SlowDisk, is_slow, if self.sync_time.is_stalled() { 2 } else { 1 }),
+            (Symptom::LossyLinks, is_lossy, 1),
+            (Symptom::UnreachableByClients, is_unreachable, 2),
+        ];
+        // Without a majority of peers that are well, commits need this node whoever leads.
+        let can_be_spared = median(peers, |peer| (peer.fitness == Fitness::Sick).into()) == 0;
+        let mut found = None;
+        for (score, (symptom, is_bad, weight)) in self.scores.iter_mut().zip(findings) {
+            *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
+            found = found.or((*score == SICK_SCORE && can_be_spared).then_some(symptom));
+        }
+        self.conclude(tick, found);
+    }
+
+    /// Notes that the node has lost a lead that it was not handing over.
+    pub fn note_lost_lead(&mut self, tick: u64) {
+        self.note_setback(tick);
+        self.extend_penalty(tick, 0);
+    }
+
+    fn conclude(&mut self, tick: u64, found: Option<Symptom>) {
+        if let Some(symptom) = found {
+            if self.symptom.replace(symptom).is_none() {
+                tracing::warn!(%symptom, "this node is sick, and hands over what it leads");
+                self.note_setback(tick);
+            }
+            self.extend_penalty(tick, PENALTY_TICKS[1]);
+        } else if tick >= self.penalty_until_tick && self.symptom.take().is_some() {
+            tracing::info!("this node is well again");
+        }
+        self.vitals.fitness = match self.symptom {
+            Some(_) => Fitness::Sick,
+            None if tick < self.penalty_until_tick => Fitness::OnProbation,
+            None => Fitness::Fit,
+        };
+    }
+
+    fn note_setback(&mut self, tick: u64) {
+        if tick >= self.penalty_until_tick + CALM_TICKS {
+            self.setbacks = 0;
+        }
+        if tick >= self.episode_until_tick {
+            self.setbacks = PENALTY_TICKS.len().min(self.setbacks + 1);
+            self.episode_until_tick = tick + EPISODE_TICKS;
+        }
+    }
+
+    fn extend_penalty(&mut self, tick: u64, least_ticks: u64) {
+        let ticks = PENALTY_TICKS[self.setbacks.saturating_sub(1)].max(least_ticks);
+        self.penalty_until_tick = self.penalty_until_tick.max(tick + ticks);
+    }
+}
+
+/// The value that over half of the peers are at or below. Of two peers, that is the worse one's.
+fn median(peers: &[Vitals], vital: fn(&Vitals) -> u16) -> u16 {
+    let mut values = Vec::from_iter(peers.iter().map(vital));
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(u16::MAX)
+}

@@ -1,0 +1,53 @@
+//! The judgement alone. The simulator's `sick.rs` has whole clusters.
+
+use super::*;
+use crate::NodeId;
+
+fn peer(clients: ClientContact) -> Vitals {
+    Vitals { clients, ..Vitals::default() }
+}
+
+/// The node's symptom after a second in which `measure` comes before each period's end.
+fn symptom_after(peers: &[Vitals], measure: impl Fn(&mut Health)) -> Option<Symptom> {
+    let mut health = Health::default();
+    for period in 1..=10 {
+        measure(&mut health);
+        health.end_period(period * PERIOD_TICKS, peers);
+    }
+    health.symptom
+}
+
+#[test]
+fn loss_is_blamed_on_the_node_that_has_it_on_every_link() {
+    let with_losses = |lost: [u32; 2], peers: [Vitals; 2]| {
+        symptom_after(&peers, |health| {
+            (0..).zip(lost).for_each(|(id, lost)| health.packet_loss.count(NodeId(id), 100, lost));
+        })
+    };
+    let (well, lossy) = (Vitals::default(), Vitals { loss_per_mille: 20, ..Vitals::default() });
+    assert_eq!(with_losses([2, 2], [well, well]), Some(Symptom::LossyLinks));
+    assert_eq!(with_losses([20, 0], [well, well]), None, "it is the other end");
+    assert_eq!(with_losses([2, 2], [lossy, lossy]), None, "it is the whole network");
+    let sick = Vitals { fitness: Fitness::Sick, ..well };
+    assert_eq!(with_losses([2, 2], [well, sick]), None, "a majority needs this node");
+}
+
+#[test]
+fn a_node_that_has_lost_its_clients_is_sick_only_if_they_still_reach_others() {
+    use ClientContact::*;
+    let beside =
+        |peers: [ClientContact; 2]| symptom_after(&peers.map(peer), |health| health.clients = Lost);
+    assert_eq!(beside([Serving, Idle]), Some(Symptom::UnreachableByClients));
+    assert_eq!([beside([Idle, Idle]), beside([Serving, Lost])], [None, None]);
+}
+
+#[test]
+fn one_lost_lead_costs_nothing_and_each_further_one_more_until_a_long_calm() {
+    let mut health = Health::default();
+    let mut penalty_at = |tick| {
+        (0..3).for_each(|_shard| health.note_lost_lead(tick));
+        health.penalty_until_tick - tick
+    };
+    let ticks = [100, 300, 1000, 2000, 4000, 8000, 15_000];
+    assert_eq!(ticks.map(&mut penalty_at), [0, 400, 800, 1600, 3200, 3200, 0]);
+}
