@@ -65,7 +65,7 @@ also left the clients all the cores, and the race needs a thread that is late.
 
 - **No stand-ins at all.** Finding 4 would return. And it is not enough, since a node may name a leader that has just been deposed.
 - **Leader epochs, so that a stale answer is ignored.** That is Kafka's cure. But clients then validate their offsets by epoch, with an
-  API that we lack, and a partition that moves between shards has no one series of terms. Not built.
+  API that we lack, and a partition that moves between shards has no one series of terms. Not built then; [now](leader-epochs.md) there are.
 - **No stand-in for a client at work**: one that has produced or fetched on this connection, or allows topics to be created, as a
   producer does by default. The second sign covers a producer's new connections. A consumer's new one can still get a stand-in.
 - **Shake it loose.** A node that has been refusing a connection for a second says once that the partition has no leader. See

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -84,6 +85,20 @@ class Tagline:
             yield
         finally:
             self.up.send_signal(signal.SIGCONT)
+
+    def back_up(self):
+        """Copies every node's folder at one moment. Gives a function that takes the cluster back to then."""
+        folders = {node["id"]: node["dir"] for node in json.loads(self.run("status --json"))["nodes"]}
+
+        def copy(source, target):
+            with self.without(*folders):
+                time.sleep(0.5)
+                for folder in folders.values():
+                    shutil.rmtree(folder + target, ignore_errors=True)
+                    subprocess.run(["cp", "-a", folder + source, folder + target], check=True)
+
+        copy("", ".backup")
+        return lambda: copy(".backup", "")
 
     def stop(self):
         os.killpg(self.up.pid, signal.SIGKILL)

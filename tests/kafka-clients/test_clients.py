@@ -165,6 +165,44 @@ class Clients(unittest.TestCase):
 
         self.assert_nothing_is_lost_or_repeated(grow)
 
+    @only_on_tagline
+    def test_clients_follow_leaders_whose_epochs_went_back_with_a_restore(self):
+        # kcat knows no epochs, and exits when all nodes are down.
+        clients, written, read = [PYTHON, JAVA, GO], new_topic(), new_topic()
+        # After an outage, clients start again from this address. Node 2 is up at the end.
+        address = cluster.addresses[1]
+        producers = {client.name: client.produce(address, written) for client in clients}
+        consumers = [client.consume(address, read, f"{read}-{client.name}") for client in clients]
+
+        def write(name):
+            reader = GO.consume(address, written, f"{written}-{name}")
+            for client, producer in producers.items():
+                values = {f"{client}-{name}-{number}" for number in range(100)}
+                producer.send(values)
+                wait_until(f"{client} has written {name}", lambda: values <= set(reader.values()))
+            reader.leave()
+
+        def pass_on(name):
+            values = {f"{name}-{number}" for number in range(100)}
+            PYTHON.produce(address, read).send(values).finish()
+            for consumer in consumers:
+                wait_until(f"{consumer.command} has read {name}", lambda: values <= set(consumer.values()))
+
+        write("first")
+        pass_on("first")
+        restore = cluster.back_up()
+        for node in [1, 2, 3] * 2:
+            with cluster.without(node):
+                time.sleep(0.5)
+        cluster.run("wait")
+        write("lost")
+        restore()
+        # Each client knows node 1 as a leader, in a later epoch than that of its successor.
+        with cluster.without(1):
+            write("restored")
+            pass_on("restored")
+        cluster.settled_leader(0)
+
     def assert_nothing_is_lost_or_repeated(self, disturb):
         """Every client produces idempotently, and consumes in a group, while `disturb` runs."""
         topic = new_topic()

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
+use parking_lot::Mutex;
 use tagline_control::{Admin, Catalog, Stream};
 use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
 use tagline_security::{Gatekeeper, Login};
 use tokio::sync::watch;
 
 use crate::accumulator::Accumulator;
-use crate::api::{Caller, log_in};
+use crate::api::{Caller, Library, log_in, watch_leads};
 use crate::connection::{self, Hangup};
 use crate::groups::Seats;
 use crate::partitions::Tails;
@@ -45,6 +46,8 @@ pub struct Door {
     pub(crate) host: Host,
     pub(crate) accumulator: Accumulator,
     pub(crate) scout: Scout,
+    /// Of each shard, the last term that this node has led and leads no more.
+    pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: Tails,
     pub(crate) seats: Seats,
     pub(crate) producer_ids: ProducerIds,
@@ -54,14 +57,18 @@ impl Door {
     /// Starts the door's background work on the current runtime.
     pub fn open(mut host: Host) -> Arc<Self> {
         host.client = host.client.with_patience(PATIENCE);
-        Arc::new(Self {
+        let leading = host.leading.clone();
+        let door = Arc::new(Self {
             accumulator: Accumulator::new(host.node, &host.client),
-            scout: Scout::new(host.client.clone()),
+            scout: Scout::new(host.clone()),
+            ended_terms: Mutex::default(),
             tails: Tails::new(host.client.clone()),
             seats: Seats::start(host.clone()),
             producer_ids: ProducerIds::default(),
             host,
-        })
+        });
+        tokio::spawn(watch_leads(Arc::downgrade(&door), leading));
+        door
     }
 
     /// Serves one client until either side hangs up.
@@ -81,13 +88,13 @@ impl Door {
 
     async fn admit_and_serve(&self, client: Foreign) -> Result<Infallible, Hangup> {
         let Foreign { mut socket, from, slot, .. } = client;
-        let (login, is_librdkafka) = match &self.host.gatekeeper {
+        let (login, library) = match &self.host.gatekeeper {
             Some(gatekeeper) => {
                 let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
-                let (login, is_librdkafka) = login.await.map_err(|_| Hangup::Idle)??;
-                (Some(login), is_librdkafka)
+                let (login, library) = login.await.map_err(|_| Hangup::Idle)??;
+                (Some(login), library)
             }
-            None => (None, false),
+            None => (None, Library::Other),
         };
         slot.let_in();
         // Without a catalog, every topic would seem not to exist.
@@ -95,7 +102,7 @@ impl Door {
             return Err(Hangup::CutOff);
         }
         let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
-        let caller = Caller::new(self, from.ip(), login, is_librdkafka);
+        let caller = Caller::new(self, from.ip(), login, library);
         tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),
@@ -121,6 +128,12 @@ impl Door {
 
     pub(crate) fn leads(&self, shard: ShardId) -> bool {
         self.host.leading.borrow().contains_key(&shard)
+    }
+
+    /// Ends once this node does not lead `shard`.
+    pub(crate) async fn lead_lost(&self, shard: ShardId) {
+        let mut leading = self.host.leading.clone();
+        drop(leading.wait_for(|leading| !leading.contains_key(&shard)).await);
     }
 }
 

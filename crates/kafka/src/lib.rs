@@ -13,9 +13,12 @@ mod api;
 mod connection;
 mod door;
 mod groups;
+mod leader_epoch;
 mod partitions;
 mod producer_ids;
 mod scout;
+mod search;
+mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
 pub use door::{Door, Host};

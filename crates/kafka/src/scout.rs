@@ -1,148 +1,155 @@
 //! Finding out who leads each shard and which nodes are alive, to tell clients where to go.
 //!
 //! Nothing is asked unless a client wants to know, and clients that ask together share the
-//! questions. A leader is named only on fresh proof: a client that is sent to a frozen node waits
-//! out its whole request timeout, whereas one that is told of no leader asks again at once.
+//! [questions](crate::search). A leader is named only on fresh proof: a client that is sent to a
+//! frozen node waits out its whole request timeout, whereas one that is told of no leader asks again
+//! at once.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use tagline_log::{Client, NodeId, ShardId};
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tagline_log::{Client, Leader, NodeId, ShardId, Symptom};
+use tokio::time::sleep;
+
+use crate::Host;
+use crate::search::{Search, Searches};
 
 /// How long a client is kept waiting for an answer: long enough for most elections.
-const WAIT: Duration = Duration::from_millis(500);
-/// The same after a failure. The client's other requests wait too, and may be for healthy shards.
-const WAIT_AGAIN: Duration = Duration::from_millis(50);
-/// How long a failure is held against what was sought.
-const GRUDGE: Duration = Duration::from_secs(10);
+pub const WAIT: Duration = Duration::from_millis(500);
+/// If the node that led last has not answered after this long, all replicas are asked, this often.
+const HEDGE: Duration = Duration::from_millis(25);
+/// A node is cut off if none of so many others answers a probe.
+const WITNESSES: usize = 5;
+/// How long a node has to answer when there is reason to doubt it, or the way to it.
+const PROBE_WAIT: Duration = Duration::from_millis(150);
 
 /// How long an answer is passed on without asking again.
 const LEADER_FRESHNESS: Duration = Duration::from_millis(20);
+const PROBE_FRESHNESS: Duration = Duration::from_millis(100);
 const NODE_FRESHNESS: Duration = Duration::from_secs(1);
-/// The same for one that came after its clients had stopped waiting. They must find it when they
-/// come back, or on a shard whose commits are all slow they would never learn of a leader.
-const LATE_FRESHNESS: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Sought {
-    LeaderOf(ShardId),
-    Node(NodeId),
-}
+/// A node that clients cannot reach is kept from them for this long, so that they give up their
+/// requests to it. After that they must try it again, or it would never learn that they can.
+const HIDING_TIME: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Search {
-    Open { due: Instant, failed_before: bool },
-    Over { found: Option<NodeId>, fresh_until: Instant },
-}
-
-impl Search {
-    /// A new search, unless `last` is open or still fresh.
-    fn after(last: Option<Self>, now: Instant) -> Option<Self> {
-        let failed_before = match last {
-            Some(Self::Open { .. }) => return None,
-            Some(Self::Over { fresh_until, .. }) if now < fresh_until => return None,
-            Some(Self::Over { found, fresh_until }) => {
-                found.is_none() && now < fresh_until + GRUDGE
-            }
-            None => false,
-        };
-        Some(Self::Open { due: now + if failed_before { WAIT_AGAIN } else { WAIT }, failed_before })
-    }
-
-    fn end(self, found: Option<NodeId>, now: Instant, freshness: Duration) -> Self {
-        let is_late = found.is_some() && matches!(self, Self::Open { due, .. } if now >= due);
-        Self::Over { found, fresh_until: now + if is_late { LATE_FRESHNESS } else { freshness } }
-    }
-}
+/// When each node first and last said that clients cannot reach it.
+type Sightings = Mutex<BTreeMap<NodeId, (Instant, Instant)>>;
 
 pub struct Scout {
-    client: Client,
-    searches: watch::Sender<BTreeMap<Sought, Search>>,
+    host: Host,
+    leaders: Searches<ShardId, Leader>,
+    nodes: Searches<NodeId, ()>,
+    suspects: Searches<NodeId, ()>,
+    unreachable: Arc<Sightings>,
+    any_witness: Searches<(), ()>,
 }
 
 impl Scout {
-    pub fn new(client: Client) -> Self {
-        Self { client, searches: watch::Sender::default() }
+    pub fn new(host: Host) -> Self {
+        Self {
+            host,
+            leaders: Searches::new(WAIT, LEADER_FRESHNESS),
+            nodes: Searches::new(WAIT, NODE_FRESHNESS),
+            suspects: Searches::new(PROBE_WAIT, PROBE_FRESHNESS),
+            unreachable: Arc::default(),
+            any_witness: Searches::new(PROBE_WAIT, PROBE_FRESHNESS),
+        }
     }
 
-    /// The leaders of those of `shards` that have one.
-    pub async fn leaders(&self, shards: &[ShardId]) -> BTreeMap<ShardId, NodeId> {
-        let search = |&shard| (shard, self.search(Sought::LeaderOf(shard), LEADER_FRESHNESS));
-        let started: Vec<_> = shards.iter().map(search).collect();
-        let (mut leaders, mut searches) = (BTreeMap::new(), self.searches.subscribe());
-        for (shard, mut search) in started {
-            if let Search::Open { due, .. } = search {
-                let is_over = searches.wait_for(|searches| {
-                    search = searches[&Sought::LeaderOf(shard)];
-                    matches!(search, Search::Over { .. })
-                });
-                drop(timeout_at(due, is_over).await);
-            }
-            if let Search::Over { found: Some(leader), .. } = search {
-                leaders.insert(shard, leader);
-            }
+    /// The leaders of those of `shards` that are found within `patience` of the first question.
+    pub async fn leaders(
+        &self,
+        shards: &[ShardId],
+        patience: Duration,
+    ) -> BTreeMap<ShardId, Leader> {
+        let start =
+            |&shard| (shard, self.leaders.start(shard, || find_leader(self.host.clone(), shard)));
+        let mut leaders = BTreeMap::new();
+        for (shard, search) in Vec::from_iter(shards.iter().map(start)) {
+            let leader = self.leaders.outcome(shard, search, patience).await;
+            leaders.extend(leader.map(|leader| (shard, leader)));
         }
         leaders
     }
 
     /// Whether `node` answered when it was last asked. This never waits.
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        match self.search(Sought::Node(node), NODE_FRESHNESS) {
-            Search::Open { due, failed_before } => !failed_before && Instant::now() < due,
-            Search::Over { found, .. } => found.is_some(),
+        self.nodes.start(node, || any_answers(self.host.client.clone(), vec![node])).is_hopeful()
+    }
+
+    /// Those of `nodes` that do not answer now, or have just found that clients cannot reach them.
+    pub async fn silent(&self, nodes: BTreeSet<NodeId>) -> Vec<NodeId> {
+        let probe = |node| probe(self.host.client.clone(), node, Arc::clone(&self.unreachable));
+        let start = |node| (node, self.suspects.start(node, || probe(node)));
+        let mut silent = Vec::new();
+        for (node, search) in Vec::from_iter(nodes.into_iter().map(start)) {
+            let answer = self.suspects.outcome(node, search, WAIT).await;
+            silent.extend(answer.is_none().then_some(node));
+        }
+        silent
+    }
+
+    /// Ends only if this node leads nothing, and no other answers it. That shows sooner than a
+    /// search for a leader fails, which has to outlast an election.
+    pub async fn cut_off(&self) {
+        sleep(HEDGE).await;
+        let is_leading = || !self.host.leading.borrow().is_empty();
+        if is_leading()
+            || self.any_witness.outcome((), self.call_witnesses(), WAIT).await.is_some()
+            || is_leading()
+        {
+            std::future::pending().await
         }
     }
 
-    /// The current search, which is started if need be.
-    fn search(&self, sought: Sought, freshness: Duration) -> Search {
-        self.searches.send_if_modified(|searches| {
-            if let Some(search) = Search::after(searches.get(&sought).copied(), Instant::now()) {
-                searches.insert(sought, search);
-                self.ask(sought, search, freshness);
-            }
-            // Nobody waits for a search to start.
-            false
-        });
-        self.searches.borrow()[&sought]
-    }
-
-    fn ask(&self, sought: Sought, search: Search, freshness: Duration) {
-        let (client, searches) = (self.client.clone(), self.searches.clone());
-        tokio::spawn(async move {
-            let found = match sought {
-                Sought::LeaderOf(shard) => client.leader(shard).await.ok(),
-                Sought::Node(node) => client.status(node).await.ok().map(|status| status.id),
-            };
-            let over = search.end(found, Instant::now(), freshness);
-            searches.send_modify(|searches| _ = searches.insert(sought, over));
-        });
+    /// Starts to find out whether other nodes answer.
+    pub fn call_witnesses(&self) -> Search<()> {
+        self.any_witness.start((), || {
+            let (catalog, me) = (self.host.catalog.borrow(), self.host.node);
+            let others = catalog.nodes.range(me..).skip(1).chain(catalog.nodes.range(..me));
+            let mut witnesses = Vec::from_iter(others.map(|(&id, _)| id).take(WITNESSES));
+            witnesses.extend(witnesses.is_empty().then_some(me));
+            any_answers(self.host.client.clone(), witnesses)
+        })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-
-    /// What a client that comes a second after a search ended would start, and when that is.
-    fn next_after(found: Option<NodeId>, took: Duration) -> (Option<Search>, Instant) {
-        let start = Instant::now();
-        let over = Search::after(None, start).unwrap().end(found, start + took, LEADER_FRESHNESS);
-        (Search::after(Some(over), start + took + SECOND), start + took + SECOND)
+/// The log's client would wait a third of a second for a silent node before it tried another.
+async fn find_leader(Host { client, catalog, .. }: Host, shard: ShardId) -> Option<Leader> {
+    let keep_asking = async |node| loop {
+        match client.leadership(shard, Some(node)).await {
+            Ok(leader) => return leader,
+            Err(_) => sleep(HEDGE).await,
+        }
+    };
+    let ask_all = async {
+        sleep(HEDGE).await;
+        let place = catalog.borrow().shards.get(&shard).cloned().unwrap_or_default();
+        FuturesUnordered::from_iter(place.holders().map(keep_asking)).next().await
+    };
+    tokio::select! {
+        found = client.leadership(shard, None) => found.ok(),
+        Some(leader) = ask_all => Some(leader),
     }
+}
 
-    #[test]
-    fn a_leader_that_was_slow_to_find_is_kept_for_the_clients_that_gave_up() {
-        assert_eq!(next_after(Some(NodeId(1)), 2 * WAIT).0, None);
-        assert!(next_after(Some(NodeId(1)), WAIT / 2).0.is_some());
+async fn probe(client: Client, node: NodeId, unreachable: Arc<Sightings>) -> Option<()> {
+    if client.status(node).await.ok()?.symptom != Some(Symptom::UnreachableByClients) {
+        unreachable.lock().remove(&node);
+        return Some(());
     }
+    let (now, mut unreachable) = (Instant::now(), unreachable.lock());
+    let known = unreachable.get(&node).filter(|&&(_, last)| now < last + 2 * HIDING_TIME);
+    let first = known.map_or(now, |&(first, _)| first);
+    unreachable.insert(node, (first, now));
+    (now >= first + HIDING_TIME).then_some(())
+}
 
-    #[test]
-    fn a_shard_that_had_no_leader_holds_clients_up_only_briefly() {
-        let (next, now) = next_after(None, 3 * SECOND);
-        assert_eq!(next, Some(Search::Open { due: now + WAIT_AGAIN, failed_before: true }));
-    }
+async fn any_answers(client: Client, nodes: Vec<NodeId>) -> Option<()> {
+    let answers = FuturesUnordered::from_iter(nodes.into_iter().map(|node| client.status(node)));
+    answers.any(|answer| std::future::ready(answer.is_ok())).await.then_some(())
 }

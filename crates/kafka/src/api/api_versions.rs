@@ -1,22 +1,35 @@
 //! ApiVersions: what is served here.
 
-use std::sync::atomic::Ordering;
-
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use super::{APIS, Call};
 
-pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
-    call.caller.is_librdkafka.store(is_librdkafka(&request), Ordering::Relaxed);
-    listing()
+/// The client libraries whose ways [`metadata`](super::metadata) has to mind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Library {
+    Librdkafka,
+    Java,
+    Other,
 }
 
-/// Confluent's bindings of librdkafka give their own names.
-pub fn is_librdkafka(request: &ApiVersionsRequest) -> bool {
-    let name = &request.client_software_name;
-    name.contains("rdkafka") || name.starts_with("confluent-kafka")
+impl Library {
+    /// Confluent's bindings of librdkafka give their own names.
+    pub fn of(request: &ApiVersionsRequest) -> Self {
+        match request.client_software_name.as_str() {
+            name if name.contains("rdkafka") || name.starts_with("confluent-kafka") => {
+                Self::Librdkafka
+            }
+            "apache-kafka-java" => Self::Java,
+            _ => Self::Other,
+        }
+    }
+}
+
+pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
+    *call.caller.library.lock() = Library::of(&request);
+    listing()
 }
 
 /// The answer to a version that is too new.

@@ -6,6 +6,7 @@ use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 use tagline_batch::BatchError;
 
 use super::{Call, Complaint, metadata};
+use crate::scout;
 use crate::{Door, groups};
 
 const GROUP: i8 = 0;
@@ -33,6 +34,6 @@ pub async fn serve(call: &Call<'_>, request: FindCoordinatorRequest) -> FindCoor
 async fn find(door: &Door, group: &str) -> Option<MetadataResponseBroker> {
     let catalog = door.catalog();
     let shard = groups::shard_of(&catalog, group);
-    let leader = door.scout.leaders(&[shard]).await.remove(&shard)?;
+    let leader = door.scout.leaders(&[shard], scout::WAIT).await.remove(&shard)?.node;
     Some(metadata::broker(leader, catalog.nodes.get(&leader)?))
 }

@@ -58,7 +58,7 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 }
 
 /// The state of those tags whose shards answer.
-async fn describe(door: &Door, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
+pub async fn describe(door: &Door, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
     let lots = by_shard(tags.into_iter(), |&tag| door.home(tag));
     let answers = join_all(lots.iter().map(|(_, tags)| door.host.client.survey(tags)));
     answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()

@@ -7,12 +7,18 @@
 //!
 //! A client that shows signs of writing or reading gets no stand-in. It asks again by itself, and
 //! leaders that come and go can lead it [astray](super::strays).
+//!
+//! Java and librdkafka ignore a leader whose [epoch](crate::leader_epoch) is lower than one that they
+//! have seen, for as long as they run. But terms go back when a cluster is restored from a backup. All
+//! connections break then, so the first that a connection is told of a topic has no epochs, which
+//! makes those clients forget theirs. franz-go gives way by itself, after five answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -20,16 +26,27 @@ use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, Topi
 use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
 
-use super::{Call, Caller, Complaint, code_of, topics};
+use super::{Call, Caller, Complaint, Library, code_of, topics};
 use crate::connection::Hangup;
 use crate::door::Found;
+use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch};
+use crate::scout;
 
 pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
     let Call { door, caller, .. } = *call;
+    let mut unknown_ids = BTreeSet::new();
+    let name_of = |topic: MetadataRequestTopic| {
+        if topic.topic_id.is_nil() {
+            return topic.name;
+        }
+        let stream = caller.stream_with_id(topic.topic_id);
+        unknown_ids.extend(stream.is_err().then_some(topic.topic_id));
+        stream.ok().map(|stream| TopicName(stream.name.clone().into()))
+    };
     // Version 0 cannot say null, so there an empty list means every topic.
     let names: BTreeSet<TopicName> = match request.topics {
         Some(topics) if call.version() > 0 || !topics.is_empty() => {
-            topics.into_iter().filter_map(|topic| topic.name).collect()
+            topics.into_iter().filter_map(name_of).collect()
         }
         _ => {
             let catalog = door.catalog();
@@ -52,20 +69,34 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let catalog = door.catalog();
     let tags = streams.iter().flatten().flat_map(|stream| stream.tags());
     let mut shards: BTreeSet<_> = tags.map(|tag| catalog.home(tag)).collect();
-    shards.extend(streams.iter().any(Result::is_err).then_some(ShardId::CONTROL));
+    let is_any_unknown = streams.iter().any(Result::is_err) || !unknown_ids.is_empty();
+    shards.extend(is_any_unknown.then_some(ShardId::CONTROL));
     let shards = Vec::from_iter(shards);
 
     let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
     let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
-    let leaders = door.scout.leaders(&shards).await;
-    alive.extend(leaders.values());
+    let leaders = tokio::select! {
+        biased;
+        leaders = door.scout.leaders(&shards, scout::WAIT) => leaders,
+        () = door.scout.cut_off() => return Err(Hangup::CutOff),
+    };
+    // A node that should lead and does not may have frozen just now. Clients give up the requests
+    // that they have there as soon as it is left out, and otherwise only when those time out.
+    let displaced = leaders.iter().filter_map(|(shard, leader)| {
+        let preferred = *catalog.shards.get(shard)?.replicas.first()?;
+        (![leader.node, door.host.node].contains(&preferred)).then_some(preferred)
+    });
+    let silent = door.scout.silent(displaced.filter(|node| alive.contains(node)).collect()).await;
+    alive.retain(|node| !silent.contains(node));
+    alive.extend(leaders.values().map(|leader| leader.node));
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
     if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
         return Err(Hangup::CutOff);
     }
-    let is_librdkafka = caller.is_librdkafka.load(Ordering::Relaxed);
+    let library = *caller.library.lock();
+    let is_librdkafka = library == Library::Librdkafka;
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
@@ -75,35 +106,49 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         is_outnumbered || alive.contains(&id) || is_librdkafka && holds_a_shard(id)
     });
 
-    let led_home = |&it| (it, home(&catalog, it, leaders.get(&it).or(stand_in), &alive));
+    let leader_of = |shard| leaders.get(&shard).map(|leader| &leader.node).or(stand_in);
+    let led_home = |&shard| (shard, home(&catalog, shard, leader_of(shard), &alive));
     let homes: BTreeMap<_, _> = shards.iter().map(led_home).collect();
     let mut strays = caller.strays.lock();
     strays.forget_the_gone(Instant::now());
+    // Out of touch with the control shard, this node cannot know that there is no such topic.
+    let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
+    let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
-        // Out of touch with the control shard, this node cannot know that there is no such topic.
-        let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
-        let stream = stream.map_err(|error| if is_in_touch { error } else { LeaderNotAvailable });
+        let stream = stream.map_err(if_sure);
+        let has_epochs = library == Library::Other
+            || stream.as_ref().is_ok_and(|stream| !caller.described.lock().insert(stream.space));
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {
             let shard = catalog.home(tag);
             let told = if strays.take(&name, index) {
                 home(&catalog, shard, None, &alive)
             } else {
-                homes[&shard].clone()
+                let reign =
+                    leaders.get(&shard).filter(|_| has_epochs).map(|it| Reign::During(it.term));
+                let epoch = reign.map_or(NO_EPOCH, |reign| leader_epoch(&catalog, tag, reign));
+                homes[&shard].clone().with_leader_epoch(epoch)
             };
             told.with_partition_index(index)
         });
         MetadataResponseTopic::default()
             .with_partitions(partitions.collect())
             .with_error_code(code_of(&stream))
+            .with_topic_id(stream.as_ref().map(|it| door.topic_id(it)).unwrap_or_default())
             .with_name(Some(name))
+    });
+    let unknown = unknown_ids.into_iter().map(|id| {
+        let topic = MetadataResponseTopic::default().with_topic_id(id);
+        // Earlier versions have no way to leave the name out.
+        let name = (call.version() < 12).then(TopicName::default);
+        topic.with_name(name).with_error_code(if_sure(UnknownTopicId).code())
     });
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(door.host.client.cluster().id.to_string().into()))
         // Every node passes changes on to the controller.
         .with_controller_id(broker_id(door.host.node))
         .with_brokers(brokers.map(|(&id, node)| broker(id, node)).collect())
-        .with_topics(topics.collect()))
+        .with_topics(topics.chain(unknown).collect()))
 }
 
 async fn create(caller: &Caller<'_>, name: &str) -> Found {
@@ -145,6 +190,6 @@ pub fn broker(id: NodeId, node: &Node) -> MetadataResponseBroker {
         .with_rack((!node.rack.is_empty()).then(|| node.rack.clone().into()))
 }
 
-fn broker_id(node: NodeId) -> BrokerId {
+pub fn broker_id(node: NodeId) -> BrokerId {
     BrokerId(node.0 as i32)
 }

@@ -1,7 +1,6 @@
 //! Kafka's APIs, a file each, and the one place through which every request passes.
 //!
-//! The versions served need neither topic ids nor leader epochs, which we do not have. Old ones
-//! are kept because librdkafka looks for them to decide what a broker can do.
+//! Old versions are kept because librdkafka looks for them to decide what a broker can do.
 
 mod alter_configs;
 mod api_versions;
@@ -14,6 +13,7 @@ mod describe_groups;
 mod fetch;
 mod find_coordinator;
 mod heartbeat;
+mod hints;
 mod init_producer_id;
 mod join_group;
 mod leave_group;
@@ -22,6 +22,7 @@ mod list_offsets;
 mod metadata;
 mod offset_commit;
 mod offset_fetch;
+mod offset_for_leader_epoch;
 mod produce;
 mod rights;
 mod sasl;
@@ -44,10 +45,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tagline_security::Login;
 use tokio::sync::{Notify, oneshot};
 
+pub use self::api_versions::Library;
+pub use self::hints::watch_leads;
 pub use self::produce::MAX_BATCH_BYTES;
 pub use self::sasl::log_in;
 use crate::Door;
@@ -64,9 +67,10 @@ pub struct Caller<'a> {
     address: IpAddr,
     /// None only if the door is not secured.
     login: Option<Login>,
-    /// Whether it has said that it is built on librdkafka, to which [`metadata`] tells a little
-    /// more.
-    is_librdkafka: AtomicBool,
+    /// What it has said that it is built on.
+    library: Mutex<Library>,
+    /// The spaces of the streams whose partitions it has been told of.
+    described: Mutex<FxHashSet<u32>>,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// Whether it has produced to a stream that is not bulk.
@@ -84,15 +88,15 @@ pub struct Caller<'a> {
 }
 
 impl<'a> Caller<'a> {
-    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, is_librdkafka: bool) -> Self {
+    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, library: Library) -> Self {
         let (moves_records, is_mixed, producing, strays, news, fetch_session, widths, setbacks) =
             Default::default();
-        let is_librdkafka = is_librdkafka.into();
         Self {
             door,
             address,
             login,
-            is_librdkafka,
+            library: library.into(),
+            described: Mutex::default(),
             moves_records,
             is_mixed,
             producing,
@@ -120,8 +124,8 @@ macro_rules! plain_apis {
     ($($module:ident: $request:ty, $versions:expr;)*) => {
         /// Every API's key, and the versions that are announced for it.
         const APIS: &[(i16, RangeInclusive<i16>)] = &[
-            (PRODUCE, 0..=9),
-            (MetadataRequest::KEY, 0..=8),
+            (PRODUCE, 0..=10),
+            (MetadataRequest::KEY, 0..=12),
             $((<$request>::KEY, $versions)),*
         ];
 
@@ -138,10 +142,11 @@ macro_rules! plain_apis {
 }
 
 plain_apis! {
-    fetch: FetchRequest, 4..=12;
+    fetch: FetchRequest, 4..=16;
     list_offsets: ListOffsetsRequest, 1..=6;
     offset_commit: OffsetCommitRequest, 2..=8;
     offset_fetch: OffsetFetchRequest, 1..=7;
+    offset_for_leader_epoch: OffsetForLeaderEpochRequest, 2..=4;
     find_coordinator: FindCoordinatorRequest, 0..=3;
     join_group: JoinGroupRequest, 0..=6;
     heartbeat: HeartbeatRequest, 0..=4;
@@ -180,7 +185,12 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
             check_width(request.topic_data.iter().map(|it| 1 + it.partition_data.len()).sum())?;
             let outcome = produce::start(call.caller, request).await;
             let answer = async move {
-                outcome.await?.map_or(Ok(BytesMut::new()), |response| call.encode(&response))
+                let Some(mut response) = outcome.await? else { return Ok(BytesMut::new()) };
+                if hints::are_wanted_in(&call, &response) {
+                    // In a box, so that it adds nothing to the size of every request's future.
+                    Box::pin(hints::add_to_produce(&call, &mut response)).await;
+                }
+                call.encode(&response)
             };
             Ok(answer.boxed())
         }

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use super::setbacks::Setbacks;
-use super::{Caller, Complaint, millis};
+use super::{Caller, Complaint, Library, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
 use crate::connection::Hangup;
@@ -71,7 +71,7 @@ pub async fn start(
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let wants_answer = request.acks != 0;
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
-    let is_librdkafka = caller.is_librdkafka.load(Ordering::Relaxed);
+    let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kafka_protocol::ResponseError::{self, *};
 use tagline_control::Right;
+use uuid::Uuid;
 
 use super::Caller;
 use crate::door::Found;
@@ -26,6 +27,14 @@ impl Caller<'_> {
     /// For what any right allows: knowing a stream's partitions and settings.
     pub(super) fn visible_stream(&self, name: &str) -> Found {
         self.find(self.may_see(name), name)
+    }
+
+    /// As [`Self::visible_stream`]. An id is no use in a complaint, so a lack of rights is not told.
+    pub(super) fn stream_with_id(&self, id: Uuid) -> Found {
+        self.door
+            .stream_with_id(id)
+            .filter(|stream| self.may_see(&stream.name))
+            .ok_or(UnknownTopicId)
     }
 
     fn find(&self, is_allowed: bool, name: &str) -> Found {

@@ -9,7 +9,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
 use tagline_security::{Exchange, Gatekeeper, Login, MECHANISMS, Step};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{api_versions, encode, undecodable};
+use super::{Library, api_versions, encode, undecodable};
 use crate::connection::Hangup;
 
 const MAX_REQUEST_BYTES: usize = 4096;
@@ -17,12 +17,12 @@ const MAX_REQUEST_BYTES: usize = 4096;
 const MAX_OPENING_REQUESTS: usize = 3;
 const APIS: [(ApiKey, i16); 2] = [(ApiKey::SaslHandshake, 1), (ApiKey::SaslAuthenticate, 2)];
 
-/// Reads no further than the end of the login. Also gives whether the client is librdkafka.
+/// Reads no further than the end of the login. Also gives what the client is built on.
 pub async fn log_in(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     gatekeeper: &Gatekeeper,
-) -> Result<(Login, bool), Hangup> {
-    let mut client = Stranger { stream, is_librdkafka: false };
+) -> Result<(Login, Library), Hangup> {
+    let mut client = Stranger { stream, library: Library::Other };
     let (mut exchange, is_bare) = client.shake_hands().await?;
     loop {
         let (header, message) = client.message(is_bare).await?;
@@ -48,14 +48,14 @@ pub async fn log_in(
         }
         exchange = match outcome?.1 {
             Step::Going(next) => next,
-            Step::Done(login) => return Ok((login, client.is_librdkafka)),
+            Step::Done(login) => return Ok((login, client.library)),
         };
     }
 }
 
 struct Stranger<'a, S> {
     stream: &'a mut S,
-    is_librdkafka: bool,
+    library: Library,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
@@ -92,7 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
                 .await;
         }
         let request = ApiVersionsRequest::decode(&mut body, header.request_api_version);
-        self.is_librdkafka = request.is_ok_and(|it| api_versions::is_librdkafka(&it));
+        self.library = request.map_or(Library::Other, |request| Library::of(&request));
         let mut listing = api_versions::listing();
         let ours =
             |(api, newest)| ApiVersion::default().with_api_key(api as i16).with_max_version(newest);

@@ -100,10 +100,13 @@ fn a_pipelining_producer_is_read_once_and_in_order_while_leaders_are_killed_and_
             i64::from(next)
         });
         let faults = scope.spawn(|| {
-            for round in 0..4 {
+            let await_progress = || {
                 let end = || cluster.with_leader(|wire| wire.list_offset(LATEST));
                 let before = end();
                 until(|| Ok(end() > before + 100));
+            };
+            for round in 0..4 {
+                await_progress();
                 let (processes, leader) = (cluster.processes(), cluster.leader_index());
                 if round % 2 == 0 {
                     processes[leader].kill().unwrap();
@@ -112,6 +115,8 @@ fn a_pipelining_producer_is_read_once_and_in_order_while_leaders_are_killed_and_
                     processes[leader].resume().unwrap();
                 }
             }
+            // A leader that wakes may still answer what it had committed. The next batches fail.
+            await_progress();
         });
         let faults = faults.join();
         is_over.store(true, Ordering::Relaxed);

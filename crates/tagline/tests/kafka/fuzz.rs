@@ -56,6 +56,9 @@ impl Corpus {
         self.add(produce([(0, batch(&["a", "b"], None)), (0, vec![1]), (9, Vec::new())]));
         self.add(fetch([(0, 0), (0, 1 << 40), (9, 0)], Duration::ZERO));
         self.add(list_offsets(0));
+        let epochs = offset_for_leader_epoch_request::OffsetForLeaderTopic::default();
+        let epochs = epochs.with_topic(topic()).with_partitions(vec![Default::default()]);
+        self.add(OffsetForLeaderEpochRequest::default().with_topics(vec![epochs]));
     }
 
     fn add_group_requests(&mut self) {

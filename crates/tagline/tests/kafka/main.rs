@@ -9,6 +9,7 @@ mod fuzz;
 mod harness;
 mod hogs;
 mod idle;
+mod leaders;
 mod outputs;
 mod produce;
 mod strays;

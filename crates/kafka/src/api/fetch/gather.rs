@@ -4,6 +4,7 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use kafka_protocol::ResponseError::NotLeaderOrFollower;
 use tagline_batch::batches;
 
 use super::{Session, Want};
@@ -66,7 +67,12 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
     }
     let read = move |(index, tag, offset, standing, max_bytes)| async move {
-        (index, read_from(&door.host.client, tag, offset, standing, max_bytes).await)
+        // A node that has lost its lead may be cut off, and would wait in vain.
+        tokio::select! {
+            biased;
+            read = read_from(&door.host.client, tag, offset, standing, max_bytes) => (index, read),
+            () = door.lead_lost(door.home(tag)) => (index, Err(NotLeaderOrFollower)),
+        }
     };
     let start = Instant::now();
     let in_time =

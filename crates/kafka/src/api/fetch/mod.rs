@@ -13,18 +13,31 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
+use tagline_control::Right;
 use tagline_log::Tag;
+use uuid::Uuid;
 
 pub use self::session::Session;
-use super::{Call, code_of, millis};
+use super::{Call, Caller, code_of, hints, millis};
+use crate::door::Found;
 use crate::partitions::Standing;
 
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
+/// The first version that names topics by id.
+const TOPIC_ID_VERSION: i16 = 13;
+
+/// A topic as the client names it.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Topic {
+    Name(TopicName),
+    Id(Uuid),
+}
+
 /// One partition that a client is reading.
 struct Want {
-    topic: TopicName,
+    topic: Topic,
     partition: i32,
     offset: u64,
     max_bytes: usize,
@@ -42,32 +55,56 @@ struct Want {
 pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     call.caller.moves_records.store(true, Ordering::Relaxed);
     let earlier = call.caller.fetch_session.lock().take();
-    let mut session = match Session::of(call.caller, earlier, &request) {
-        Ok(session) => session,
-        Err(error) => return FetchResponse::default().with_error_code(error.code()),
-    };
+    let mut session =
+        match Session::of(call.caller, earlier, &request, call.version() >= TOPIC_ID_VERSION) {
+            Ok(session) => session,
+            Err(error) => return FetchResponse::default().with_error_code(error.code()),
+        };
     let max_wait = millis(request.max_wait_ms).min(MAX_WAIT);
     wait::until_ready(call, &mut session.wants, request.min_bytes.max(0) as usize, max_wait).await;
     let max_bytes = (request.max_bytes.max(0) as usize).min(MAX_ANSWER_BYTES);
     gather::records(call.door, &mut session, max_bytes).await;
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
+    let mut last_topic = None;
     for want in &mut session.wants {
-        if want.tag == Err(ResponseError::NotLeaderOrFollower) {
-            call.caller.strays.lock().refuse(&want.topic, want.partition, Instant::now());
+        if want.tag == Err(ResponseError::NotLeaderOrFollower)
+            && let Ok(stream) = want.topic.find(call.caller)
+        {
+            call.caller.strays.lock().refuse(&stream.name, want.partition, Instant::now());
         }
         let Some(news) = want.take_news() else { continue };
         match topics.last_mut() {
-            Some(last) if last.topic == want.topic => last.partitions.push(news),
-            _ => {
-                let topic = FetchableTopicResponse::default().with_topic(want.topic.clone());
-                topics.push(topic.with_partitions(vec![news]));
-            }
+            Some(last) if last_topic == Some(&want.topic) => last.partitions.push(news),
+            _ => topics.push(want.topic.answer().with_partitions(vec![news])),
+        }
+        last_topic = Some(&want.topic);
+    }
+    let mut response =
+        FetchResponse::default().with_session_id(session.id()).with_responses(topics);
+    *call.caller.fetch_session.lock() = session.is_lasting().then_some(session);
+    hints::add_to_fetch(call, &mut response).await;
+    response
+}
+
+impl Topic {
+    /// Its stream, if the client may read that.
+    fn find(&self, caller: &Caller<'_>) -> Found {
+        match self {
+            Self::Name(name) => caller.stream(Right::Read, name),
+            Self::Id(id) => caller.stream_with_id(*id).and_then(|stream| {
+                let may_read = caller.may(Right::Read, &stream.name);
+                may_read.then_some(stream).ok_or(ResponseError::TopicAuthorizationFailed)
+            }),
         }
     }
-    let response = FetchResponse::default().with_session_id(session.id()).with_responses(topics);
-    *call.caller.fetch_session.lock() = session.is_lasting().then_some(session);
-    response
+
+    fn answer(&self) -> FetchableTopicResponse {
+        match self {
+            Self::Name(name) => FetchableTopicResponse::default().with_topic(name.clone()),
+            Self::Id(id) => FetchableTopicResponse::default().with_topic_id(*id),
+        }
+    }
 }
 
 impl Want {

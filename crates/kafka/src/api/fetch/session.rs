@@ -9,9 +9,9 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use std::collections::HashMap;
-use tagline_control::Right;
+use uuid::Uuid;
 
-use super::Want;
+use super::{Topic, Want};
 use crate::api::Caller;
 use crate::door::{Found, tag_of};
 
@@ -34,7 +34,9 @@ pub struct Session {
     /// What the next request must have. None if the session ends with this one.
     next_epoch: Option<i32>,
     /// Indices in `wants`, in a session that lasts.
-    places: HashMap<(TopicName, i32), usize>,
+    places: HashMap<(Topic, i32), usize>,
+    /// Whether its topics are named by id.
+    has_ids: bool,
     catalog_version: u64,
 }
 
@@ -44,6 +46,7 @@ impl Session {
         caller: &Caller<'_>,
         earlier: Option<Self>,
         request: &FetchRequest,
+        has_ids: bool,
     ) -> Result<Self, ResponseError> {
         let catalog_version = caller.door.host.catalog.borrow().version;
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
@@ -56,6 +59,8 @@ impl Session {
                 let mut session = found.ok_or(FetchSessionIdNotFound)?;
                 if session.next_epoch != Some(epoch) {
                     return Err(InvalidFetchSessionEpoch);
+                } else if session.has_ids != has_ids {
+                    return Err(FetchSessionTopicIdError);
                 }
                 session.next_epoch = Some(epoch.checked_add(1).unwrap_or(1));
                 session.forget(request);
@@ -63,10 +68,11 @@ impl Session {
                 session
             }
         };
-        session.catalog_version = catalog_version;
-        for topic in &request.topics {
-            let stream = look_up(caller, &topic.topic);
-            topic.partitions.iter().for_each(|it| session.note(&topic.topic, &stream, it));
+        (session.catalog_version, session.has_ids) = (catalog_version, has_ids);
+        for asked in &request.topics {
+            let topic = session.topic(&asked.topic, asked.topic_id);
+            let stream = look_up(caller, &topic);
+            asked.partitions.iter().for_each(|it| session.note(&topic, &stream, it));
         }
         Ok(session)
     }
@@ -79,7 +85,11 @@ impl Session {
         if self.is_lasting() { ID } else { 0 }
     }
 
-    fn note(&mut self, topic: &TopicName, stream: &Found, asked: &FetchPartition) {
+    fn topic(&self, name: &TopicName, id: Uuid) -> Topic {
+        if self.has_ids { Topic::Id(id) } else { Topic::Name(name.clone()) }
+    }
+
+    fn note(&mut self, topic: &Topic, stream: &Found, asked: &FetchPartition) {
         let offset = asked.fetch_offset.try_into().unwrap_or(NO_OFFSET);
         let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(MAX_PARTITION_BYTES);
         if self.is_lasting() {
@@ -104,9 +114,10 @@ impl Session {
     }
 
     fn forget(&mut self, request: &FetchRequest) {
-        for topic in &request.forgotten_topics_data {
-            for &partition in &topic.partitions {
-                let Some(place) = self.places.remove(&(topic.topic.clone(), partition)) else {
+        for forgotten in &request.forgotten_topics_data {
+            let topic = self.topic(&forgotten.topic, forgotten.topic_id);
+            for &partition in &forgotten.partitions {
+                let Some(place) = self.places.remove(&(topic.clone(), partition)) else {
                     continue;
                 };
                 self.wants.swap_remove(place);
@@ -128,8 +139,8 @@ impl Session {
 
 /// A stream to read. Clients look for new partitions only every few minutes, or after an error. So
 /// when their number has changed, one fetch fails.
-fn look_up(caller: &Caller<'_>, topic: &TopicName) -> Found {
-    let stream = caller.stream(Right::Read, topic)?;
+fn look_up(caller: &Caller<'_>, topic: &Topic) -> Found {
+    let stream = topic.find(caller)?;
     match caller.widths.lock().insert(stream.space, stream.partitions()) {
         Some(before) if before != stream.partitions() => Err(NotLeaderOrFollower),
         _ => Ok(stream),

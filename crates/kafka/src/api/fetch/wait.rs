@@ -42,7 +42,12 @@ pub async fn until_ready(
             }
         }
         if wants.iter().any(is_in_doubt) {
-            confirm(door, wants, is_in_doubt).await;
+            // A node that has lost its lead may be cut off, and would wait in vain.
+            tokio::select! {
+                biased;
+                () = confirm(door, wants, is_in_doubt) => {}
+                Ok(()) = leading.changed() => {}
+            }
             continue;
         }
         let ready = wants.iter().map(|want| want.tag.ok().and(want.standing?.ready_bytes));

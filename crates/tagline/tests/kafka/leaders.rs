@@ -1,0 +1,164 @@
+//! How clients find a new leader: epochs, hints, and the topic ids that those need.
+
+use std::thread::scope;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::offset_for_leader_epoch_request::*;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::Request;
+
+use crate::harness::{Cluster, freeze, persist, until};
+use crate::wire::*;
+
+/// A leader's id, and its epoch.
+type Led = (i32, i32);
+
+fn call_in<R: Request>(wire: &mut Wire, version: i16, request: &R) -> Outcome<R::Response> {
+    wire.send_frame(&encode(version, request).unwrap()).map_err(lost)?;
+    wire.receive_version::<R>(version).map_err(lost)
+}
+
+fn describe(wire: &mut Wire) -> Outcome<MetadataResponseTopic> {
+    let mut answer = call_in(wire, 12, &MetadataRequest::default().with_topics(None))?;
+    let topic = answer.topics.pop().ok_or(UnknownTopicOrPartition)?;
+    outcome(topic.partitions[0].error_code, topic)
+}
+
+fn led(wire: &mut Wire) -> Outcome<Led> {
+    describe(wire).map(|topic| (*topic.partitions[0].leader_id, topic.partitions[0].leader_epoch))
+}
+
+/// The hint with which a batch is refused. It must come with the leader's address.
+fn produce_hint(wire: &mut Wire) -> Outcome<Led> {
+    let answer = call_in(wire, 10, &produce([(0, batch(&["astray"], None))]))?;
+    let partition = &answer.responses[0].partition_responses[0];
+    let (hint, endpoint) = (&partition.current_leader, answer.node_endpoints.first());
+    let endpoint = endpoint.ok_or(LeaderNotAvailable)?;
+    assert_eq!(
+        (partition.error_code, endpoint.node_id),
+        (NotLeaderOrFollower.code(), hint.leader_id)
+    );
+    Ok((*hint.leader_id, hint.leader_epoch))
+}
+
+fn fetch_by_id(wire: &mut Wire, topic: &MetadataResponseTopic, wait: Duration) -> FetchResponse {
+    let mut request = fetch([(0, 0)], wait);
+    request.topics[0].topic_id = topic.topic_id;
+    call_in(wire, 16, &request).unwrap()
+}
+
+fn fetch_hint(answer: &FetchResponse) -> Outcome<Led> {
+    let partition = &answer.responses[0].partitions[0];
+    assert_eq!(partition.error_code, NotLeaderOrFollower.code());
+    let endpoint = answer.node_endpoints.first().ok_or(LeaderNotAvailable)?;
+    assert_eq!(endpoint.node_id, partition.current_leader.leader_id);
+    Ok((*endpoint.node_id, partition.current_leader.leader_epoch))
+}
+
+#[test]
+fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epoch() {
+    let cluster = Cluster::start(&[]);
+    let leader = cluster.leader_index();
+    let (processes, mut wire) = (cluster.processes(), cluster.connect((leader + 2) % 3));
+    let (topic, first) = persist(|| Ok((describe(&mut wire)?, led(&mut wire)?)));
+    assert_eq!(persist(|| produce_hint(&mut wire)), first);
+    assert_eq!(persist(|| fetch_hint(&fetch_by_id(&mut wire, &topic, Duration::ZERO))), first);
+
+    freeze(processes[leader]);
+    until(|| {
+        let next = led(&mut cluster.connect((leader + 2) % 3))?;
+        assert!(next == first || next.0 != first.0 && next.1 > first.1, "{first:?}, {next:?}");
+        Ok(next != first)
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_ends_waiting_fetches_and_sends_its_clients_to_a_peer() {
+    let cluster = Cluster::start(&[]);
+    let (processes, leader) = (cluster.processes(), cluster.leader_index());
+    let [mut producer, mut consumer] = [(); 2].map(|()| cluster.connect(leader));
+    let (topic, first) = persist(|| Ok((describe(&mut producer)?, led(&mut producer)?)));
+    let peers = || [1, 2].map(|step| processes[(leader + step) % 3]);
+
+    let guess = scope(|scope| {
+        let waiting = scope.spawn(|| fetch_by_id(&mut consumer, &topic, Duration::from_secs(30)));
+        peers().into_iter().for_each(freeze);
+        fetch_hint(&waiting.join().unwrap()).unwrap()
+    });
+    assert!(guess.0 != first.0 && guess.1 > first.1, "{first:?}, {guess:?}");
+    assert_eq!(produce_hint(&mut producer), Ok(guess));
+    // It has nothing to tell, and must not make the client forget the leaders of other shards.
+    until(|| Ok(led(&mut cluster.connect(leader)) == Err(NetworkException)));
+
+    peers().iter().for_each(|peer| peer.resume().unwrap());
+    let next = persist(|| led(&mut cluster.connect(leader)));
+    assert!(next.1 > guess.1, "whoever leads next outbids the guess: {guess:?}, {next:?}");
+}
+
+#[test]
+fn the_epoch_rises_when_a_partition_moves_to_a_shard_in_an_earlier_term() {
+    let cluster = Cluster::start(&[]);
+    let leader = cluster.leader_index();
+    let (process, first) = (cluster.processes()[leader], cluster.with_leader(led));
+    process.kill().unwrap();
+    until(|| Ok(led(&mut cluster.connect((leader + 1) % 3))?.1 > first.1 + 2));
+
+    let before = cluster.with_leader(led);
+    cluster.cli().run(&["shard", "add"]).unwrap();
+    let what = ["shard", "move", "--stream", TOPIC, "--partition", "0", "--to", "2"];
+    cluster.cli().run(&what).unwrap();
+    until(|| Ok(cluster.with_leader(led).1 > before.1 + 1000));
+}
+
+#[test]
+fn clients_that_never_take_a_lower_epoch_are_first_told_none_on_each_connection() {
+    let cluster = Cluster::start(&[]);
+    for (library, forgets) in [("apache-kafka-java", true), ("librdkafka", true), ("kgo", false)] {
+        let have_epochs = cluster.with_leader(|wire| {
+            let hello = ApiVersionsRequest::default().with_client_software_name(library.into());
+            wire.call(&hello).unwrap();
+            Ok([led(wire)?, led(wire)?].map(|(_, epoch)| epoch >= 0))
+        });
+        assert_eq!(have_epochs, [!forgets, true], "{library}");
+    }
+}
+
+#[test]
+fn a_topic_that_is_made_again_has_another_id_and_is_not_served_under_the_old_one() {
+    let cluster = Cluster::start(&[]);
+    let old = cluster.with_leader(describe);
+    cluster.cli().run(&["stream", "delete", TOPIC]).unwrap();
+    cluster.cli().run(&["stream", "create", TOPIC]).unwrap();
+    until(|| Ok(cluster.with_leader(describe).topic_id != old.topic_id));
+    cluster.with_leader(|wire| wire.produce(batch(&["new"], None)));
+
+    let new = cluster.with_leader(describe);
+    let read = |topic, wire: &mut Wire| fetched(fetch_by_id(wire, topic, Duration::ZERO)).remove(0);
+    assert_eq!(cluster.with_leader(|wire| read(&new, wire)).0[0], (0, "new".into()));
+    assert_eq!(read(&old, &mut cluster.leader()), Err(UnknownTopicId));
+
+    let by_id = |it: &MetadataResponseTopic| {
+        MetadataRequestTopic::default().with_name(None).with_topic_id(it.topic_id)
+    };
+    let request = MetadataRequest::default().with_topics(Some(vec![by_id(&new), by_id(&old)]));
+    let told = cluster.with_leader(|wire| call_in(wire, 12, &request)).topics;
+    let told = Vec::from_iter(told.into_iter().map(|it| outcome(it.error_code, it.name)));
+    assert_eq!(told, [Ok(Some(topic())), Err(UnknownTopicId)]);
+}
+
+#[test]
+fn every_epoch_ends_where_the_partition_does() {
+    let cluster = Cluster::start(&[]);
+    let end = 2 + cluster.with_leader(|wire| wire.produce(batch(&["a", "b"], None)));
+    let partitions = vec![OffsetForLeaderPartition::default().with_leader_epoch(7)];
+    let asked = OffsetForLeaderTopic::default().with_topic(topic()).with_partitions(partitions);
+    let request = OffsetForLeaderEpochRequest::default().with_topics(vec![asked]);
+    let told = cluster.with_leader(|wire| {
+        let answer = wire.call(&request).map_err(lost)?.topics.remove(0).partitions.remove(0);
+        outcome(answer.error_code, (answer.leader_epoch, answer.end_offset))
+    });
+    assert_eq!(told, (7, end));
+}
