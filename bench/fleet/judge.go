@@ -29,8 +29,10 @@ type judge struct {
 
 	chargeWaits []histogram // By the second in which the click was due.
 	cutoffWaits histogram
-	wrong       int64
-	problems    []string
+	// When the click of the last charge was due.
+	lastChargeDue time.Duration
+	wrong         int64
+	problems      []string
 }
 
 type account struct {
@@ -111,6 +113,7 @@ func (j *judge) readCharge(r *row, now time.Duration) string {
 		return problem
 	}
 	due := j.recipe.due(clicks, n)
+	j.lastChargeDue = due
 	j.chargeWaits[due/time.Second].add(now - due)
 	advertiser, cpc := j.recipe.terms(impression)
 	j.windowOf(r.ts).expectCharge(advertiser, cpc)

@@ -31,6 +31,8 @@ type options struct {
 	share, shares      int64
 	spellFrom, spellTo int
 	timeline           bool
+	quickFailover      bool
+	apartFrom          int
 }
 
 func (o *options) ownProducers() int64 { return (o.producers - o.share + o.shares - 1) / o.shares }
@@ -51,6 +53,8 @@ func parseOptions() *options {
 	flag.DurationVar(&o.lateness, "lateness", 5*time.Second, "the job's parameter of that name")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
 	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
+	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go the timeouts that docs/kafka.md advises")
+	flag.IntVar(&o.apartFrom, "apart-from", 0, "also report on the charges whose input and output partitions this `broker` did not lead")
 	flag.BoolVar(&o.timeline, "timeline", false, "also print each second's figures")
 	flag.Func("share", "`I/N`: be machine I of N, from 0, all with the same options and --start; machine 0 judges", func(text string) error {
 		_, err := fmt.Sscanf(text, "%d/%d", &o.share, &o.shares)

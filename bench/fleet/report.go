@@ -43,6 +43,7 @@ type report struct {
 	Wrong            int64    `json:"wrong"`
 	Problems         []string `json:"problems"`
 	Spell            *spell   `json:"spell,omitempty"`
+	Apart            *waits   `json:"apart,omitempty"`
 	Timeline         []second `json:"timeline,omitempty"`
 }
 
@@ -106,6 +107,9 @@ func (t *trial) report(samples []progress) report {
 			r.Timeline = append(r.Timeline,
 				second{at, j.chargeWaits[at].quantileMs(0.5), p99, acked(bids), acked(impressions), acked(clicks)})
 		}
+	}
+	if t.apart != nil {
+		r.Apart = new(summarize(&t.apart.waits))
 	}
 	if o.spellTo > 0 {
 		r.Spell = t.reportSpell(samples)

@@ -29,6 +29,7 @@ type trial struct {
 	// The client for budgets and heartbeats, which do not linger.
 	control    *kgo.Client
 	partitions map[string]int32
+	apart      *apart
 }
 
 func (t *trial) now() time.Duration { return time.Since(t.recipe.start) }
@@ -63,6 +64,9 @@ func (t *trial) send() []progress {
 func (t *trial) run() []progress {
 	t.control = connect(t.options, kgo.ProducerLinger(0), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(partitionControl)))
 	t.countPartitions()
+	if t.options.apartFrom > 0 {
+		t.apart = newApart(t.control, int32(t.options.apartFrom))
+	}
 	// Charges have a consumer to themselves, so that a window's burst of rows does not delay them in the client.
 	go t.consume("charges")
 	go t.consume("cutoffs")
@@ -119,7 +123,12 @@ func (t *trial) consume(outputs ...string) {
 			log.Printf("reading partition %d of %s: %v", partition, topic, err)
 		})
 		t.judge.Lock()
-		fetches.EachRecord(func(record *kgo.Record) { t.judge.read(record.Topic, record.Key, record.Value, now) })
+		fetches.EachRecord(func(record *kgo.Record) {
+			t.judge.read(record.Topic, record.Key, record.Value, now)
+			if t.apart != nil && record.Topic == "charges" && t.judge.lastChargeDue >= time.Duration(t.options.warmup)*time.Second {
+				t.apart.note(record, now-t.judge.lastChargeDue)
+			}
+		})
 		t.judge.Unlock()
 	}
 }

@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Stage;
 use super::disk::{self, Backup};
-use super::network::{Cut, Member};
-use super::schedule::{Amnesia, Direction, Fault, Step, Victim};
+use super::network::{Cut, Member, STRANGERS};
+use super::schedule::{Amnesia, Direction, Fault, Sickness, Step, Victim};
 use crate::cluster::{Process, Role, Status};
 
 /// How long a fault waits for its victim to be known, as during an election.
@@ -64,6 +64,7 @@ impl Scene<'_> {
                 sleep(self.lasts);
                 Ok(())
             }
+            Fault::Sicken(victim, sickness) => self.sicken(victim, sickness),
             Fault::Zombie(kind) => self.haunt(kind),
             Fault::Forget(node, amnesia) => self.forget(node, amnesia, false),
             Fault::Ambush(node, amnesia) => self.forget(node, amnesia, true),
@@ -131,6 +132,26 @@ impl Scene<'_> {
         let outward = pairs.clone().filter(|_| direction != Direction::Inward);
         let inward = pairs.filter(|_| direction != Direction::Outward).map(|(a, b)| (b, a));
         self.stage.network.cut(outward.chain(inward))
+    }
+
+    fn sicken(&mut self, victim: Victim, sickness: Sickness) -> Result<()> {
+        let (stage, mut members) = (self.stage, self.choose(victim)?);
+        members.retain(|&member| stage.node(member).role == Role::Log);
+        let links_with = |others: Vec<Member>| {
+            let pairs = members.iter().flat_map(|&a| others.iter().map(move |&b| (a, b)));
+            Vec::from_iter(pairs.flat_map(|(a, b)| [(a, b), (b, a)]))
+        };
+        let everyone = || stage.everyone().chain([STRANGERS]).collect();
+        let _until_dropped = match sickness {
+            Sickness::SlowDisk => (stage.slow_down(&members, 10..=50)?, None),
+            Sickness::StalledDisk => (stage.slow_down(&members, 60_000..=60_000)?, None),
+            Sickness::Loss => (Vec::new(), Some(stage.network.lose(links_with(everyone()), 0.02))),
+            Sickness::NoClients => {
+                (Vec::new(), Some(stage.network.cut(links_with(vec![STRANGERS]))))
+            }
+        };
+        sleep(self.lasts);
+        Ok(())
     }
 
     fn forget(&mut self, node: u16, amnesia: Amnesia, ambush: bool) -> Result<()> {

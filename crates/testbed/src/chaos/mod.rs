@@ -11,6 +11,7 @@ mod healing;
 mod network;
 mod planned;
 mod schedule;
+mod slow_sync;
 mod stage;
 mod zombies;
 

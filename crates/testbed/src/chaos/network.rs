@@ -24,8 +24,18 @@ const MAX_LINKS: usize = 1_000;
 /// ports.
 pub(super) type Member = usize;
 
-/// The directions that one partition blocks, each as from and to.
-type Blocked = BTreeSet<(Member, Member)>;
+/// Stands for every caller that is no member, such as a Kafka client.
+pub(super) const STRANGERS: Member = Member::MAX;
+/// How long TCP takes to send a lost packet again, if no other follows it.
+const RESEND_TIME: Duration = Duration::from_millis(200);
+
+/// What one fault does to the network.
+struct Blocked {
+    /// Each as from and to.
+    directions: BTreeSet<(Member, Member)>,
+    /// If set, only this share of what is sent is held back, and only until it would be sent again.
+    loss: Option<f64>,
+}
 
 pub(super) struct Network {
     state: Arc<State>,
@@ -72,18 +82,27 @@ impl Network {
         Ok(network)
     }
 
-    /// Says whose calls `process` makes. Those of strangers, such as clients, always get through.
+    /// Says whose calls `process` makes. All others are those of [`STRANGERS`].
     pub fn introduce(&self, process: Process, member: Member) {
         self.state.members.write().insert(member, process);
     }
 
     /// Holds back what is sent in these directions.
     pub fn cut(&self, directions: impl IntoIterator<Item = (Member, Member)>) -> Cut {
-        let blocked = Arc::new(directions.into_iter().collect());
+        self.impose(Blocked { directions: directions.into_iter().collect(), loss: None })
+    }
+
+    /// Delays this share of what is sent in these directions, as if it had been lost once.
+    pub fn lose(&self, directions: impl IntoIterator<Item = (Member, Member)>, share: f64) -> Cut {
+        self.impose(Blocked { directions: directions.into_iter().collect(), loss: Some(share) })
+    }
+
+    fn impose(&self, blocked: Blocked) -> Cut {
+        let blocked = Arc::new(blocked);
         let mut cuts = self.state.cuts.write();
         cuts.retain(|cut| cut.strong_count() > 0);
         cuts.push(Arc::downgrade(&blocked));
-        self.state.has_cut.store(true, Ordering::Relaxed);
+        self.state.has_cut.fetch_or(blocked.loss.is_none(), Ordering::Relaxed);
         Cut { _blocked: blocked }
     }
 
@@ -135,7 +154,10 @@ impl Link {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let count = from.read(&mut buffer).unwrap_or(0);
-            while self.is_blocked(to_node) {
+            if self.meets(to_node, |fault| fault.loss.is_some_and(rand::random_bool)) {
+                thread::sleep(RESEND_TIME);
+            }
+            while self.meets(to_node, |fault| fault.loss.is_none()) {
                 self.state.has_held_back.store(true, Ordering::Relaxed);
                 thread::sleep(Duration::from_millis(5));
             }
@@ -148,11 +170,13 @@ impl Link {
         }
     }
 
-    fn is_blocked(&self, to_node: bool) -> bool {
+    /// Whether this direction has a fault that `strikes`.
+    fn meets(&self, to_node: bool, strikes: impl Fn(&Blocked) -> bool) -> bool {
         let cuts: Vec<_> = self.state.cuts.read().iter().filter_map(Weak::upgrade).collect();
         let direction =
             |caller| if to_node { (caller, self.callee) } else { (self.callee, caller) };
-        cuts.iter().any(|cut| self.member().is_some_and(|caller| cut.contains(&direction(caller))))
+        let caller = || self.member().unwrap_or(STRANGERS);
+        cuts.iter().any(|cut| cut.directions.contains(&direction(caller())) && strikes(cut))
     }
 
     fn member(&self) -> Option<Member> {

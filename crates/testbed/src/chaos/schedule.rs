@@ -43,6 +43,15 @@ pub(crate) enum Direction {
     OnePeer,
 }
 
+/// What is wrong with a log node that runs on, and that its peers can reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sickness {
+    SlowDisk,
+    StalledDisk,
+    Loss,
+    NoClients,
+}
+
 /// What a disk comes back with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Amnesia {
@@ -66,6 +75,7 @@ pub(crate) enum Fault {
     Kill(Victim),
     Pause(Victim),
     Partition(Victim, Direction),
+    Sicken(Victim, Sickness),
     /// A worker stops with markers on their way, is replaced, and wakes.
     Zombie(Zombie),
     Forget(u16, Amnesia),
@@ -117,11 +127,25 @@ impl Schedule {
     /// A track of planned changes, beside the kills, pauses and partitions of the random schedule.
     /// Its other faults must know where things are, and that they will stay there.
     pub fn planned(seed: u64, duration: Duration, layout: &Layout) -> Self {
+        Self::beside_plain_faults(seed, duration, layout, changes)
+    }
+
+    /// The same with a track of sick log nodes.
+    pub fn sick(seed: u64, duration: Duration, layout: &Layout) -> Self {
+        Self::beside_plain_faults(seed, duration, layout, sicknesses)
+    }
+
+    fn beside_plain_faults(
+        seed: u64,
+        duration: Duration,
+        layout: &Layout,
+        deal: fn(&mut Dice, &Layout) -> Vec<Fault>,
+    ) -> Self {
         let Self { mut tracks } = Self::random(seed, duration, layout);
         let is_plain =
             |it: &Step| matches!(it.fault, Fault::Kill(_) | Fault::Pause(_) | Fault::Partition(..));
         tracks.iter_mut().for_each(|track| track.retain(is_plain));
-        tracks.push(track(&mut Dice::seed_from_u64(!seed), duration, |it| changes(it, layout)));
+        tracks.push(track(&mut Dice::seed_from_u64(!seed), duration, |it| deal(it, layout)));
         Self { tracks }
     }
 
@@ -162,7 +186,7 @@ fn track(dice: &mut Dice, duration: Duration, deal: impl Fn(&mut Dice) -> Vec<Fa
         // From less than any timeout to more than all of them.
         let (lasts, gap_ms) = match fault {
             Fault::Zombie(_) => (ZOMBIE_SLEEP, 2_000..4_000),
-            Fault::Forget(..) | Fault::Ambush(..) | Fault::Fill(_) => {
+            Fault::Forget(..) | Fault::Ambush(..) | Fault::Fill(_) | Fault::Sicken(..) => {
                 (Duration::from_millis(dice.random_range(1_000..3_000)), 2_000..3_500)
             }
             _ => (
@@ -223,6 +247,18 @@ fn log_faults(dice: &mut Dice, layout: &Layout) -> Vec<Fault> {
     ]
 }
 
+fn sicknesses(dice: &mut Dice, layout: &Layout) -> Vec<Fault> {
+    let mut leader = || Victim::LeaderOf(dice.random_range(1..=layout.shards));
+    vec![
+        Fault::Sicken(leader(), Sickness::SlowDisk),
+        Fault::Sicken(leader(), Sickness::StalledDisk),
+        Fault::Sicken(leader(), Sickness::Loss),
+        Fault::Sicken(leader(), Sickness::NoClients),
+        Fault::Sicken(Victim::Controller, Sickness::StalledDisk),
+        Fault::Sicken(Victim::Everyone, Sickness::SlowDisk),
+    ]
+}
+
 fn changes(dice: &mut Dice, layout: &Layout) -> Vec<Fault> {
     let mut any = |count: u16| dice.random_range(1..=count);
     vec![
@@ -272,6 +308,10 @@ impl fmt::Display for Fault {
             Self::Partition(victim, Direction::Outward) => write!(f, "mute {victim}"),
             Self::Partition(victim, Direction::Inward) => write!(f, "deafen {victim}"),
             Self::Partition(victim, Direction::OnePeer) => write!(f, "cut one link of {victim}"),
+            Self::Sicken(victim, Sickness::SlowDisk) => write!(f, "slow the syncs of {victim}"),
+            Self::Sicken(victim, Sickness::StalledDisk) => write!(f, "stall the syncs of {victim}"),
+            Self::Sicken(victim, Sickness::Loss) => write!(f, "lose packets of {victim}"),
+            Self::Sicken(victim, Sickness::NoClients) => write!(f, "cut clients off from {victim}"),
             Self::Zombie(Zombie::Plain) => write!(f, "make a zombie"),
             Self::Zombie(Zombie::Double) => write!(f, "make two zombies of one task"),
             Self::Zombie(Zombie::BeforeFence) => write!(f, "make a zombie that has yet to fence"),

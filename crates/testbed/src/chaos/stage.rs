@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
 use super::network::{Member, Network};
+use super::slow_sync::{SlowSync, Slowness};
 use crate::cluster::{Cli, Layout, LocalCluster, Node, Process, Role, Status, free_ports};
 
 /// How long the cluster has to heal.
@@ -28,6 +29,7 @@ pub(crate) struct Stage {
     terminated: Mutex<BTreeSet<Process>>,
     cluster: Mutex<LocalCluster>,
     pub(super) network: Network,
+    slow_sync: Option<SlowSync>,
 }
 
 impl Stage {
@@ -55,7 +57,30 @@ impl Stage {
             cast,
             cluster: Mutex::new(cluster),
             network,
+            slow_sync: None,
         })
+    }
+
+    /// Starts the log nodes again, such that their disks can be slowed.
+    pub fn with_slow_disks(mut self) -> Result<Self> {
+        let slow_sync = SlowSync::build(self.cluster.lock().home())?;
+        self.slow_sync = Some(slow_sync);
+        self.kill(&self.members(Role::Log))?;
+        self.revive(&self.members(Role::Log), &[])?;
+        self.wait_for_everything()?;
+        Ok(self)
+    }
+
+    /// Slows the syncs of those that are alive, until they restart.
+    pub(super) fn slow_down(
+        &self,
+        members: &[Member],
+        ms: RangeInclusive<u32>,
+    ) -> Result<Vec<Slowness>> {
+        let slow_sync = self.slow_sync.as_ref().context("this cluster's disks cannot be slowed")?;
+        let processes = self.processes.lock();
+        let living = members.iter().filter_map(|&member| processes[member]);
+        living.map(|process| slow_sync.slow_down(process, ms.clone())).collect()
     }
 
     /// The command line, with the address of every log node.
@@ -182,7 +207,8 @@ impl Stage {
             // A worker's disk is at most a cache.
             super::disk::wipe(&node.dir)?;
         }
-        let command_line = [command_line, arguments].concat();
+        let prefix = self.slow_sync.as_ref().map(SlowSync::prefix).unwrap_or_default();
+        let command_line = [&prefix, command_line, arguments].concat();
         let process = self.cluster.lock().spawn_into(&command_line, &self.log(member))?;
         self.network.introduce(process, member);
         Ok(process)

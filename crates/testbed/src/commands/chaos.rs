@@ -48,6 +48,10 @@ pub struct Chaos {
     /// Restart and drain processes and upgrade the job, amid kills, pauses and partitions
     #[arg(long, conflicts_with = "zombies")]
     planned: bool,
+    /// Slow and stall disks, lose packets and cut clients off, amid kills, pauses and partitions.
+    /// It needs a C compiler
+    #[arg(long, conflicts_with_all = ["zombies", "planned"])]
+    sick: bool,
     /// Also add shards, and move partitions and tasks between shards, a few times a second
     #[arg(long, conflicts_with = "zombies")]
     grow: bool,
@@ -93,6 +97,8 @@ impl Chaos {
             (schedule, duration) = Schedule::healing(seed);
         } else if self.planned {
             schedule = Schedule::planned(seed, duration, &layout);
+        } else if self.sick {
+            schedule = Schedule::sick(seed, duration, &layout);
         }
         let load = Load {
             rate: self.rate.unwrap_or((2_500 * cores()).min(20_000)),
@@ -108,6 +114,7 @@ impl Chaos {
         );
 
         let stage = Stage::start(tagline, layout)?;
+        let stage = if self.sick { stage.with_slow_disks()? } else { stage };
         setup.start_billing(stage.cli(), &load)?;
         let output_retention = self.output_retention;
         if let Some(retention) = output_retention.map(|it| format!("{}ms", it.as_millis())) {
