@@ -56,7 +56,6 @@ struct Waiting {
     batch: ProducedBatch,
     /// Its submission's number, and its place in that.
     origin: (u64, usize),
-    arrived: Duration,
 }
 
 struct InFlight {
@@ -134,7 +133,7 @@ impl<R> Queue<R> {
         self.open.insert(number, Open { reply, fates, undecided, is_mixed });
         for (place, batch) in batches.into_iter().enumerate() {
             self.merger.note_compression(batch.compression);
-            self.waiting.push_back(Waiting { batch, origin: (number, place), arrived: now });
+            self.waiting.push_back(Waiting { batch, origin: (number, place) });
         }
     }
 
@@ -224,8 +223,7 @@ impl<R> Queue<R> {
         let InFlight { sent, bytes, batches, item_lens } =
             self.in_flight.pop_front().expect("only commands are answered");
         if answer.is_ok() {
-            let waited = self.waiting.front().map_or(Duration::ZERO, |oldest| now - oldest.arrived);
-            self.throttle.note_commit(now, bytes, now - sent, waited);
+            self.throttle.note_commit(now, bytes, now - sent);
         }
         let (mut batches, mut again) = (batches.into_iter(), Vec::new());
         for (index, len) in item_lens.into_iter().enumerate() {

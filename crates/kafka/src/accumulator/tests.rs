@@ -164,10 +164,10 @@ fn throughput(
 fn bulk_is_held_back_while_commits_are_slow_unless_its_producer_sends_more_than_bulk() {
     for is_mixed in [false, true] {
         let (mut queue, mut now) = (Queue::default(), ms(0));
-        let [_, _, slow, _, recovered] = [2, 50, 50, 2, 2]
+        let [_, _, slow, _, recovered] = [2, 60, 60, 2, 2]
             .map(|latency_ms| throughput(&mut queue, &mut now, latency_ms, is_mixed));
         assert!(
-            if is_mixed { slow > 30 << 20 } else { (100_000..200_000).contains(&slow) },
+            if is_mixed { slow > 25 << 20 } else { (100_000..200_000).contains(&slow) },
             "{slow}"
         );
         assert!(recovered > 100 << 20, "{recovered}");
