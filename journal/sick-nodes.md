@@ -59,8 +59,8 @@ Nothing moves if half of the workers are on sick machines.
 | all disks are slow | not run | 483; 420 | 342 to 541 | 0 |
 | all links lose 2% | not run | 217; 237 | 216 to 412 | 0 |
 
-The runs were made as the work went on, and all before loss had to stand out for 0.6 s. Those for disks were also before the rule of thirty times. The final code was run only at a load of 80 to 100,
-where seconds with no fault had a p99 of up to 950 ms, so its latency was not measured. It found the lossy node in both of two runs, and the slow disk in one of two. In the other, we suppose that the starved peers' syncs counted as slow too.
+The runs were made as the work went on, and all before loss had to stand out for 0.6 s. Those for disks were also before the rule of thirty times. The final code was run only at a load of 80 to 125,
+where seconds with no fault had a p99 of up to 950 ms, so its latency was not measured. It found the lossy node in both of two runs, and the slow disk in only one of three. In the others, we suppose that the starved peers' syncs counted as slow too.
 
 In the simulator (`tests/simulator/sick.rs`), a node whose syncs take 10 or 50 ms more loses its lead within a second, and one that loses 2% of its packets within 1.5 s. The older
 scenarios of a replica that stalls whenever it leads pass unchanged.
