@@ -9,7 +9,7 @@ use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
 use tagline_log::{Item, Part, Serial, Tag};
 
 /// A batch whose records take more than this gains little from company.
-const SMALL_BYTES: usize = 4 << 10;
+pub const SMALL_BYTES: usize = 4 << 10;
 /// The most that a merged batch's records take, well below what any consumer fetches at once.
 const MERGED_BYTES: usize = 64 << 10;
 /// More than the log, or a merge, adds to a batch.
@@ -36,6 +36,11 @@ impl ProducedBatch {
         self.data.len() + OVERHEAD_BYTES
     }
 
+    /// What its records take once decompressed, if it may be merged.
+    pub fn small_bytes(&self) -> Option<usize> {
+        self.mergeable_bytes.filter(|&bytes| bytes <= SMALL_BYTES)
+    }
+
     fn part(&self) -> Option<Part> {
         self.serial.map(|serial| Part { serial, count: self.count })
     }
@@ -57,8 +62,7 @@ pub fn mergeable<'a>(
     let (mut room, mut kind) = (MERGED_BYTES.min(max_batch_bytes / 4), None);
     let fits = |batch: &&ProducedBatch| {
         let own_kind = (batch.tag, batch.serial.is_some());
-        let bytes = batch.mergeable_bytes.filter(|&bytes| bytes <= SMALL_BYTES);
-        let left = bytes.and_then(|bytes| room.checked_sub(bytes + OVERHEAD_BYTES));
+        let left = batch.small_bytes().and_then(|bytes| room.checked_sub(bytes + OVERHEAD_BYTES));
         room = left.unwrap_or(0);
         left.is_some() && *kind.get_or_insert(own_kind) == own_kind
     };

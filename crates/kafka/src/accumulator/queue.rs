@@ -6,6 +6,9 @@
 //! The log takes a merged item only if all its parts are new and in sequence. If one is a retry, the
 //! parts come back here and are sent singly. Nothing may overtake them meanwhile, so no command is
 //! sent behind one that has a merged item until that is answered.
+//!
+//! A batch that could hardly be answered before its producer gives up is refused. Otherwise an
+//! overloaded log would work only on such batches, while their retries aged behind them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,11 +17,15 @@ use rustc_hash::FxHashMap;
 use tagline_control::Priority;
 use tagline_log::{Failure, Item, Published, Refusal};
 
-use super::merge::{Merger, ProducedBatch, mergeable};
+use super::merge::{Merger, ProducedBatch, SMALL_BYTES, mergeable};
 use super::throttle::Throttle;
 
 /// A command takes no batch that would make it larger than this, except as its first.
 const COMMAND_BYTES: usize = 2 << 20;
+/// The same for what it may have to decompress and merge, which holds up the thread.
+const COMMAND_UNPACKED_BYTES: usize = 4 << 20;
+/// A batch may wait here for this share of its producer's patience. The rest is for its commit.
+const WAITING_SHARE: f64 = 0.75;
 const MAX_COMMANDS_IN_FLIGHT: usize = 8;
 /// The least time between two commands of a busy stream.
 const NORMAL_LINGER: Duration = Duration::from_millis(5);
@@ -38,6 +45,8 @@ pub struct Submission {
     pub batches: Vec<ProducedBatch>,
     pub priority: Priority,
     pub max_batch_bytes: usize,
+    /// How long the producer waits for an answer, if it wants one.
+    pub patience: Option<Duration>,
     /// Whether the producer has as many requests unanswered as it is likely to send.
     pub is_blocking: bool,
     /// Whether the producer also sends what is not bulk. That would be held up with the bulk.
@@ -56,6 +65,7 @@ struct Waiting {
     batch: ProducedBatch,
     /// Its submission's number, and its place in that.
     origin: (u64, usize),
+    expires: Duration,
 }
 
 struct InFlight {
@@ -120,7 +130,8 @@ impl<R> Queue<R> {
     }
 
     pub fn push(&mut self, now: Duration, submission: Submission, reply: R) {
-        let Submission { batches, priority, max_batch_bytes, is_blocking, is_mixed } = submission;
+        let Submission { batches, priority, max_batch_bytes, patience, is_blocking, is_mixed } =
+            submission;
         (self.priority, self.max_batch_bytes) = (priority, max_batch_bytes);
         self.load.note(now, priority, &batches);
         if is_blocking {
@@ -131,9 +142,11 @@ impl<R> Queue<R> {
         let (number, undecided) = (self.last_submission, batches.len());
         let fates = vec![Err(Failure::Unknown); undecided];
         self.open.insert(number, Open { reply, fates, undecided, is_mixed });
+        let expires =
+            patience.map_or(Duration::MAX, |patience| now + patience.mul_f64(WAITING_SHARE));
         for (place, batch) in batches.into_iter().enumerate() {
             self.merger.note_compression(batch.compression);
-            self.waiting.push_back(Waiting { batch, origin: (number, place) });
+            self.waiting.push_back(Waiting { batch, origin: (number, place), expires });
         }
     }
 
@@ -168,13 +181,19 @@ impl<R> Queue<R> {
 
     /// The items to publish now, if any. Commands must be answered in the order that they are given.
     pub fn poll_command(&mut self, now: Duration) -> Option<Vec<Item>> {
+        self.refuse_expired(now);
         self.due().filter(|&due| due <= now)?;
-        let (room, mut bytes, mut batches) = (self.room_bytes(), 0, Vec::new());
-        while let Some(next) = (self.waiting).pop_front_if(|next| {
-            bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
-        }) {
+        let (room, mut bytes, mut unpacked_bytes) = (self.room_bytes(), 0, 0);
+        let mut batches = Vec::new();
+        while unpacked_bytes + SMALL_BYTES <= COMMAND_UNPACKED_BYTES
+            && let Some(next) = (self.waiting).pop_front_if(|next| {
+                bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
+            })
+        {
             bytes += next.batch.weight();
+            unpacked_bytes += next.batch.small_bytes().unwrap_or(0);
             batches.push(next);
+            self.refuse_expired(now);
         }
         self.lingers_until =
             now + if now < self.load.busy_until { self.linger() } else { Duration::ZERO };
@@ -187,6 +206,13 @@ impl<R> Queue<R> {
         let (items, item_lens) = self.make_items(&batches);
         self.in_flight.push_back(InFlight { sent: now, bytes, batches, item_lens });
         Some(items)
+    }
+
+    /// Sees to it that the first batch that waits is still worth sending.
+    fn refuse_expired(&mut self, now: Duration) {
+        while let Some(expired) = self.waiting.pop_front_if(|next| next.expires <= now) {
+            self.decide(expired.origin, Err(Refusal::Busy.into()));
+        }
     }
 
     fn linger(&self) -> Duration {

@@ -16,9 +16,10 @@ fn ms(millis: u64) -> Duration {
 /// One record, whose value starts with the producer's number and is `len` bytes long.
 fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
     let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
-    let value = format!("{source:<len$}");
+    let mut value = source.to_string().into_bytes();
+    value.resize(len, b' ');
     let headers = [("from", Some(&b"fleet"[..])), ("none", None)];
-    builder.push_with_headers(1000 - source as i64, None, Some(value.as_bytes()), &headers);
+    builder.push_with_headers(1000 - source as i64, None, Some(&value), &headers);
     builder.finish(None, &mut data);
     ProducedBatch {
         tag: Tag::local(ShardId(1), 70, partition),
@@ -34,7 +35,8 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
 
 fn submission(priority: Priority, batches: impl IntoIterator<Item = ProducedBatch>) -> Submission {
     let batches = batches.into_iter().collect();
-    Submission { batches, priority, max_batch_bytes: 1 << 20, is_blocking: false, is_mixed: false }
+    let (max_batch_bytes, patience) = (1 << 20, None);
+    Submission { batches, priority, max_batch_bytes, patience, is_blocking: false, is_mixed: false }
 }
 
 /// A queue in which producers 0 to `count` each have a batch for partition 0.
@@ -172,4 +174,67 @@ fn bulk_is_held_back_while_commits_are_slow_unless_its_producer_sends_more_than_
         );
         assert!(recovered > 100 << 20, "{recovered}");
     }
+}
+
+/// Producers each keep one large batch open, and send it again if it fails or takes 30 s. The log
+/// takes a batch a second. Gives how many were acknowledged in the last five minutes of ten.
+fn acknowledged_under_overload(producers: u64) -> usize {
+    let (mut queue, large, patience) = (Queue::default(), batch(0, 0, 1_100_000), ms(30_000));
+    let send = |queue: &mut Queue<(u64, Duration)>, producer, now| {
+        let submission =
+            Submission { patience: Some(patience), ..submission(Bulk, [large.clone()]) };
+        queue.push(now, submission, (producer, now));
+        now
+    };
+    let mut sent = Vec::from_iter((0..producers).map(|producer| send(&mut queue, producer, ms(0))));
+    let (mut acknowledged, mut in_flight) = (0, 0);
+    for now in (1..600).map(|second| ms(1000 * second)) {
+        if in_flight > 0 {
+            queue.handle_answer(now, Ok(vec![stored(0); in_flight]));
+        }
+        in_flight = queue.poll_command(now).map_or(0, |items| items.len());
+        while let Some(((producer, at), fates)) = queue.poll_finished() {
+            if sent[producer as usize] == at {
+                acknowledged += usize::from(fates[0].is_ok() && now >= ms(300_000));
+                sent[producer as usize] = send(&mut queue, producer, now);
+            }
+        }
+        for (producer, at) in (0..).zip(&mut sent).filter(|(_, at)| now >= **at + patience) {
+            *at = send(&mut queue, producer, now);
+        }
+    }
+    acknowledged
+}
+
+#[test]
+fn an_overloaded_log_is_not_kept_busy_with_batches_that_their_producers_have_given_up() {
+    assert_eq!([10, 100].map(acknowledged_under_overload), [300; 2]);
+}
+
+#[test]
+fn a_batch_that_has_waited_too_long_is_refused_unless_nobody_awaits_its_answer() {
+    let mut queue = Queue::default();
+    for (source, patience) in (0..).zip([Some(1000), None, Some(1000), Some(30_000)]) {
+        let batches = [batch(0, source, 5000)];
+        queue.push(
+            ms(0),
+            Submission { patience: patience.map(ms), ..submission(Normal, batches) },
+            source,
+        );
+    }
+    assert_eq!(sources(&queue.poll_command(ms(900)).unwrap()), [[1], [3]]);
+    assert_eq!(finished(&mut queue), [0, 2].map(|source| (source, Err(Refusal::Busy.into()))));
+}
+
+#[test]
+fn a_command_merges_a_bounded_amount_however_well_its_batches_were_compressed() {
+    let (mut builder, mut data) = (BatchBuilder::new(Compression::Zstd), Vec::new());
+    builder.push(0, None, Some(&[b' '; 4000]));
+    let mergeable_bytes = Some(builder.size());
+    builder.finish(None, &mut data);
+    let tiny = ProducedBatch { data: data.into(), mergeable_bytes, ..batch(0, 0, 9) };
+    let mut queue = Queue::default();
+    queue.push(ms(0), submission(Normal, vec![tiny; 10_000]), 0);
+    let records: u32 = queue.poll_command(ms(0)).unwrap().iter().map(|item| item.count).sum();
+    assert!(records * 4000 <= 4 << 20, "{records} records of 4,000 bytes were merged at once");
 }

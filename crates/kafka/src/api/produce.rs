@@ -65,11 +65,12 @@ pub async fn start(
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let deadline = tokio::time::Instant::now() + patience;
     let is_mixed = caller.is_mixed.load(Ordering::Relaxed);
+    let wants_answer = request.acks != 0;
+    let patience = wants_answer.then_some(patience);
     let send = |(shard, Parcel { submission, places })| {
-        (places, door.accumulator.submit(shard, Submission { is_mixed, ..submission }))
+        (places, door.accumulator.submit(shard, Submission { patience, is_mixed, ..submission }))
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
-    let wants_answer = request.acks != 0;
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
     let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
     let (to_next, from_this) = oneshot::channel();
@@ -134,6 +135,7 @@ async fn pack(
                             batches,
                             priority,
                             max_batch_bytes,
+                            patience: None,
                             is_blocking,
                             is_mixed,
                         };
