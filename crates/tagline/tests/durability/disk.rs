@@ -48,6 +48,17 @@ impl VolatileDisk {
         fs::write(self.copy.join("ignore-syncs"), "").unwrap();
     }
 
+    /// Whether a segment has one of the numbers that are kept for value logs.
+    pub fn has_value_log(&self) -> bool {
+        let number =
+            |file: fs::DirEntry| file.file_name().to_str()?.strip_suffix(".segment")?.parse().ok();
+        fs::read_dir(&self.folder)
+            .unwrap()
+            .flatten()
+            .filter_map(number)
+            .any(|number: u32| number > 1 << 29)
+    }
+
     /// Leaves in the folder only what was durable. The process must have ended.
     pub fn cut_power(&self) {
         let names = fs::read_to_string(self.copy.join("names")).expect("the library was loaded");

@@ -7,8 +7,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use tagline_log::{Client, Position, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec};
+use futures::future::{join, join_all};
+use tagline_log::{
+    Answer, Client, Command, Item, Position, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec,
+};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
 
 use crate::disk::VolatileDisk;
@@ -18,6 +20,8 @@ const TAGS: [Tag; 2] = [Tag::local(ShardId(1), 63, 0), Tag::local(ShardId(2), 63
 /// Between two cuts, these fill two segments and call for a checkpoint.
 const RECORD_BYTES: usize = 16_000;
 const RECORDS_PER_CUT: usize = 5000;
+/// A publish of this many records is large enough for a value log.
+const PUBLISHED_RECORDS: usize = 8;
 
 struct Node {
     command: Vec<String>,
@@ -30,11 +34,14 @@ struct Trial {
     cluster: LocalCluster,
     nodes: Vec<Node>,
     acknowledged: BTreeMap<Position, String>,
+    /// The same for records that were published, by their tags and offsets.
+    published: BTreeMap<(Tag, u64), String>,
+    publishers: usize,
     cuts: usize,
 }
 
 impl Trial {
-    async fn start() -> Self {
+    async fn start(publishers: usize) -> Self {
         let layout = Layout { workers: 0, restart: false, ..Layout::default() };
         let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_tagline"), &layout).unwrap();
         let status = cluster.cli().status().unwrap();
@@ -44,7 +51,8 @@ impl Trial {
             Node { command: disk.wrap(&process.command_line().unwrap()), process, disk }
         });
         let nodes = nodes.collect();
-        let mut trial = Self { cluster, nodes, acknowledged: BTreeMap::new(), cuts: 0 };
+        let (acknowledged, published) = Default::default();
+        let mut trial = Self { cluster, nodes, acknowledged, published, publishers, cuts: 0 };
         kill_all(&trial.nodes).await;
         trial.start_nodes();
         trial
@@ -66,6 +74,8 @@ impl Trial {
         let (client, saved) = (self.connect().await, RefCell::new(Vec::new()));
         let ids = 4 * self.cuts..4 * self.cuts + 4;
         let writers = join_all(ids.map(|id| write(&client, id, &saved)));
+        let (published, ids) = (RefCell::new(Vec::new()), 0..self.publishers);
+        let publishers = join_all(ids.map(|id| publish(&client, (self.cuts, id), &published)));
         let cut = async {
             let began = Instant::now();
             while saved.borrow().len() < RECORDS_PER_CUT {
@@ -75,12 +85,13 @@ impl Trial {
             kill_all(&self.nodes).await;
         };
         tokio::select! {
-            _ = writers => unreachable!("they never end"),
+            _ = join(writers, publishers) => unreachable!("they never end"),
             () = cut => {}
         }
         // Nobody is left to send again what the nodes have lost.
         drop(client);
         self.acknowledged.extend(saved.take());
+        self.published.extend(published.take());
         self.cuts += 1;
         self.nodes.iter().for_each(|node| node.disk.cut_power());
         self.start_nodes();
@@ -95,6 +106,26 @@ impl Trial {
             for slice in batch.slices {
                 if missing.get(&slice.position()).is_some_and(|name| slice.data == padded(name)) {
                     missing.remove(&slice.position());
+                }
+            }
+        }
+        missing.len()
+    }
+
+    /// How many published records are not at the offsets that they were given.
+    async fn count_lost_publishes(&self) -> usize {
+        let (client, mut missing) = (self.connect().await, self.published.clone());
+        for tag in (0..self.publishers).map(published_tag) {
+            let through = Some(
+                client.describe(tag.anchor(), vec![tag]).await.unwrap()[0].last.unwrap().stamp,
+            );
+            let mut reader = client.reader(ReadSpec { through, ..ReadSpec::new([tag]) });
+            while let Some(batch) = reader.next().await.unwrap() {
+                for slice in batch.slices {
+                    let place = (tag, slice.mark.offset);
+                    if missing.get(&place).is_some_and(|name| slice.data == padded(name)) {
+                        missing.remove(&place);
+                    }
                 }
             }
         }
@@ -132,9 +163,33 @@ async fn write(client: &Client, id: usize, saved: &RefCell<Vec<(Position, String
     }
 }
 
+/// Each publisher has a space of its own, and so a value log.
+fn published_tag(id: usize) -> Tag {
+    Tag::local(TAGS[id % 2].anchor(), 60 + id as u32, 1)
+}
+
+/// Publishes for ever, and notes each record that is acknowledged.
+async fn publish(
+    client: &Client,
+    (cut, id): (usize, usize),
+    saved: &RefCell<Vec<((Tag, u64), String)>>,
+) {
+    let tag = published_tag(id);
+    for number in 0.. {
+        let names =
+            Vec::from_iter((0..PUBLISHED_RECORDS).map(|nth| format!("{cut}/{number}/{nth}")));
+        let items = names.iter().map(|name| Item::new(tag, 1, None, padded(name).into()));
+        let answer = client.call(tag.anchor(), Command::Publish(items.collect())).await;
+        if let Ok(Answer::Published(fates)) = answer {
+            let places = fates.into_iter().map(|fate| (tag, fate.unwrap().offset));
+            saved.borrow_mut().extend(places.zip(names));
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_of_all_nodes_loses_nothing_that_was_acknowledged() {
-    let mut trial = Trial::start().await;
+    let mut trial = Trial::start(0).await;
     for cut in 1..=4 {
         trial.cut_power_under_load().await;
         assert_eq!(trial.count_lost().await, 0, "records were lost in cut {cut}");
@@ -143,7 +198,7 @@ async fn a_power_cut_of_all_nodes_loses_nothing_that_was_acknowledged() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_same_check_finds_records_lost_once_syncs_have_no_effect() {
-    let mut trial = Trial::start().await;
+    let mut trial = Trial::start(0).await;
     trial.cut_power_under_load().await;
     assert_eq!(trial.count_lost().await, 0);
 
@@ -151,4 +206,19 @@ async fn the_same_check_finds_records_lost_once_syncs_have_no_effect() {
     trial.cut_power_under_load().await;
     let lost = trial.count_lost().await;
     assert!(lost >= RECORDS_PER_CUT, "only {lost} records were lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_loses_nothing_that_was_acknowledged_from_value_logs() {
+    let mut trial = Trial::start(3).await;
+    for cut in 1..=3 {
+        let before = trial.published.len();
+        trial.cut_power_under_load().await;
+        assert!(
+            trial.published.len() > before
+                && trial.nodes.iter().all(|node| node.disk.has_value_log())
+        );
+        let lost = (trial.count_lost().await, trial.count_lost_publishes().await);
+        assert_eq!(lost, (0, 0), "records were lost in cut {cut}");
+    }
 }
