@@ -1,11 +1,14 @@
 //! The job's input: an idempotent producer, and retention as eager as it may be.
+//!
+//! It sends two batches at a time, merged into one item as the Kafka door would. If the log sends
+//! that back, as it does with a retry, they go singly.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_batch::BatchBuilder;
 use tagline_log::{
-    Answer, CallId, Command, Event, Item, Query, Serial, Session, Stamp, Tag, Topology,
+    Answer, CallId, Command, Event, Item, Query, Refusal, Serial, Session, Stamp, Tag, Topology,
 };
 use tagline_stream::Time;
 
@@ -35,8 +38,14 @@ struct Partition {
     /// How many events are saved.
     saved: usize,
     /// The batch after those. It is sent unchanged until it is saved too.
-    batch: Option<Item>,
+    batch: Option<Batch>,
     is_sending: bool,
+}
+
+struct Batch {
+    /// Unset once it has been sent back, or if there is only one part.
+    merged: Option<Item>,
+    parts: Vec<Item>,
 }
 
 impl Producer {
@@ -76,7 +85,7 @@ impl Producer {
         self.is_closed = true;
     }
 
-    fn next_batch(&self, partition: usize) -> Option<Item> {
+    fn next_batch(&self, partition: usize) -> Option<Batch> {
         let Partition { tag, saved, .. } = self.partitions[partition];
         let (partition, sent) = (tag.index(), &self.sent[tag.index() as usize]);
         let last = Payment {
@@ -88,14 +97,25 @@ impl Producer {
             recalls: 0,
         };
         let events = sent.iter().chain(self.is_closed.then_some(&last));
-        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
-        for event in events.skip(saved).take(BATCH_PAYMENTS) {
-            batch.push(0, None, Some(&serde_json::to_vec(event).expect("a payment is JSON")));
-        }
-        let (count, serial) = (batch.count(), Serial { source: 1, epoch: 0, first: saved as u32 });
-        (count > 0).then(|| {
+        let events = Vec::from_iter(events.skip(saved).take(BATCH_PAYMENTS));
+        let item = |first: usize, events: &[&Payment]| {
+            let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+            for event in events {
+                batch.push(0, None, Some(&serde_json::to_vec(event).expect("a payment is JSON")));
+            }
             batch.finish(None, &mut data);
-            Item::new(tag, count, Some(serial), data.into())
+            let serial = Serial { source: 1, epoch: 0, first: first as u32 };
+            Item::new(tag, events.len() as u32, Some(serial), data.into())
+        };
+        (!events.is_empty()).then(|| {
+            let half = events.len().div_ceil(2);
+            let halves = (saved..).step_by(half).zip(events.chunks(half));
+            let parts = Vec::from_iter(halves.map(|(first, events)| item(first, events)));
+            let merged = (parts.len() > 1).then(|| Item {
+                parts: parts.iter().map(|single| single.parts[0]).collect(),
+                ..item(saved, &events)
+            });
+            Batch { merged, parts }
         })
     }
 
@@ -105,8 +125,9 @@ impl Producer {
             return;
         }
         let batch = self.partitions[partition].batch.take().or_else(|| self.next_batch(partition));
-        if let Some(item) = &batch {
-            let call = self.session.call(item.tag.anchor(), Command::Publish(vec![item.clone()]));
+        if let Some(Batch { merged, parts }) = &batch {
+            let items = merged.clone().map_or_else(|| parts.clone(), |item| vec![item]);
+            let call = self.session.call(parts[0].tag.anchor(), Command::Publish(items));
             self.publishes.insert(call, partition);
             self.partitions[partition].is_sending = true;
         }
@@ -115,9 +136,18 @@ impl Producer {
 
     fn handle_answer(&mut self, partition: Option<usize>, answer: Answer) {
         match (answer, partition) {
-            (Answer::Published(outcomes), Some(partition)) if outcomes[0].is_ok() => {
+            (Answer::Published(outcomes), Some(partition))
+                if outcomes.iter().all(Result::is_ok) =>
+            {
                 let Partition { saved, batch, .. } = &mut self.partitions[partition];
-                *saved += batch.take().expect("it was being sent").count as usize;
+                let parts = batch.take().expect("it was being sent").parts;
+                *saved += parts.iter().map(|part| part.count as usize).sum::<usize>();
+            }
+            (Answer::Published(outcomes), Some(partition))
+                if outcomes[0] == Err(Refusal::SendSingly) =>
+            {
+                self.partitions[partition].batch.as_mut().expect("it was being sent").merged = None;
+                self.send(partition);
             }
             // Once the job has a hold, nothing else keeps its input.
             (Answer::Tags(infos), _) if !infos[0].holds.is_empty() => {
