@@ -688,3 +688,23 @@ Four more defects came of it: [producer ids](consumer-groups.md#producer-ids) th
 | The producer table's limits | As strict, but for one: a deleted topic's producers no longer make room at once. That is by design, in a table 40 times as large. |
 | The audit's check of numbering | It was unchanged, and failed every run once the broker merged batches, which show no producer. Their records now count towards the producer's next numbered batch, and a new forgery hides a copy in one. After a producer's last numbered batch, only a timeout of its own is asked of a copy, and no new epoch. |
 | `zombies`, `flip_bytes`, `mangle_files`, and the paused worker in `control/jobs.rs` | They could miss and pass: `zombies` missed twice in six tries. Each now repeats until the log has refused an append, or the node has logged damage, and fails if that never happens. |
+
+### A second review, of the log and the Kafka door
+
+Someone who wrote none of it read value logs, the accumulator, applying by tag, pushback, held pushes, clean stops and quiescence.
+No way to lose, double or reorder acknowledged data was found. Two defects of the accumulator were, and each has a test that failed.
+
+- **Overload could last for ever.** A batch stayed queued after its request had timed out, and its retry joined the end. With 100 producers
+  and a log that takes a batch a second, 300 were stored in five minutes and none was acknowledged. Such batches are now refused, and all 300 are.
+- **A command's merging had no bound but its compressed size.** One merged 40 MB without yielding. Now it stops at 4 MiB.
+
+The power cuts of real processes never reached a value log, since they only appended. A new one publishes to three.
+The simulator's jobs now get merged items, which go singly when they are sent back.
+
+| changed test | verdict |
+| --- | --- |
+| The audit's check of numbering (`46ec38a`) | As strict up to a producer's last numbered batch on a partition. After it, a copy in a merged batch needs a timeout of its own but no new epoch, since nothing there shows one. Order, offsets and loss are checked as before. |
+| `zombies`, `flip_bytes`, `mangle_files`, the paused worker (`1803044`) | Stricter. The first strike is the old one, and every round is judged. Any shard's refusal counts, and any damage that the node logs. |
+| `check/time.rs` (`1803044`) | Stricter. It only takes excuses away. |
+| The controller's `world.rs` (`f1bdc2b`, `e4a766c`) and `size.rs` | As strict. But its workers never said that they were idle, so slow beats were untested. A new test freezes one at every phase of them. |
+| The unit tests in `vigil.rs` (`f1bdc2b`) | As strict for answers, held questions and busy feeds. A quiet feed's limit went from 2.2 s, or 0.32 s without cover, to 10.2 s. That is the [design's stated cost](idle-traffic.md#what-it-costs), and is asserted exactly. |

@@ -76,6 +76,25 @@ fn a_frozen_worker_is_replaced_within_400_ms_and_told_so_when_it_wakes() {
 }
 
 #[test]
+fn idle_workers_beat_less_and_keep_their_tasks_and_a_frozen_one_is_replaced_within_two_beats() {
+    for phase in (0..500).step_by(25) {
+        let mut world = World::with_job(4, 12, 0);
+        let before = world.catalog.assignments.clone();
+        for is_idle in [true, false, true] {
+            world.is_idle = is_idle;
+            world.run(millis(10_000));
+        }
+        let beats = world.beats;
+        world.run(millis(1000 + phase));
+        assert!(world.beats - beats <= 4 * 4 && world.catalog.assignments == before);
+        world.workers[0].frozen = true;
+        // Its silence counts once the others have beaten after it was due. Then come a few ticks.
+        world.run(millis(2 * 500 + 100));
+        assert_eq!(world.loads(), [3, 4, 4, 4], "at phase {phase}");
+    }
+}
+
+#[test]
 fn a_worker_that_keeps_stalling_is_soon_left_alone_and_later_watched_closely_again() {
     let mut world = World::with_job(4, 12, 0);
     let stall = |world: &mut World| {

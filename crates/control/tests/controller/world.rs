@@ -41,6 +41,8 @@ pub struct World {
     pub live_nodes: BTreeMap<NodeId, Node>,
     pub symptoms: BTreeMap<NodeId, Symptom>,
     pub log_is_up: bool,
+    /// Whether the workers say that their tasks have nothing to do.
+    pub is_idle: bool,
     /// Whether replicas are still being copied, so that no move ends.
     pub is_copying: bool,
     pub log: Vec<Draft>,
@@ -111,6 +113,7 @@ impl World {
             live_nodes: founders.into_iter().map(node).collect(),
             symptoms: BTreeMap::new(),
             log_is_up: true,
+            is_idle: false,
             is_copying: false,
             log: Vec::new(),
             beats: 0,
@@ -273,7 +276,7 @@ impl World {
             searching: false,
             version,
             leaving,
-            idle: false,
+            idle: self.is_idle,
             jobs: Vec::new(),
             reports,
         };
