@@ -146,3 +146,64 @@ impl<'a> Batch<'a> {
         (order, cursors)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+
+    use super::super::{ClockReading, Proposal, ShardState};
+    use super::*;
+    use crate::{Answer, Append, Command, NodeId, Record, ShardId, WriterId};
+
+    const HERE: ShardId = ShardId(1);
+    const WRITERS: u64 = 3;
+
+    type Outcome = (Vec<Result<Answer, Refusal>>, Vec<(Stamp, Tag, Mark, Vec<u8>)>, u64);
+
+    /// The answers, the slices and the state's digest, after proposals of `len` commands each.
+    fn apply(commands: &[Command<&[u8]>], len: usize) -> Outcome {
+        let (mut state, mut answers, mut slices) =
+            (ShardState::new(HERE, &[NodeId(1)]), vec![], vec![]);
+        for commands in commands.chunks(len).map(<[_]>::to_vec) {
+            let (floor, ceiling, clock) = (Stamp::ZERO, Stamp::ZERO, ClockReading::default());
+            let note = |batch_start, stored: &[Stored]| {
+                assert!(
+                    stored.iter().all(|it| it.tag == stored[0].tag && it.mark.stamp >= batch_start)
+                );
+                slices.extend(
+                    stored.iter().map(|it| (it.mark.stamp, it.tag, it.mark, it.data.to_vec())),
+                );
+            };
+            answers.extend(state.apply(Proposal { floor, ceiling, clock, commands }, note).0);
+        }
+        slices.sort_by_key(|&(stamp, tag, ..)| (stamp, tag));
+        (answers, slices, super::super::digest::digest(&(&state.tags, state.counters), 0))
+    }
+
+    proptest! {
+        #[test]
+        fn appends_have_the_same_effect_in_one_batch_as_one_by_one(
+            steps in vec((0..WRITERS, 1..5u64, btree_set(0..8u32, 1..4), 0..12u8), 1..40),
+        ) {
+            // The last tag cannot be written here.
+            let tag = |index| Tag::local(ShardId(1 + index as u16 / 7), 100, index);
+            let runs = Vec::from_iter(steps.iter().map(|(_, first, tags, kind)| {
+                let mut run = Vec::new();
+                let add = |record: Record, &index| record.with(tag(index), vec![*kind; *first as usize]);
+                tags.iter().fold(Record::new(), add).pack_into(&mut run);
+                run.extend((*kind == 0).then_some(9));
+                run
+            }));
+            let fence = |id| Command::Fence { writer: WriterId(id), claim: 0, token: 1 };
+            let mut commands = Vec::from_iter((0..WRITERS).map(fence));
+            for (&(id, first, _, kind), run) in steps.iter().zip(&runs) {
+                let (writer, after, run) = (WriterId(id), Stamp::ZERO, &run[..]);
+                let append = Append { writer, instance: 1, token: 1, first, after, reserved: false, run };
+                commands.push(Command::Append(append));
+                commands.extend((kind == 1).then(|| Command::Trim(vec![(tag(0), Stamp::MAX)])));
+            }
+            prop_assert_eq!(apply(&commands, commands.len()), apply(&commands, 1));
+        }
+    }
+}
