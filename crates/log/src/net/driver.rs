@@ -1,9 +1,7 @@
 //! The loop that runs a [`Node`]: take in all that has arrived, flush once, send all that results.
-//! What a commit waits for is sent in the middle of the flush.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
@@ -98,19 +96,6 @@ pub(super) fn now(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall_ns: wall.as_nanos() as u64 }
 }
 
-/// Gives the connections' tasks a turn to write. Unlike tokio's own yield, it costs no system call.
-async fn let_others_run() {
-    let mut has_yielded = false;
-    std::future::poll_fn(|task| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        task.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
-}
-
 impl Driver {
     pub fn new(
         node: Node,
@@ -180,19 +165,11 @@ impl Driver {
                 self.handle_tick();
             }
             self.relieve_congested();
-            if let Err(failure) = self.flush().await {
+            self.node.flush();
+            if let Err(failure) = self.carry_out() {
                 return failure;
             }
         }
-    }
-
-    async fn flush(&mut self) -> Result<(), String> {
-        if self.node.begin_flush() {
-            self.carry_out()?;
-            let_others_run().await;
-            self.node.finish_flush();
-        }
-        self.carry_out()
     }
 
     fn handle(&mut self, arrival: Arrival) {

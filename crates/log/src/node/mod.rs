@@ -235,37 +235,13 @@ impl Node {
     /// Does all that the input so far has made possible. The more was handed in since the last
     /// flush, the more shares each entry, message and fsync.
     pub fn flush(&mut self) {
-        if self.begin_flush() {
-            self.finish_flush();
-        }
-    }
-
-    /// The part of a flush that commits wait for: all but the applying of entries on followers. If
-    /// it returns true, [`Node::finish_flush`] must come before any message or tick. In between, the
-    /// driver can carry out the output, so that the disk and the peers work meanwhile.
-    pub(crate) fn begin_flush(&mut self) -> bool {
         self.handle_store_events();
-        self.replicas.values_mut().for_each(|replica| replica.flush(true, &mut self.context));
-        let is_unfinished = self.replicas.values().any(Replica::has_deferred);
-        if is_unfinished {
-            self.release_output();
-        } else {
-            self.finish_flush();
+        loop {
+            self.replicas.values_mut().for_each(|replica| replica.flush(&mut self.context));
+            if !self.handle_store_events() {
+                break;
+            }
         }
-        is_unfinished
-    }
-
-    pub(crate) fn finish_flush(&mut self) {
-        for replica in self.replicas.values_mut().filter(|replica| replica.has_deferred()) {
-            replica.flush(false, &mut self.context);
-        }
-        while self.handle_store_events() {
-            self.replicas.values_mut().for_each(|replica| replica.flush(false, &mut self.context));
-        }
-        self.release_output();
-    }
-
-    fn release_output(&mut self) {
         let cx = &mut self.context;
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
         cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());

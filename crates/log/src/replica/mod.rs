@@ -69,8 +69,6 @@ pub(crate) struct Replica {
     /// Raft's output that waits for the disk, oldest first.
     unsynced: VecDeque<Unsynced>,
     unsynced_bytes: usize,
-    /// Committed entries that are applied in the second half of a flush, before Raft is stepped.
-    deferred: Vec<raft::eraftpb::Entry>,
     thrift: Thrift,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (Ballot, WriteMark),
@@ -126,7 +124,6 @@ impl Replica {
             quiescence: Quiescence::default(),
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            deferred: Vec::new(),
             thrift: Thrift::default(),
             ballot: (ballot, WriteMark::default()),
             state,
@@ -145,7 +142,7 @@ impl Replica {
         replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
         replica.copier.trusted_from = replica.log_end();
-        replica.flush(false, cx);
+        replica.flush(cx);
         replica.send_polls(cx);
         replica.conclude_poll(cx);
         replica
@@ -176,15 +173,7 @@ impl Replica {
     }
 
     /// Does all that the input so far has made possible.
-    ///
-    /// With `may_defer`, a follower stops when it comes to applying entries, which no commit waits
-    /// for. Then it must be flushed again before it is given anything else.
-    pub fn flush(&mut self, may_defer: bool, cx: &mut Context) {
-        if self.has_deferred() {
-            let entries = std::mem::take(&mut self.deferred);
-            self.apply_committed(entries, cx);
-            self.follow_role(cx);
-        }
+    pub fn flush(&mut self, cx: &mut Context) {
         self.release_synced(cx);
         self.accept_offer(cx);
         loop {
@@ -193,18 +182,11 @@ impl Replica {
             if !self.raft.has_ready() {
                 break;
             }
-            self.handle_ready(may_defer, cx);
-            if self.has_deferred() {
-                return;
-            }
+            self.handle_ready(cx);
         }
         self.copy(cx);
         self.proclaim(cx);
         self.serve_readers(cx);
-    }
-
-    pub fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty()
     }
 
     /// Lets go of everyone who waits on this replica, before it is deleted.

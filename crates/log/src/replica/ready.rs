@@ -24,7 +24,7 @@ pub(super) struct Unsynced {
 }
 
 impl Replica {
-    pub(super) fn handle_ready(&mut self, may_defer: bool, cx: &mut Context) {
+    pub(super) fn handle_ready(&mut self, cx: &mut Context) {
         let mut ready = self.raft.ready();
         let mut mark = self.unsynced.back().map_or(WriteMark::default(), |last| last.mark);
 
@@ -80,11 +80,7 @@ impl Replica {
 
         let committed = ready.take_committed_entries();
         self.raft.advance_append_async(ready);
-        if may_defer && self.leadership.is_none() {
-            self.deferred = committed;
-        } else {
-            self.apply_committed(committed, cx);
-        }
+        self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
     }
