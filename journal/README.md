@@ -67,6 +67,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
 - [bulk-in-tasks.md](bulk-in-tasks.md): input that only feeds windows is processed late, and in batches
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
+- [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
 - [thrift.md](thrift.md): entries go at once to one follower only
 - [stampede.md](stampede.md): what a takeover does to the tasks around it
 - [overload.md](overload.md): overload should be plain lag

@@ -1,5 +1,7 @@
 # A node's one thread, in the marker storm
 
+The job that sorted the index, and the heads of 54 bytes, have since been [replaced](cheap-slices.md).
+
 ## The problem
 
 The storm's p50 must be within 3 ms, and at `f2b0b66` it was 3.2 to 6.2, depending on the host. Each node's logic thread was 91 to 95% busy,
