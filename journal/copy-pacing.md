@@ -21,6 +21,9 @@ Copies ran at up to 600 MB/s from their first moment, and charges waited up to 1
 Latency is what a leader waits for a commit, and what a voter waits for its own sync, so a node that leads nothing has a signal too. The usual latency is learnt only while the
 node neither copies nor serves a copy. Otherwise the harm would become the norm.
 
+At first every copy was paced. A follower that had stalled for a moment then took so long to catch up that commits waited when the other one stalled, which
+`tests/simulator/sluggish.rs` showed. So a replica that already votes copies its first 128 MiB of each snapshot unpaced. A new one does not.
+
 ## What was checked
 
 `node/copy_pacer.rs` is tested against a model of a disk with 150 MB/s to spare. It takes over 100 of them and keeps the queue under 60 ms, and with nothing to spare it still
@@ -32,4 +35,4 @@ added a node in 4.5 s and drained one in 6.2 s, with every answer right. **It ha
 
 - Copied slices still go through the write-ahead log, in front of markers, and not to a value log.
 - A node that is neither the source nor the copier cannot ask for less, although it may share a disk or a switch with them.
-- A copy that its shard is waiting for starts slowly too. That can cost it about a second and a half.
+- A large copy that its shard is waiting for is paced too. That can cost it about a second and a half.

@@ -35,6 +35,9 @@ pub(super) struct Copier {
     imported: [WriteMark; 2],
     /// The shard's size as of the last page, or of the snapshot.
     shard_bytes: u64,
+    /// What may still be copied without pacing. A voter that has fallen only a little behind must
+    /// catch up at once, since the next commit may need it.
+    unpaced_bytes: usize,
     /// The snapshot that the wants are for, or that Raft is about to install.
     offer: Option<Offer>,
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
@@ -153,6 +156,8 @@ impl Replica {
             self.copier.wants.push_back(want);
         }
         self.copier.shard_bytes = state.counters.bytes;
+        let is_voter = state.members.voters.contains(&cx.me);
+        self.copier.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
         self.copier.offer = Some(Offer { sender, term, checkpoint, state });
     }
 
@@ -170,10 +175,12 @@ impl Replica {
             halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
         }
         if copier.wants.front().is_some_and(|want| want.damaged_after.is_none()) {
-            let bytes = page.slices.iter().map(Slice::weight).sum();
+            let bytes: usize = page.slices.iter().map(Slice::weight).sum();
+            let unpaced = bytes.min(copier.unpaced_bytes);
+            copier.unpaced_bytes -= unpaced;
             let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
             copier.shard_bytes += growth;
-            cx.copy_pacer.note_page(cx.ticks, bytes, growth, page.is_strained);
+            cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
         }
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
@@ -193,7 +200,7 @@ impl Replica {
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
         // Damage is small, and readers may be waiting for it to be mended.
-        if want.damaged_after.is_none() && !cx.copy_pacer.may_ask() {
+        if want.damaged_after.is_none() && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask() {
             return;
         }
         // Followers first, to leave the leader to its writers.
