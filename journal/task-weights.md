@@ -29,6 +29,11 @@ Tasks that have lost their worker are still placed by the sum of the parts, heav
 
 - A task within half again of its stage's median counts as the median. That hides noise, and the fact that a task costs more on a lightly loaded worker, where its batches are smaller.
 - Weights are relative, so a load that rises everywhere changes none. They are kept until one is off by a quarter.
+- That counts only if the task's own measurement has changed by half again since the weights were set. A task near the limit of being unusual
+  otherwise leaps between the median and its own figure, and a Zipf law always puts some there. With scripted workers, 48 tasks, skewed ledgers and noise
+  of 15%, a steady load moved 56, 34 and 10 tasks in ten minutes on 3, 8 and 12 workers. It now moves none.
+- Weights must be off for 15 s before they change, unless the task had not been measured. In the same setting, a third of the tasks catching up for a few seconds
+  moved up to 12 tasks, and now moves none. A task that really becomes hot gets its room that much later.
 - A move must gain more than a quarter of the square of the task's own weight.
 - A task keeps its last measurement while it moves, and its first three seconds, in which it catches up, are not measured.
 - A new controller has the weights from the first beats, before it may balance anything.

@@ -3,7 +3,7 @@
 //! A weight has a part for each resource, so that a worker cannot pass for evenly loaded with all
 //! of one and none of the other. Measurements are noisy, and depend a little on where a task runs.
 //! So tasks that are near the median of their stage count as equal, and weights stay as they are
-//! until one is well off.
+//! until one is well off, by a change in its task's own measurement that has lasted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +13,9 @@ use crate::{Catalog, TaskId, WorkerId};
 
 /// How often weights are looked at in a cluster that is otherwise settled.
 const REVIEW_PERIOD: Duration = Duration::from_secs(5);
+/// How long weights must have been off before they change. A task that catches up after a failover
+/// is back to its usual figure by then.
+const CONFIRM_AFTER: Duration = Duration::from_secs(15);
 /// What the mean task weighs in each measured resource.
 const MEAN: u64 = 1000;
 /// What a task weighs for being one, for each unit of its plan's weight.
@@ -51,6 +54,10 @@ pub(crate) struct Weights {
     measured: BTreeMap<TaskId, Usage>,
     /// The measured parts of the weights that are in use.
     current: BTreeMap<TaskId, Usage>,
+    /// What had been measured when those were set, in terms of the mean task.
+    basis: BTreeMap<TaskId, Usage>,
+    /// Since when every review has found some weight off.
+    off_since: Option<Duration>,
     reviewed_at: Duration,
 }
 
@@ -75,13 +82,22 @@ impl Weights {
         self.measured.extend(words.values().flat_map(|word| word.usage.iter().copied()));
         self.measured.retain(|task, _| catalog.assignments.contains_key(task));
         let fresh = relative(self.smoothed(catalog));
-        let is_off = |(task, new): (&TaskId, &Usage)| {
-            let old = self.current.get(task).copied().unwrap_or_default();
-            (0..2).any(|part| 4 * old[part].abs_diff(new[part]) > old[part].max(MEAN))
+        let basis = relative(self.measured.clone());
+        let is_off = |task: &&TaskId| {
+            let (old, new) = (self.current.get(task).copied().unwrap_or_default(), fresh[task]);
+            // Noise can make a task unusual and usual by turns, and its weight leaps each time.
+            let measurements = self.basis.get(task).zip(basis.get(task));
+            (0..2).any(|part| {
+                4 * old[part].abs_diff(new[part]) > old[part].max(MEAN)
+                    && measurements.is_none_or(|(then, now)| are_far_apart(then[part], now[part]))
+            })
         };
-        let has_changed = fresh.iter().any(is_off);
+        let off = Vec::from_iter(fresh.keys().filter(is_off));
+        self.off_since = (!off.is_empty()).then(|| self.off_since.unwrap_or(now));
+        let has_changed = off.iter().any(|task| !self.basis.contains_key(task))
+            || self.off_since.is_some_and(|since| now >= since + CONFIRM_AFTER);
         if has_changed {
-            self.current = fresh;
+            (self.current, self.basis, self.off_since) = (fresh, basis, None);
         }
         has_changed
     }
@@ -102,13 +118,18 @@ impl Weights {
             known.sort_unstable();
             let median = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
             for task in tasks {
-                let is_unusual = |&value: &u64| 2 * value.max(median) > 3 * value.min(median);
+                let is_unusual = |&value: &u64| are_far_apart(value, median);
                 smoothed.entry(*task).or_default()[part] =
                     own(task).filter(is_unusual).unwrap_or(median);
             }
         }
         smoothed
     }
+}
+
+/// Whether one is over half again the other.
+fn are_far_apart(one: u64, other: u64) -> bool {
+    2 * one.max(other) > 3 * one.min(other)
 }
 
 /// Puts usages in terms of the mean task's, so that a load which rises everywhere changes nothing.
