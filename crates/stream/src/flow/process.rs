@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
+use crate::task::Origin;
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
 
@@ -203,6 +204,8 @@ struct Waiting<P: Process> {
     key: P::Key,
     event: P::In,
     time: Time,
+    /// The record that is to blame if handling it panics.
+    origin: Option<Origin>,
     watermark: Time,
     timers_watermarks: Vec<Time>,
 }
@@ -217,9 +220,9 @@ impl<P: Process> Running<P> {
             let out = &mut Out { step, outlet, input, watermark_then: None };
             return self.process.on_event(&key, event, out);
         }
-        let (time, watermark) = (step.time, self.input.get());
+        let (time, origin, watermark) = (step.time, step.origin, self.input.get());
         let timers_watermarks = self.timers.iter().map(Timers::watermark).collect();
-        self.waiting.push_back(Waiting { key, event, time, watermark, timers_watermarks });
+        self.waiting.push_back(Waiting { key, event, time, origin, watermark, timers_watermarks });
         step.waiting_events += 1;
     }
 
@@ -235,13 +238,15 @@ impl<P: Process> Running<P> {
             if !self.is_ready_for(&waiting.key, &waiting.event) {
                 return self.waiting.push_front(waiting);
             }
-            let Waiting { key, event, time, watermark, timers_watermarks } = waiting;
+            let Waiting { key, event, time, origin, watermark, timers_watermarks } = waiting;
+            step.origin = origin;
             let timers = self.timers.iter().map(|timers| &timers.watermark_then);
             timers.clone().zip(timers_watermarks).for_each(|(it, then)| it.set(Some(then)));
             (step.time, step.waiting_events) = (time, step.waiting_events - 1);
             let (outlet, input, watermark_then) = (&self.outlet, &self.input, Some(watermark));
             self.process.on_event(&key, event, &mut Out { step, outlet, input, watermark_then });
             timers.for_each(|it| it.set(None));
+            step.origin = None;
         }
     }
 }

@@ -66,3 +66,54 @@ impl Task {
         self.changelog.arenas().for_each(|mut arena| arena.spill(SWEEP_SPILL_BLOCKS));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use tagline_batch::Unpacker;
+
+    use super::*;
+    use crate::state::UnnamedFile;
+    use crate::task::Scope;
+    use crate::{Budget, Definition, Job, Rehearsal, Sink, Sizes, Source};
+
+    fn fussy(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
+        let firsts =
+            numbers.already_partitioned().scan("seen", |seen: &mut String, number, out| {
+                assert!(seen.is_empty(), "{number} came twice");
+                *seen = "seen ".repeat(20);
+                out.emit(number);
+            });
+        firsts.write(Sink::json("firsts"));
+    }
+
+    #[test]
+    fn a_panic_in_an_event_that_waited_for_its_state_is_blamed_on_its_own_record() {
+        let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
+        let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
+        let memory = Memory::new(Budget::new(usize::MAX), cache, sizes, 7);
+        let mut job = Rehearsal::new(Definition::new("fussy", fussy)).with_memory(memory);
+        for tens in 0..100 {
+            (0..10).for_each(|ones| job.send("numbers", "", &(10 * tens + ones)));
+            job.run();
+        }
+        job.crash();
+        [1000, 800, 1001].iter().for_each(|number| job.send("numbers", "", number));
+        let log = Vec::from_iter(job.stored().cloned());
+        let mut task = job.into_first_task();
+        let turn = |task: &mut Task| task.turn(Duration::ZERO, Scope::All, &mut Unpacker::new());
+
+        turn(&mut task).unwrap();
+        assert!(task.step.waiting_events >= 2);
+        while let Some(fetch) = task.poll_fetch() {
+            let (tag, stamps) = (task.changelog(), fetch.span.from..=fetch.span.through);
+            let wanted = log.iter().filter(|it| it.tag == tag && stamps.contains(&it.mark.stamp));
+            task.supply(fetch, &Vec::from_iter(wanted.cloned())).unwrap();
+        }
+        assert!(catch_unwind(AssertUnwindSafe(|| turn(&mut task))).is_err());
+        let culprit = task.culprit().map(|(_, name)| name);
+        assert_eq!(culprit.as_deref(), Some("numbers partition 0 offset 1001"));
+    }
+}
