@@ -116,3 +116,59 @@ fn short_string(text: &str) -> Option<Id> {
         _ => serde_json::from_str(text).ok(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const NAMES: [&str; 3] = ["ts", "heartbeat", "id"];
+
+    /// An object of fields that are each on one side or the other of a limit of rule 7.
+    fn near_miss(rng: &mut SmallRng) -> String {
+        let names = ["ts", "ts", "id", "id", "heartbeat", "t\\u0073", "tsx", "", "é"];
+        let odd = "-0 -1 00 01 1.0 1e2 1E2 1. true truex null [] {} {\"ts\":1} \"\\ud800\" \"\\n\"";
+        let mut text = String::from("{");
+        for _ in 0..rng.random_range(1..5) {
+            let value = match rng.random_range(0..8) {
+                0 => odd.split(' ').nth(rng.random_range(0..16)).unwrap().to_string(),
+                1 => format!("\"{}\"", "é".repeat(rng.random_range(31..34))),
+                2 => format!("\"{}\"", "a".repeat(rng.random_range(0..67))),
+                3 => "9".repeat(rng.random_range(17..22)),
+                4 => (1_000_000_000 + rng.random_range(-1..2)).to_string(),
+                5 => ((1_u128 << rng.random_range(63..65)) - rng.random_range(0..2)).to_string(),
+                _ => rng.random_range(0..20).to_string(),
+            };
+            text += &format!("\"{}\":{value},", names[rng.random_range(0..names.len())]);
+        }
+        let mut text = Vec::from_iter(text.trim_end_matches(',').chars().chain(['}']));
+        let strays = Vec::from_iter("\"\\{}:,   \t\n\0\x1f\x7f01.-".chars());
+        for _ in 0..rng.random_range(0..3) {
+            let at = rng.random_range(0..=text.len());
+            let gone = at..text.len().min(at + usize::from(rng.random_ratio(1, 4)));
+            text.splice(gone, [strays[rng.random_range(0..strays.len())]]);
+        }
+        String::from_iter(text)
+    }
+
+    #[test]
+    fn every_field_is_judged_as_if_only_the_full_parser_had_read_it() {
+        let judge = |field: Field<'_>| {
+            let numbers = [1_000_000_000, i64::MAX as u64].map(|max| field.number(max));
+            (field.is_true(), field.id(), numbers)
+        };
+        let (mut rng, mut quick) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..300_000 {
+            let text = near_miss(&mut rng);
+            let value = Some(text.as_bytes());
+            let message = Message { key: None, value, partition: 0, offset: 0, logged: 0 };
+            let mut full = NAMES.map(|name| Field { name, value: None });
+            let expected = parse(&text, &mut full).map(|()| full.map(judge));
+            assert_eq!(fields(&message, NAMES).map(|all| all.map(judge)), expected, "{text}");
+            quick += u32::from(flat::read(&text, |_, _| {}).is_some());
+        }
+        assert!(quick > 30_000, "{quick}");
+    }
+}
