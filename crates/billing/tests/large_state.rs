@@ -1,0 +1,110 @@
+//! No bill depends on whether an impression is in memory, in the cache or only in the log, nor on
+//! which ids share a fingerprint.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tagline_billing::BILLING;
+use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Sizes};
+
+const PARTITIONS: u32 = 2;
+const EVENTS: i64 = 5_000;
+
+/// A cache in memory.
+#[derive(Default)]
+struct Pages(BTreeMap<u64, Vec<u8>>);
+
+impl CacheFile for Pages {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.insert(offset, bytes.to_vec());
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
+        Ok(())
+    }
+}
+
+fn start(tasks: u32, pace_above: &str) -> Rehearsal {
+    let params = [("attribution", "30s"), ("pace-above", pace_above)];
+    let params = params.map(|(name, value)| (name.into(), value.into())).into();
+    let spec =
+        JobSpec { partitions: Some(PARTITIONS), tasks: Some(tasks), params, ..JobSpec::default() };
+    Rehearsal::with(BILLING, &spec).unwrap()
+}
+
+/// Sends traffic in which ids repeat before and after they expire, some events are very late or
+/// from a fast clock, and clicks stop for over two minutes. Calls `between` after each step.
+fn drive(job: &mut Rehearsal, seed: u64, mut between: impl FnMut(&mut Rehearsal)) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    for n in 0..EVENTS {
+        let now = 100_000 + n * 100;
+        job.set_log_time(now);
+        let mut event = |behind: i64| {
+            let id = format!("id-{}", n - rng.random_range(-1 - behind / 20..=behind));
+            let ts = match rng.random_range(0..40) {
+                0 => now - rng.random_range(0..60_000),
+                1 => now + rng.random_range(0..200_000),
+                _ => now - rng.random_range(0..2_000),
+            };
+            let advertiser = format!("advertiser-{}", rng.random_range(0..50));
+            let event = json!({"impression_id": id, "click_id": n.to_string(), "advertiser": advertiser, "cpc": n, "ts": ts});
+            (id, event)
+        };
+        let (id, impression) = event(if n % 5 == 0 { 600 } else { 0 });
+        job.send("impressions", &id, &impression);
+        let (id, click) = event(400);
+        if !(2_000..3_500).contains(&n) {
+            job.send("clicks", &id, &click);
+        }
+        between(job);
+    }
+    let end = json!({"heartbeat": true, "ts": 2_000_000}).to_string();
+    for stream in ["bids", "impressions", "clicks"] {
+        (0..PARTITIONS).for_each(|it| job.send_batch(stream, it, [(None, Some(end.as_bytes()))]));
+    }
+}
+
+/// Each click's outcome, and each advertiser's sums in each window.
+fn bills(job: &mut Rehearsal) -> (Vec<String>, BTreeMap<String, [u64; 3]>) {
+    let mut outcomes = Vec::new();
+    for row in ["charges", "unbilled"].map(|stream| job.take::<Value>(stream)).concat() {
+        let fields = ["click_id", "advertiser", "amount", "reason"];
+        outcomes.push(fields.map(|name| row[name].to_string()).join(" "));
+    }
+    outcomes.sort();
+    let mut spend = BTreeMap::<_, [u64; 3]>::new();
+    for row in job.take::<Value>("spend") {
+        let sums = spend.entry(format!("{} {}", row["advertiser"], row["window_start"]));
+        for (sum, name) in sums.or_default().iter_mut().zip(["impressions", "clicks", "spend"]) {
+            *sum += row[name].as_u64().unwrap();
+        }
+    }
+    (outcomes, spend)
+}
+
+#[test]
+fn takeovers_with_no_memory_for_state_and_colliding_ids_change_no_bill() {
+    for seed in 0..8 {
+        let mut calm = start(2, "1GiB");
+        drive(&mut calm, seed, |_| {});
+        let expected = bills(&mut calm);
+        assert_eq!(expected.0.len() as i64, EVENTS - 1_500);
+        assert!(expected.0.iter().filter(|row| row.contains("advertiser")).count() > 500);
+
+        let sizes = Sizes { fingerprint_bits: [7, 32][seed as usize % 2], ..Sizes::TINY };
+        let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), sizes, seed);
+        let (tasks, pace_above) = [(2, "1GiB"), (4, "1KiB")][seed as usize / 2 % 2];
+        let mut cramped = start(tasks, pace_above).with_memory(memory);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        drive(&mut cramped, seed, |job| match rng.random_range(0..100) {
+            0 => job.crash(),
+            1..25 => _ = job.step(),
+            _ => {}
+        });
+        assert!(bills(&mut cramped) == expected, "seed {seed}");
+    }
+}
