@@ -23,6 +23,8 @@ node neither copies nor serves a copy. Otherwise the harm would become the norm.
 
 At first every copy was paced. A follower that had stalled for a moment then took so long to catch up that commits waited when the other one stalled, which
 `tests/simulator/sluggish.rs` showed. So a replica that already votes copies its first 128 MiB of each snapshot unpaced. A new one does not.
+The rate also rose only in periods in which a page came. So slices of megabytes kept it low, and in the simulator a replica did not catch up in 30 s.
+Now it rises while a page is being paid off, too.
 
 ## What was checked
 

@@ -95,7 +95,8 @@ impl CopyPacer {
 
     fn adjust_rate(&mut self, step: u64) {
         let is_source_strained = std::mem::take(&mut self.is_source_strained);
-        if !std::mem::take(&mut self.has_new_page) {
+        // Paying off a large page counts too, or the larger the slices, the slower the rate would rise.
+        if !std::mem::take(&mut self.has_new_page) && self.may_ask() {
             return;
         }
         if self.is_strained || is_source_strained {
@@ -157,6 +158,25 @@ mod tests {
         let (copied, longest) = copy(20, 150, Duration::from_millis(5));
         assert!(copied[5..].iter().sum::<u64>() / 15 > 100, "{copied:?}");
         assert!(longest < Duration::from_millis(60), "{longest:?}");
+    }
+
+    /// How many ticks it takes to ask for so many pages of this size, at up to 4 MB a second.
+    fn ticks_for(pages: usize, bytes: usize) -> u64 {
+        let (mut pacer, mut left) = (CopyPacer::default(), pages);
+        let is_done = |&tick: &u64| {
+            pacer.handle_tick(tick, 4 * MB);
+            while left > 0 && pacer.may_ask() {
+                pacer.note_page(tick, bytes, 0, false);
+                left -= 1;
+            }
+            left == 0
+        };
+        (1..).find(is_done).expect("ticks never end")
+    }
+
+    #[test]
+    fn large_slices_do_not_keep_the_rate_low() {
+        assert!(ticks_for(5, 2 << 20) <= ticks_for(2500, 4 << 10));
     }
 
     #[test]
