@@ -115,6 +115,9 @@ impl Message {
             Self::State(checkpoint) => Some(checkpoint.end.index.max(checkpoint.end.term)),
             Self::Keepalive { term: 0, .. } => return false,
             Self::Keepalive { term, commit, .. } => Some(*term.max(commit)),
+            Self::Copied { page: Some(page), .. } => {
+                page.slices.iter().map(|slice| slice.mark.offset.max(slice.mark.bytes_before)).max()
+            }
             Self::Poll { least_term, .. } => Some(*least_term),
             Self::Report { report, .. } => Some(report.term).max(report.stop.map(|it| it.term)),
             Self::Stopping { record, .. } => Some(record.term),
