@@ -16,26 +16,35 @@ from pathlib import Path
 
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from . import doctor, run
+from . import clocks, doctor, run
 from .ailments import AILMENTS
 from .ambushes import AMBUSHES, HASTES
 from .changes import CHANGES
+from .clean_stops import CLEAN_STOPS
 from .clients import LOGIN, settings
+from .clocks import CLOCK_FAULTS
 from .cluster import PASSWORD, Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
 from .history import INPUTS, OUTPUTS, History
+from .mechanisms import MECHANISMS, Mechanisms, count_merged_batches
 from .neighbours import NEIGHBOURS
 from .network import Network
 from .past import live_through
+from .sick import SICKNESSES
 from .sieges import SIEGES
 from .starts import start_roughly, writing_outputs
+from .values import VALUE_FAULTS
+from .workers import WORKER_FAULTS
 
+FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
+              "values": VALUE_FAULTS, "sicknesses": SICKNESSES}
+BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *HASTES, *WORKER_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 
 
 def some_of(everything, *extras):
     def names(text):
-        sets = {"all": everything, "none": (), "ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES}
+        sets = {"all": everything, "none": ()} | FAULT_SETS
         chosen = [name for word in text.split(",") for name in sets.get(word, [word])]
         if unknown := set(chosen) - {*everything, *extras}:
             raise argparse.ArgumentTypeError(f"there is no {unknown}")
@@ -53,8 +62,12 @@ def arguments():
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
     add("--job", default="", help="options for `tagline job start billing`, as one string")
-    add("--faults", type=some_of(KINDS + CUTS, "fill_disk", *AMBUSHES, *HASTES, *AILMENTS, "fail_reads", *SIEGES), default="all",
-        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, fill_disk, fail_reads and {AMBUSHES + HASTES + AILMENTS + SIEGES}")
+    add("--faults", type=some_of(KINDS + CUTS, *BEYOND_ALL), default="all",
+        help=f"all, none, or some of {KINDS + CUTS} and, beyond all, {BEYOND_ALL}")
+    add("--must-meet", type=some_of(MECHANISMS), default="none", help=f"fail unless these were seen at work: some of {MECHANISMS}")
+    add("--crowd", type=int, default=0, metavar="N", help="so many more producers, each with small batches for the same partitions")
+    add("--bids-apart", action="store_true", help="give bids producers of their own")
+    add("--heavy", action="store_true", help="pad some events to between 25 and 800 KB")
     add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
@@ -140,14 +153,17 @@ def audit_given(options):
 
 def audit_own(options, folder):
     network = Network() if set(options.faults) & {*CUTS, "outlast_cut"} else None
-    cluster = LocalCluster(options.tagline, folder / "cluster", shlex.split(options.up) + ["--secure"] * options.secure, options.log_nodes, network)
+    environment = clocks.environment(folder / "cluster", options.log_nodes) if set(options.faults) & set(CLOCK_FAULTS) else {}
+    up = shlex.split(options.up) + ["--secure"] * options.secure
+    cluster = LocalCluster(options.tagline, folder / "cluster", up, options.log_nodes, network, environment)
     try:
         if options.secure:
             os.environ["TAGLINE_TLS"] = str(cluster.folder / "tls" / "localhost")
         history, start_job = prepare(cluster, options)
-        faults = Faults(cluster, history, options.seed)
+        faults, mechanisms = Faults(cluster, history, options.seed), Mechanisms(cluster, history)
         with noting_hangs(history):
             run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds))
+            mechanisms.stop()
             (folder / "status.json").write_text(cluster.command("status", "--json").stdout)
             cluster.stop(signal.SIGKILL)  # so that the second reading comes from the disks
             cluster.start()
@@ -157,6 +173,10 @@ def audit_own(options, folder):
     for log in cluster.folder.glob("*.log"):
         for panic in re.findall(r"panicked at.*\n.*", log.read_text(errors="replace")):
             history.troubles.append(("no crashes", f"{log.name}: {panic}"))
+        for halt in re.findall(r".*this replica has stopped serving.*", log.read_text(errors="replace")):
+            history.troubles.append(("replicas agree", f"{log.name}: {halt}"))
+    count_merged_batches(history)
+    history.troubles += [("coverage", f"no {name} were seen at work") for name in options.must_meet if not history.met.get(name)]
     return history
 
 
@@ -167,6 +187,7 @@ def report(history):
     print("read:", {stream: len(history.rows(stream)) for stream in OUTPUTS})
     print(f"beside: {sum(map(bool, history.appends))} raw appends, {sum(saved for _, saved, _ in history.commits)} group commits,",
           f"{len(history.ends)} end offsets; changes: {dict(Counter(history.changes))}")
+    print("seen at work:", history.met)
     print("stored again under a new epoch:", sum(len(rows) - len({r.send for r in rows}) for (s, _), rows in history.final.items() if s in INPUTS))
     counts = Counter()
     for promise, what in run.verdict(history):

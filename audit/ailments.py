@@ -97,10 +97,11 @@ class Ailments:
                 print("  charges went on", flush=True)
 
     @contextlib.contextmanager
-    def _tampering(self, node, calls, how):
+    def _tampering(self, node, calls, how, paths=()):
         pid = self.cluster.children()[node]
         trace = self.cluster.folder.with_name(f"{node}.trace")
         line = ["strace", "-f", "-o", trace, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}", "-p", str(pid)]
+        line += [f"--trace-path={path}" for path in paths]
         with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as tracer:
             if "attached" not in (said := tracer.stderr.readline()):
                 raise Hang(f"strace to attach: {said}")

@@ -28,13 +28,18 @@ def settings(address):
 
 
 class Writers:
-    """Idempotent producers of every compression. A key always takes the same one."""
+    """Idempotent producers of every compression. In a stream, a key always takes the same one.
 
-    def __init__(self, address, history):
-        self.history = history
+    A `crowd` of further producers all wait for as long as it takes, so no copy of their records has an excuse.
+    With `bids_apart`, half of all producers send only bids, which lets a node hold those back.
+    """
+
+    def __init__(self, address, history, crowd=0, bids_apart=False):
+        self.history, self.bids_apart = history, bids_apart
+        kinds = PRODUCERS + [PRODUCERS[n % 4] | {"linger.ms": n % 3} for n in range(crowd)]
         common = settings(address) | {"enable.idempotence": True, "acks": "all", "queue.buffering.max.messages": 0}
         watch = {"statistics.interval.ms": 2000, "stats_cb": self._watch_epoch}
-        self.producers = [Producer(common | own | ({} if "message.timeout.ms" in own else watch)) for own in PRODUCERS]
+        self.producers = [Producer(common | own | ({} if "message.timeout.ms" in own else watch)) for own in kinds]
         self.broken, self.renumbered = set(), set()
 
     def _watch_epoch(self, statistics):
@@ -46,6 +51,8 @@ class Writers:
 
     def send(self, stream, partition, key, value):
         which = zlib.crc32(b"producer" + key) % len(self.producers) if key else 0
+        if self.bids_apart:
+            which = (which - which % 2 + (stream == "bids")) % (len(self.producers) // 2 * 2)
         if which in self.broken:
             return
         send = Send(which, stream, partition, key, value, time.time())

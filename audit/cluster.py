@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 PASSWORD = "correct horse battery staple"
+PORT_BLOCK = 24
 _CLAIMS = []  # sockets whose names tell other audits on this machine which ports are taken
 
 
@@ -28,15 +29,17 @@ def wait_for(what, condition, seconds=90):
     return result
 
 
-def free_ports(count=24):
-    """The first of some free ports, below the range that outgoing connections take theirs from."""
+def free_ports(count=PORT_BLOCK):
+    """The first of some free ports, below the range that outgoing connections take theirs from. AUDIT_PORTS may name another range."""
+    low, high = map(int, os.environ.get("AUDIT_PORTS", "12000-29999").split("-"))
     while True:
-        first = random.SystemRandom().randrange(12_000, 30_000, count)
-        with contextlib.suppress(OSError):
-            _CLAIMS.append(claim := socket.socket(socket.AF_UNIX))
-            claim.bind(f"\0audit-ports-{first}")
+        first = random.SystemRandom().randrange(low + -low % PORT_BLOCK, high - count, PORT_BLOCK)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
+            for block in range(first, first + count, PORT_BLOCK):
+                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0audit-ports-{block}")
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
+            _CLAIMS.append(claims.pop_all())
             return first
 
 
@@ -85,9 +88,9 @@ class Cluster:
 class LocalCluster(Cluster):
     """`tagline up`. Signals go only to it and to its children."""
 
-    def __init__(self, program, folder, options=(), nodes=3, network=None):
-        self.folder, self.port, self.nodes, self.network = folder, free_ports(), nodes, network
-        self.ever_seen = set()
+    def __init__(self, program, folder, options=(), nodes=3, network=None, environment=()):
+        self.folder, self.port, self.nodes, self.network = folder, free_ports(max(PORT_BLOCK, nodes + 16)), nodes, network
+        self.ever_seen, self.environment = set(), dict(environment)
         self.faults_landed = 0  # signals that reached a process, and other faults that are known to have had an effect
         self.options = ["--log-nodes", str(nodes), *options]
         if network:
@@ -100,7 +103,7 @@ class LocalCluster(Cluster):
         with log.open("a") as out:
             start = out.tell()
             line = [self.program, "up", "--dir", self.folder, "--port", str(self.port), *self.options]
-            self.up = subprocess.Popen(line, stdout=out, stderr=out, start_new_session=True)
+            self.up = subprocess.Popen(line, stdout=out, stderr=out, start_new_session=True, env=os.environ | self.environment)
 
         def ready():
             if self.up.poll() is not None:
@@ -141,6 +144,24 @@ class LocalCluster(Cluster):
                 self.faults_landed += how != signal.SIGCONT
         if how == signal.SIGKILL:
             wait_for("killed processes to end", lambda: not any(map(running, pids)))
+
+    def signal_pid(self, pid, how):
+        os.kill(pid, how)
+        self.faults_landed += 1
+
+    @contextlib.contextmanager
+    def by_hand(self):
+        """Gives a function that starts a process as `up` would, while `up` itself is held. All of them are killed in the end."""
+        with contextlib.ExitStack() as started:
+
+            def start(name, *more):
+                line = [self.program, *(self.folder / f"{name}.args").read_text().splitlines(), *more]
+                with (self.folder / f"{name}.log").open("a") as log:
+                    process = started.enter_context(subprocess.Popen(line, stdout=log, stderr=log, env=os.environ | self.environment))
+                started.callback(process.kill)
+                return process
+
+            yield start
 
     @contextlib.contextmanager
     def paused(self, *names):

@@ -7,14 +7,20 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from confluent_kafka import KafkaException, Producer
 
 from .ailments import Ailments
 from .ambushes import Ambushes
+from .clean_stops import CleanStops
 from .clients import settings
+from .clocks import Clocks
 from .cluster import Hang, free_ports, running, wait_for
+from .sick import Sick
 from .sieges import Sieges
+from .values import Values
+from .workers import Workers
 
 KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controller", "pause_controller", "kill_all", "pause_all",
          "wipe", "roll_back", "forgetful_majority", "flip_bytes", "no_majority", "resume", "stop_job", "flurry",
@@ -25,7 +31,7 @@ UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]
@@ -115,6 +121,13 @@ class Faults(Ambushes, Ailments, Sieges):
     def pause_leader(self, control=False):
         with self.cluster.paused(self.leader(control)):
             self._linger(4)
+
+    def kill_rack(self):
+        """Every node and worker of one rack, until the job has got round that."""
+        processes = self.cluster.status()["nodes"]
+        rack = self.random.choice(processes)["rack"]
+        with self.cluster.dead(*(Path(process["dir"]).name for process in processes if process["rack"] == rack)):
+            self._outlast(f"the death of {rack}")
 
     def kill_controller(self):
         self.cluster.signal([self.random.choice(self.workers)], signal.SIGKILL)

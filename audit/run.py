@@ -25,8 +25,8 @@ def verdict(history):
 def record(cluster, history, options, start_job, make_faults):
     """Fills the history. Traffic lasts `options.seconds`, and for as long as faults or changes are being made."""
     reader = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live)
-    writers = Writers(cluster.address, history)
-    workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds)
+    writers = Writers(cluster.address, history, options.crowd, options.bids_apart)
+    workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds, options.heavy)
     probes, neighbours, began = Probes(cluster, history), Neighbours(cluster, history, options), time.time()
 
     def disturb():

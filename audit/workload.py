@@ -1,5 +1,6 @@
 """Traffic that lives on the edges of docs/billing.md. It knows nothing of what should come out."""
 
+import base64
 import heapq
 import itertools
 import json
@@ -22,6 +23,7 @@ BROKEN_FIELDS = [b'"x":"\xff"', b'"\xc0\xaf":1', b'"x":"\xed\xa0\x80"', b'"x":"\
                  b'"x":[1,]', b'"x":{]', b'"x":tru', b'"x":1.', b'"x":-', b"x:1", b'"x"', b""]
 BAD_IDS = ["", "x" * 65, "é" * 32 + "x", "😀" * 17, "\ud800", "\udc00x", 7, None, True, ["a"], {}]
 BAD_NUMBERS = [-1, 0.5, 1000.25, "1", None, True, [1], 2**63, 2**64, 2**64 + 5, -(2**63) - 1, 10**40]
+HEAVY_SHARE, HEAVY_BYTES = 0.006, (20_000, 61_000, 61_300, 61_600, 100_000, 100_000, 150_000, 600_000)
 
 
 class Workload:
@@ -31,9 +33,10 @@ class Workload:
     it is in the past, so that many windows close in a short run.
     """
 
-    def __init__(self, seed, history, speed, seconds):
+    def __init__(self, seed, history, speed, seconds, heavy=False):
         self.random = random.Random(seed)
         self.widths, self.attribution, self.lateness = history.widths, history.attribution_ms, history.lateness_ms
+        self.heavy = heavy
         self.speed, self.began = speed, time.time()
         self.origin = self.began * 1000 - (0 if speed == 1 else (seconds + 3600) * speed * 1000)
         self.advertisers = ODD_NAMES + [f"advertiser-{n}" for n in range(300)]
@@ -108,6 +111,8 @@ class Workload:
         return value.replace(b'"ts" ', b'"\\u0074\\u0073"') if self._chance(0.1) else value
 
     def _record(self, stream, key, **fields):
+        if self.heavy and self._chance(HEAVY_SHARE):  # batches on either side of 80 KiB
+            fields["x"] = base64.b64encode(self.random.randbytes(self.random.choice(HEAVY_BYTES))).decode()
         return stream, self._partition(stream, key), key.encode(), self._encode(fields)
 
     def _sometime(self, record, share):
