@@ -3,6 +3,7 @@
 //! Each node measures its own [`Vitals`], and every message to a peer carries them. A node is *sick*
 //! while one of them is far worse than at most of its peers, and for a while after. So when all are
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
+//! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
 //! will is put *on probation*: it keeps what else it leads, but is handed nothing back.
@@ -83,6 +84,8 @@ pub(crate) struct Health {
     last_sync_ms: u16,
     /// One for each kind of symptom.
     scores: [u8; 3],
+    /// For how many periods in a row the node has shown no symptom while its peers were far worse.
+    better_periods: u8,
     /// Set while the node is sick.
     pub symptom: Option<Symptom>,
     setbacks: usize,
@@ -114,9 +117,7 @@ impl Health {
         self.vitals.clients = self.clients;
 
         let is_worse = |own: u16, floor: u16, vital: fn(&Vitals) -> u16| {
-            let usual = median(peers, vital);
-            let times = if usual < floor { TIMES_WORSE } else { TIMES_WORSE_AMONG_BAD };
-            own >= floor && u32::from(own) >= times * u32::from(usual)
+            is_far_worse(own, median(peers, vital), floor)
         };
         let is_slow =
             sync_ms.is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms));
@@ -139,6 +140,13 @@ impl Health {
             *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
             found = found.or((*score == SICK_SCORE && can_be_spared).then_some(symptom));
         }
+        let is_better = |floor: u16, vital: fn(&Vitals) -> u16| {
+            !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
+        };
+        let is_better = self.scores == [0; 3]
+            && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
+                || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
+        self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };
         self.conclude(tick, found);
     }
 
@@ -155,7 +163,9 @@ impl Health {
                 self.note_setback(tick);
             }
             self.extend_penalty(tick, PENALTY_TICKS[1]);
-        } else if tick >= self.penalty_until_tick && self.symptom.take().is_some() {
+        } else if (tick >= self.penalty_until_tick || self.better_periods >= SICK_SCORE)
+            && self.symptom.take().is_some()
+        {
             tracing::info!("this node is well again");
         }
         self.vitals.fitness = match self.symptom {
@@ -179,6 +189,11 @@ impl Health {
         let ticks = PENALTY_TICKS[self.setbacks.saturating_sub(1)].max(least_ticks);
         self.penalty_until_tick = self.penalty_until_tick.max(tick + ticks);
     }
+}
+
+fn is_far_worse(vital: u16, usual: u16, floor: u16) -> bool {
+    let times = if usual < floor { TIMES_WORSE } else { TIMES_WORSE_AMONG_BAD };
+    vital >= floor && u32::from(vital) >= times * u32::from(usual)
 }
 
 /// The value that over half of the peers are at or below. Of two peers, that is the worse one's.

@@ -42,6 +42,20 @@ fn a_node_that_has_lost_its_clients_is_sick_only_if_they_still_reach_others() {
 }
 
 #[test]
+fn a_node_that_has_recovered_makes_way_for_a_peer_that_is_worse_now_but_stays_on_probation() {
+    let well = Vitals::default();
+    let fitness_beside = |peer: Vitals| {
+        let mut health = Health::default();
+        health.conclude(0, Some(Symptom::SlowDisk));
+        (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &[well, peer]));
+        health.vitals.fitness
+    };
+    assert_eq!(fitness_beside(well), Fitness::Sick);
+    assert_eq!(fitness_beside(Vitals { sync_ms: 80, ..well }), Fitness::OnProbation);
+    assert_eq!(fitness_beside(Vitals { loss_per_mille: 20, ..well }), Fitness::OnProbation);
+}
+
+#[test]
 fn one_lost_lead_costs_nothing_and_each_further_one_more_until_a_long_calm() {
     let mut health = Health::default();
     let mut penalty_at = |tick| {
