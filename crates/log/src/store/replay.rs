@@ -10,7 +10,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::frame::{self, Head, Label, Witness};
+use super::frame::{self, Head, Label, Standings, Witness};
 use super::job::Setback;
 use super::manifest::{Copy, Manifest};
 use super::page::{Pages, Place};
@@ -18,7 +18,9 @@ use super::remains;
 use super::shard::{RaftLog, Shards};
 use super::stream::Boundary;
 use super::value_log::{LogId, VALUE_LOGS};
-use super::{Disk, Entry, FileName, Identity, OpenError, Recovered, RecoveredShard, StoreConfig};
+use super::{
+    Disk, Entry, FileName, Identity, LogEnd, OpenError, Recovered, RecoveredShard, StoreConfig,
+};
 use crate::ShardId;
 
 const SCAN_PAGES: u32 = 256;
@@ -252,7 +254,7 @@ impl Replay<'_> {
                 match current.take_if(|_| label.is_last) {
                     // To apply its first frames, and then the next batch, would leave a hole.
                     Some(found) if !frame::is_decodable(&found.payload) => self.hear(&found, false),
-                    Some(found) if found.number == self.next_batch => self.unproven = Some(found),
+                    Some(found) if self.is_next(&found) => self.unproven = Some(found),
                     Some(found) => self.hear(&found, true),
                     None => {}
                 }
@@ -260,6 +262,28 @@ impl Replay<'_> {
         }
         current.inspect(|found| self.hear(found, false));
         Ok(())
+    }
+
+    /// Whether a batch goes on from the state so far. Its number alone does not show that, because
+    /// the numbers of lost batches are used again, and a backup can bring the first ones back.
+    fn is_next(&mut self, batch: &Found) -> bool {
+        if batch.number != self.next_batch {
+            return false;
+        }
+        let ends = |standings: Standings| {
+            let ends = standings.into_iter().map(|(shard, standing)| (shard, standing.end));
+            ends.filter(|(_, end)| *end != LogEnd::default())
+        };
+        let follows = match frame::frames(&batch.payload).next() {
+            Some((Head::RollCall(before), _)) => ends(before).eq(ends(self.shards.standings())),
+            _ => false,
+        };
+        if !follows {
+            tracing::warn!(file = %batch.file, "this file does not go on from the one before it");
+            // It is whole, so it must count as lost, and not as a torn tail.
+            self.newest_batch = self.newest_batch.max(batch.number + 1);
+        }
+        follows
     }
 
     /// Applies the last batch, unless one of its values is torn.

@@ -354,3 +354,37 @@ fn a_manifest_from_before_a_wipe_takes_nothing_from_the_files_that_came_after() 
     }
     assert_eq!(Rig::on(&after).read(tag(0), 0), Err(ReadFailure::Damaged));
 }
+
+/// The batches that were lost have the same numbers as those that were written after the loss.
+#[test]
+fn writes_from_after_a_loss_are_not_replayed_on_top_of_a_backup_of_the_lost_ones() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    let append = |rig: &mut Rig, entries| {
+        rig.store.append(SHARD, entries);
+        rig.drain();
+    };
+    append(&mut rig, vec![entry(1, 1, "one")]);
+    append(&mut rig, vec![entry(1, 2, "lost")]);
+    append(&mut rig, vec![entry(1, 3, "later")]);
+    let backup = Vec::from_iter(disk.list().unwrap().into_iter().map(|(file, len)| {
+        let mut bytes = vec![0; len as usize];
+        disk.read(file, 0, &mut bytes).unwrap();
+        (file, bytes)
+    }));
+    damage(&disk, "lost");
+
+    let mut rig = Rig::on(&disk);
+    append(&mut rig, vec![entry(2, 2, "two"), entry(2, 3, "three")]);
+    append(&mut rig, vec![entry(2, 4, "four")]);
+    append(&mut rig, vec![entry(2, 5, "five")]);
+    for (file, bytes) in backup {
+        disk.remove(file).unwrap();
+        disk.write(file, 0, &bytes).unwrap();
+    }
+
+    let recovered = &Rig::on(&disk).recovered.shards[&SHARD];
+    let backed_up = [entry(1, 1, "one"), entry(1, 2, "lost"), entry(1, 3, "later")];
+    assert_eq!(recovered.entries, backed_up);
+    assert_eq!(recovered.lost_through, Some(LogEnd { term: 2, index: 5 }));
+}
