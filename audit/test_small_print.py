@@ -81,7 +81,7 @@ class SmallPrint(Billing):
 
     def test_a_cutoff_is_in_the_commit_of_its_charge_also_where_big_work_is_cut_into_pieces(self):
         """Each advertiser's one charge crosses its budget, so both outputs must be cut at the same offsets."""
-        self.start()
+        self.start("--param", "history=10m")  # or its first markers may be trimmed before they are asked for
         names = [f"{n:064}" for n in range(60_000)]
         self.send("budgets", ({"advertiser": name, "budget": 1, "ts": T} for name in names))
         self.send("impressions", ({"impression_id": name, "advertiser": name, "cpc": 1, "ts": T} for name in names))
