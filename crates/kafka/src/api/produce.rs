@@ -224,6 +224,8 @@ fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBat
     let validated = UNPACKER.with_borrow_mut(|unpacker| unpacker.validate(batch));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let validated = validated.map_err(invalid)?;
+    // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
+    let is_mergeable = batch.common_timestamp_ms().is_none() && validated.max_timestamp_ms >= 0;
     let serial = batch.producer().map(|producer| Serial {
         source: FIRST_SOURCE + producer.id as u64,
         epoch: producer.epoch as u16,
@@ -236,8 +238,7 @@ fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBat
         serial,
         is_repeat: false,
         compression: batch.compression().map_err(invalid)?,
-        // Its records would lose their kind of timestamp.
-        mergeable_bytes: batch.common_timestamp_ms().is_none().then_some(validated.unpacked_bytes),
+        mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
         data,
     })
 }

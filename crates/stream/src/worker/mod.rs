@@ -312,6 +312,8 @@ impl Worker {
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
             runner.sweep(now, task, &mut self.janitor);
+            // A sweep may spill to a slow disk. Only one task's share of that must fit in a hang's time.
+            self.pulse.note(None);
             self.review(task);
         }
         self.janitor.start(session);
