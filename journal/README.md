@@ -72,6 +72,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [stampede.md](stampede.md): what a takeover does to the tasks around it
 - [overload.md](overload.md): overload should be plain lag
 - [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
+- [cells-and-push-limits.md](cells-and-push-limits.md): one shard for three nodes, and a limit on the packets that a shuffle pushes
 - [a-starved-crowd.md](a-starved-crowd.md): why overload fed on itself, and telling it from failure
 
 **Knowing that it is right**
