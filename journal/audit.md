@@ -708,3 +708,60 @@ The simulator's jobs now get merged items, which go singly when they are sent ba
 | `check/time.rs` (`1803044`) | Stricter. It only takes excuses away. |
 | The controller's `world.rs` (`f1bdc2b`, `e4a766c`) and `size.rs` | As strict. But its workers never said that they were idle, so slow beats were untested. A new test freezes one at every phase of them. |
 | The unit tests in `vigil.rs` (`f1bdc2b`) | As strict for answers, held questions and busy feeds. A quiet feed's limit went from 2.2 s, or 0.32 s without cover, to 10.2 s. That is the [design's stated cost](idle-traffic.md#what-it-costs), and is asserted exactly. |
+
+## The seventh round
+
+By a ninth auditor, who wrote none of the product, on release builds, on a machine whose load was 40 to 200 on 32 cores. To show that a mechanism
+was at work, a few names of files, threads and log lines were taken from the code. The rest of it was read only after a failure.
+
+### What is new since `1cbf7d5`
+
+The promises in the first table of this page all stand. The old runs reached few of these, and could not tell when they had.
+
+| promise | how it is checked | evidence that it was in play |
+| --- | --- | --- |
+| Merged batches keep each producer's records once and in order | 701, 702: 45 producers on two or three partitions, of which 44 never give up | Stored batches with records of several producers; retries that the log recognised |
+| Holding bulk back changes no answer | `--bids-apart` in 702, 703, 711; `test_fleet.py` | None. No figure shows that bids were held. |
+| P2 for entries in value logs | 703, 704, 708: values are damaged or lost, and only their syncs hang | Their files; a delayed sync; damage in the log |
+| A cache may be deleted or damaged | 705, 706, `test_large_state.py` | The nameless file; a task that says it was restored |
+| A successor starts from sealed indexes | `test_large_state.py` | It read 2.0 MB for 8.8 MB of state |
+| A clean restart beside a dead node goes on, and no old or empty disk can use that stop | 707, 708 | The node says that its stop was witnessed |
+| Idle shards and workers are replaced, catch up, and do not mislead | `test_idle.py`, with no client connected | No node wrote anything for 3 s |
+| Tasks on a hung thread are replaced | `hang_thread` in 706, 709 | Threads were stopped, and every task kept up meanwhile |
+| One wrong clock is outvoted; if all jump, producers are refused and nothing is deleted | 709 | The time in the node's log; `status` |
+| Another cluster's disk or process is never taken for ours | `test_identity.py` | The twin had another id, and the same name and addresses |
+| Cells | 710: 44 nodes, and the loss of a rack | No node has two data replicas |
+| A node with a slow disk hands over, and is still used if it must be | 711 | It calls itself sick, and leads nothing |
+| Replicas agree | Every run fails if a replica halts | |
+| Leader epochs strand no client | Every run from `76c0fee` on; librdkafka 2.16 and franz-go know them | None |
+| All of it under load | `test_fleet.py`: 200,000 events/s from 50 producers, twice for 40 s | Value logs and caches |
+
+**Not checked here:** the mending of a halted replica and `shard skip`, which no client can provoke; sickness from lost packets or unreachable clients;
+restoring all nodes from backups; `clock accept`; the read-back of stored types; that a worker stays within its budget; tables that overflow in a job of one's own.
+
+### Runs
+
+| build | runs | result |
+| --- | --- | --- |
+| `1a2e3c7` | 26 old ones, 701 to 710, `test_identity` | Right |
+| the same | `test_large_state`, `test_idle` | **Findings A and B**; then right |
+| `e1ab44d` | `test_fleet` | Right |
+| `76c0fee` | 24, with 711 | **Findings C, D and E**; 21 right |
+| with the fix of C | 711 | Right |
+| with both fixes | 24, with 621, 711 and `test_small_print` | Right |
+
+In no run was an acknowledged record lost, or an output wrong.
+
+### Findings
+
+- **A. State that was written in large markers is mostly read at a takeover. Not fixed.** After 400,000 impressions had come at once, in markers of about 330 KB,
+  successors read 16 MB before any click came, for 17.5 MB of state. An index or a block comes with its whole marker. That costs only time, and
+  architecture.md now says so. The test now builds its state in small markers, as a steady load does.
+- **B. Scraping the controller's node keeps shards awake. Not changed.** Each scrape costs each of a job's shards a few entries, to measure lag. So the first `test_idle`,
+  which watched metrics, never saw an idle cluster. It now reads only logs and the times of files, and monitoring.md says what a scrape costs.
+- **C. A node with a slow disk kept its leads for over 30 s (711). Fixed in `7187d6a`.** Only a minority may be sick, and a peer whose disk had recovered still counted
+  as sick for the 32 s of its penalty. Such a node is now only on probation, once its peers are far worse than it is.
+- **D. A node crashed at every start (621). Fixed in `96e0226`.** Old manifests had made it give up some batches, whose numbers it then used again. A backup of a segment brought
+  the lost ones back, and replay went from them into the other history. guarantees.md excludes such a folder, but with closer indexes it would have
+  been a wrong log and no crash. Replay now applies a batch only if the ends of the logs that it begins with are those reached so far. The run's own folder opens again.
+- **E. `test_small_print` asked for a marker that had been trimmed.** That is allowed, so the test was wrong. It now starts its job with `history=10m`, and asks the same.
