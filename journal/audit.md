@@ -765,3 +765,27 @@ In no run was an acknowledged record lost, or an output wrong.
   the lost ones back, and replay went from them into the other history. guarantees.md excludes such a folder, but with closer indexes it would have
   been a wrong log and no crash. Replay now applies a batch only if the ends of the logs that it begins with are those reached so far. The run's own folder opens again.
 - **E. `test_small_print` asked for a marker that had been trimmed.** That is allowed, so the test was wrong. It now starts its job with `history=10m`, and asks the same.
+
+### A third review of changed tests
+
+Someone who wrote none of them read the changes to fault tests that the two reviews above had left. None can hide a wrong answer.
+Two ask for less than they did, and both concern only how the cluster keeps working.
+
+| changed test | verdict |
+| --- | --- |
+| `sick.rs`: loss on all links | **Looser than its first draft,** which failed and allowed no handover. Two new terms are now allowed in the first 8 s, and none in the next 15. The [reason](sick-nodes.md) holds, but it is the limit that gave way. It judges no records. |
+| The audit's `lose_control` (`c780d7a`) | The fault is as hard. **But 622 no longer checks that charges go on,** since any majority of five takes one of its data shards down too. The new 623 does, without TLS. It was not among the short runs. |
+| The rack test; `controller/shards.rs`, `control/nodes.rs`, `kafka/harness.rs` (`c780d7a`) | As strict. They are exact for five control replicas, and still kill a majority. |
+| The pipelining producer in `failover.rs` (`cf83235`) | Stricter. It only goes on writing after the last fault. |
+| `NoZombies` (`fd6bd34`) | It has one new excuse, which is sound: the holder of the last fence sent those very bytes. A copy still breaks `ExactlyOnce`, and the planted weak fence is still found. |
+| `nemesis.rs`, `tasks/trial.rs` | The checks are the same, with five more faults. Each old one is drawn about a sixth less often, and old seeds now make other runs. |
+| The simulator's producer (`fd637c5`) | Stricter. Retries must now be recognised across merged and single items. |
+| `a_restore_from_a_follower_that_lags…` (`a74d2ad`) | As strict. One of two runs must wait, which neither would with the defect, and both are judged. |
+| `forged.rs`, `hostile.rs`, `trio.rs`, `sabotage.rs` | As strict. The runs that are packed by hand were decoded by hand, and are well formed. The foreign client now has our name and another id, which is harder. |
+| Probation and the rule for a slow disk (`90a2772`) | No test went with them. `stalls.rs` is unchanged. |
+| Power cuts (`2748814`), the controller's world (`2b55a5b`), `chaos` | Only additions. The old cases have the load and limits that they had. |
+| `test_small_print` (`412a4bf`) | As strict. It keeps what it asks about, and asks the same. |
+| The store's `space.rs`, `reading.rs` and model | The limits are the same. `reading.rs` waits 180 s for 60, as a roomy store now settles in 120 s for 15. The model gained value logs, and lost a seek that no longer exists. |
+
+The fix of finding D (`96e0226`) is sound. It cannot refuse a right batch, since an opening saves a cut before it writes, and only frames move a log's end.
+It compares only those ends, so two histories that differ in nothing but a vote or copied slices could still be joined. That too takes a folder which guarantees.md excludes.
