@@ -65,7 +65,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
-- [bulk-in-tasks.md](bulk-in-tasks.md): input that only feeds windows is processed late, and in batches
+- [bulk-in-tasks.md](bulk-in-tasks.md): processing bids late and in batches, and why we removed that
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
 - [thrift.md](thrift.md): entries go at once to one follower only

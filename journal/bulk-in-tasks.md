@@ -1,7 +1,20 @@
 # Bulk input in tasks
 
-A task reads the input that only feeds windows through a feed of its own. It lets that input gather for up to 500 ms, and processes it in
-short turns when no task on the thread has anything else to do.
+We built a second feed for input that only feeds windows (`02b3591`). It let that input gather for up to 500 ms, and processed it in
+short turns when no task on the thread had anything else to do. **It gave wrong answers, and we removed it.** The smaller changes to a turn have stayed.
+
+## Why it went
+
+`audit/test_avalanches.py` logs 500,000 bids, many of them behind their own partition's watermark, and then one heartbeat in every partition.
+Each window is due one row. The job gave 288,307 rows for 250,000 windows: the heartbeats of the other streams overtook bids that had been
+logged before them, and closed windows that those bids belonged to. The sums were right, since the overtaken bids went into further rows, but the job promises one.
+
+**Our wrong guess** was that order makes no difference to a window. It makes none to a sum, but it decides whether an event is late. The simulator
+missed this because its second input is never behind its own watermark, and we ran the audit's modules only after the change had been merged.
+
+To keep the feed, a window could close only once both feeds had been read through the stamp that made it due. That needs a read that reports
+its frontier when it has no slices, and a gate in each direction. We did not think a tenth of the workers' CPU worth a further mechanism in the path of event time.
+Figures in other documents that name a commit from `02b3591` up to the removal were taken with the feed. The rest of this file describes it as it was.
 
 ## The problem
 

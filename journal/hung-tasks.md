@@ -39,6 +39,12 @@ and abandons about ten threads in a day. Ten minutes without a hang clear the co
 The first version let balancing move such a task, which gave it an attempt ahead of its time. The controller's test of the backoff showed that. And each
 attempt made its new worker look overloaded, so that a healthy task was moved away. The simulator showed that, and a task that keeps hanging now weighs nothing.
 
+## A long turn is not a hang
+
+One impression can release 200,000 waiting clicks, and that turn takes over a second. The first version abandoned the thread twice before an attempt was
+given long enough, so the outcomes came after 7 s, which `audit/test_avalanches.py` caught. Now each event that a process emits, and each item of a queue that
+it visits, counts as progress. The price is that a process which emits for ever, or cycles a queue for ever, is not taken for hung. Its job still shows as stalled.
+
 ## What was checked
 
 `tagline chaos --healing` stops a worker's task threads as a debugger would. In four such faults, on a busy machine with little state and one standby each, all of its tasks ran again

@@ -29,7 +29,7 @@ pub enum Subject {
     Job,
     /// The same, while shards are added and its tasks and partitions are moved.
     Growth,
-    /// The same again, with a second input that is processed late and in batches.
+    /// The same again, with a second input that only feeds windows.
     Bulk,
     /// A job whose workers have next to no memory, and caches that fail. Some seeds grow too.
     State,

@@ -15,7 +15,7 @@ use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
 use crate::state::Unavailable;
-use crate::task::{Fault, Part, Scope, Task};
+use crate::task::{Fault, Part, Task};
 use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
 /// The rehearsal's one shard.
@@ -200,18 +200,13 @@ impl Rehearsal {
 
     /// Gives each task one turn and at most one marker, and says whether there is more to do.
     pub fn step(&mut self) -> bool {
-        self.step_in(Scope::All)
-    }
-
-    pub(crate) fn step_in(&mut self, scope: Scope) -> bool {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
         for reader in &mut tasks {
             self.offer(reader);
             let task = &mut reader.task;
             supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
-            let turn =
-                catch_unwind(AssertUnwindSafe(|| task.turn(self.now, scope, &mut self.unpacker)));
+            let turn = catch_unwind(AssertUnwindSafe(|| task.turn(self.now, &mut self.unpacker)));
             let turn = turn.unwrap_or_else(|panic| match panic.downcast_ref::<Unavailable>() {
                 Some(why) => panic!("{why}"),
                 None => resume_unwind(panic),
@@ -232,9 +227,7 @@ impl Rehearsal {
                 self.offer(reader);
             }
         }
-        let due = |task: &Task| {
-            (task.has_bulk_work() || task.is_fetching()).then_some(self.now).or(task.due())
-        };
+        let due = |task: &Task| task.is_fetching().then_some(self.now).or(task.due());
         let due = tasks.iter().filter_map(|reader| due(&reader.task)).min();
         self.tasks = tasks;
         if self.stamp == before {

@@ -110,9 +110,6 @@ pub(super) struct Merge {
     pub failure: Option<ReadError>,
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
-    /// The reader is not told until this much has come since its last take.
-    pub awaited_bytes: usize,
-    arrived_bytes: usize,
     trails: Trails,
     /// The highest [`Delivery::barrier`], or seal of one of the tags.
     barrier: Stamp,
@@ -148,8 +145,6 @@ impl Merge {
             spec,
             inlets: BTreeMap::new(),
             announced: false,
-            awaited_bytes: 0,
-            arrived_bytes: 0,
             barrier: Stamp::ZERO,
             given: Stamp::ZERO,
         };
@@ -228,7 +223,6 @@ impl Merge {
                 inlet.tags[at].1 = Some(start);
             }
         }
-        self.arrived_bytes += slices.iter().map(Slice::weight).sum::<usize>();
         if inlet.queue.is_empty() {
             inlet.queue = slices.into();
         } else {
@@ -263,14 +257,11 @@ impl Merge {
     pub fn is_readable(&self) -> bool {
         let limit = self.limit();
         let mut heads = self.inlets.values().filter_map(|inlet| inlet.queue.front());
-        let has_enough = self.arrived_bytes >= self.awaited_bytes;
-        has_enough && heads.any(|head| head.mark.stamp <= limit)
-            || self.failure.is_some()
-            || self.has_ended()
+        heads.any(|head| head.mark.stamp <= limit) || self.failure.is_some() || self.has_ended()
     }
 
     pub fn take(&mut self) -> Result<Option<Batch>, ReadError> {
-        (self.announced, self.awaited_bytes, self.arrived_bytes) = (false, 0, 0);
+        self.announced = false;
         let (limit, mut slices) = (self.limit(), Vec::new());
         for inlet in self.inlets.values_mut().filter(|inlet| !inlet.queue.is_empty()) {
             let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);
@@ -323,29 +314,5 @@ impl Merge {
                 (shard, node, id, wanted)
             })
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Mark;
-
-    #[test]
-    fn a_reader_that_awaits_bytes_is_told_once_they_have_come_or_the_read_has_failed() {
-        let (shard, tag) = (ShardId(1), Tag::local(ShardId(1), 7, 0));
-        let mut merge = Merge::new(ReadSpec { order: Order::Ahead, ..ReadSpec::new([tag]) });
-        let deliver = |merge: &mut Merge, offset| {
-            let mark = Mark { stamp: Stamp(offset + 1), offset, count: 1, ..Mark::default() };
-            let slice = Slice { tag, shard, mark, data: vec![0; 1000].into() };
-            merge.accept(shard, Delivery::default(), vec![slice]);
-            merge.is_readable()
-        };
-        merge.awaited_bytes = 3000;
-        assert_eq!([0, 1, 2].map(|offset| deliver(&mut merge, offset)), [false, false, true]);
-        assert_eq!(merge.take().unwrap().unwrap().slices.len(), 3);
-        assert!(deliver(&mut merge, 3), "a take ends the wait");
-        (merge.awaited_bytes, merge.failure) = (3000, Some(ReadError::Forbidden));
-        assert!(merge.is_readable());
     }
 }

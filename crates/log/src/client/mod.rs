@@ -86,8 +86,7 @@ pub enum Event {
         /// If its fence was refused for its claim, the higher one that the shard has seen.
         higher_claim: Option<u64>,
     },
-    /// [`Session::take`] has something for this read. Told again only after a take, or after
-    /// [`Session::await_bytes`].
+    /// [`Session::take`] has something for this read. Told again only after a take.
     Readable(ReadKey),
 }
 

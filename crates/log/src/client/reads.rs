@@ -43,15 +43,6 @@ impl Session {
         taken
     }
 
-    /// Leaves what a read has where it is, and asks for another [`Event::Readable`] once `bytes` have
-    /// come since the last take, or the read has failed or ended. The next take ends this wait.
-    pub fn await_bytes(&mut self, read: ReadKey, bytes: usize) {
-        if let Some(merge) = self.reads.get_mut(&read) {
-            (merge.announced, merge.awaited_bytes) = (false, bytes);
-            self.review(read);
-        }
-    }
-
     /// Ends a read.
     pub fn close_read(&mut self, read: ReadKey) {
         let Some(merge) = self.reads.remove(&read) else { return };

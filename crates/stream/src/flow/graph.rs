@@ -115,8 +115,6 @@ pub(crate) enum Feed {
     Bulk,
     /// A second read of one partition, for the records that pacing has left in the log.
     Apart(Tag),
-    /// Like `Ahead`, for partitions whose events only go into windows, where order makes no difference.
-    Windowed,
 }
 
 /// A stream that the job reads.
@@ -131,8 +129,6 @@ pub(crate) struct Inlet {
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.
     pub is_awaited: bool,
-    /// Whether something before any window can tell in which order its events meet those of others.
-    pub is_order_sensitive: bool,
 }
 
 impl Inlet {
@@ -241,19 +237,6 @@ impl Graph {
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
-    }
-
-    /// Keeps these inlets in the feeds that their sources asked for.
-    pub fn require_order(&mut self, inlets: &[usize]) {
-        inlets.iter().for_each(|&inlet| self.inlets[inlet].is_order_sensitive = true);
-    }
-
-    /// Gives the inlets that only feed windows a feed of their own. Cursors depend on feeds, so this
-    /// goes by what the job does and not by its priorities, which an upgrade may change.
-    pub fn separate_windowed_inlets(&mut self) {
-        for inlet in self.inlets.iter_mut().filter(|it| !it.is_awaited && !it.is_order_sensitive) {
-            inlet.feed = Feed::Windowed;
-        }
     }
 
     /// The streams that a stage writes.

@@ -55,7 +55,6 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
-        graph.separate_windowed_inlets();
         graph.fixed = self.known.into_iter().collect();
         self.error.map_or(Ok(graph), Err)
     }
@@ -119,7 +118,6 @@ impl Job {
         let inlets = streams.map(|it| inlet(it).expect("a stream is read before it is paced"));
         let mut paced = graph.pairings.iter().flat_map(|pairing| pairing.inlets);
         assert!(paced.all(|inlet| !inlets.contains(&inlet)), "a stream is paced only once");
-        graph.require_order(&inlets);
         graph.pairings.push(Pairing { inlets, reach: millis(reach), state_bytes });
     }
 

@@ -69,7 +69,6 @@ mod tests {
 
     use tagline_batch::Unpacker;
 
-    use crate::task::Scope;
     use crate::{Definition, Job, Rehearsal, Sink, Source};
 
     fn fussy(job: &mut Job) {
@@ -85,7 +84,7 @@ mod tests {
             let mut job = Rehearsal::new(Definition::new("fussy", fussy));
             (0..records).for_each(|number| job.send("numbers", "", &number));
             let mut task = job.into_first_task();
-            let turn = || task.turn(Duration::ZERO, Scope::All, &mut Unpacker::new());
+            let turn = || task.turn(Duration::ZERO, &mut Unpacker::new());
             assert!(catch_unwind(AssertUnwindSafe(turn)).is_err());
             assert_eq!(task.culprit().unwrap().1, "numbers partition 0 offset 7");
         }

@@ -8,7 +8,7 @@ use super::graph::{Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::task::Origin;
 use crate::time::Clock;
-use crate::{Data, Expiring, Key, Keyed, Queues, Stream, Table, Time};
+use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
 
 /// The fuel that dropping one block of expiring state takes.
 const BLOCK_FUEL: usize = 16;
@@ -63,11 +63,13 @@ impl<T> Out<'_, T> {
 
     /// Makes an event with the time of what is being handled.
     pub fn emit(&mut self, event: T) {
+        Pulse::beat();
         self.outlet.push(self.step, event);
     }
 
     /// Makes an event with a time of its own.
     pub fn emit_at(&mut self, time: Time, event: T) {
+        Pulse::beat();
         self.outlet.push_at(self.step, time, event);
     }
 }
@@ -311,7 +313,6 @@ impl<K: Key, T: Data> Keyed<K, T> {
     {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
-        graph.borrow_mut().require_order(&stream.origins);
         let (timers, arenas, evictors) = Default::default();
         let mut state =
             State { graph, stage, clock: input.clone(), sides, timers, arenas, evictors };

@@ -129,9 +129,6 @@ impl<T: 'static> Source<T> {
 
     /// Says how soon its records are needed. By default that is [`Priority::Bulk`] if its events
     /// reach sinks only through windows, and otherwise [`Priority::Urgent`].
-    ///
-    /// Tasks process bulk input in batches of up to half a second, when they have nothing else to
-    /// do. That needs its events to go into windows with no stateful step before.
     pub fn priority(self, priority: Priority) -> Self {
         Self { priority: Some(priority), ..self }
     }
@@ -178,7 +175,6 @@ impl<T: 'static> Source<T> {
             peek: Box::new(peek),
             stated_priority: priority,
             is_awaited: false,
-            is_order_sensitive: false,
         }
     }
 }

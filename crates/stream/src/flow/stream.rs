@@ -104,7 +104,6 @@ impl<T: 'static> Stream<T> {
     pub fn split_late(self) -> (Self, Self) {
         let clock = self.clock.clone();
         clock.demand(1);
-        self.graph.borrow_mut().require_order(&self.origins);
         let sort = move |step: &mut Step, event, next: &Outlet<_>| match step.time < clock.get() {
             false => next.push(step, Either::Left(event)),
             true => next.push(step, Either::Right(event)),

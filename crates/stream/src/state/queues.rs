@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::View;
-use crate::{Data, Table};
+use crate::{Data, Pulse, Table};
 
 /// A first-in, first-out queue for each key, of any length. Made by
 /// [`State::queues`](crate::State::queues).
@@ -51,12 +51,14 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
         } else {
             self.spans.remove(key);
         }
+        Pulse::beat();
         self.items.remove(&front)
     }
 
     /// Visits the key's items in order.
     pub fn for_each(&mut self, key: &K, mut visit: impl FnMut(&V)) {
         for number in self.spans.get(key).map(|span| span.clone()).into_iter().flatten() {
+            Pulse::beat();
             visit(&self.items.get(&(key.clone(), number)).expect("a span has no gaps"));
         }
     }
@@ -64,6 +66,7 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
     /// Visits the key's items in order, and keeps those for which `keep` is true.
     pub fn retain(&mut self, key: &K, mut keep: impl FnMut(&mut V) -> bool) {
         for number in self.spans.remove(key).into_iter().flatten() {
+            Pulse::beat();
             let mut item = self.items.remove(&(key.clone(), number)).expect("a span has no gaps");
             if keep(&mut item) {
                 self.push(key, item);

@@ -13,9 +13,6 @@ use super::marker::Marker;
 
 /// How long progress without output waits for a marker.
 const PROGRESS_DELAY: Duration = Duration::from_millis(500);
-/// A batch of bulk input that changed this much state gets a marker of its own. Otherwise the next
-/// urgent output would wait while all of that is encoded.
-const BULK_MARKER_BYTES: usize = 8 << 10;
 /// The least time between a task's watermarks.
 const WATERMARK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -27,8 +24,6 @@ pub(super) struct Cadence {
     next_watermark: Duration,
     /// Since when there have been changes that no marker has.
     changed_at: Option<Duration>,
-    /// The changes are marked as promptly as output is.
-    is_prompt: bool,
     /// The job is new and the task has had no watermark yet. All get their first at once, so that
     /// is staggered like the end of a window.
     pub is_opening: bool,
@@ -46,7 +41,6 @@ impl Cadence {
             next_commit,
             next_watermark,
             changed_at: None,
-            is_prompt: false,
             is_opening: false,
             is_forced: false,
             is_wanted: false,
@@ -81,10 +75,6 @@ impl Task {
         self.turn_due().into_iter().chain(self.commit_due()).min()
     }
 
-    pub(super) fn note_bulk_batch_done(&mut self) {
-        self.cadence.is_prompt |= self.step.outbox.state_bytes >= BULK_MARKER_BYTES;
-    }
-
     pub(super) fn has_changes(&self) -> bool {
         self.step.outbox.state_bytes > 0 || !self.step.outbox.is_empty()
     }
@@ -96,8 +86,7 @@ impl Task {
             return Some(Duration::ZERO);
         }
         let Cadence { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
-        let is_prompt =
-            self.cadence.is_prompt || interval.is_some() || !self.step.outbox.is_empty();
+        let is_prompt = interval.is_some() || !self.step.outbox.is_empty();
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
         changes.into_iter().chain(watermark).min().map(|due| due.max(next_commit))
@@ -118,7 +107,6 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
-        cadence.is_prompt = false;
         let progress = Progress { consumed: self.inputs.consumed, paced: self.paced_records() };
         self.markers.commit(&mut self.changelog, outputs, progress);
         self.meter.note_commit(self.markers.end());

@@ -86,11 +86,6 @@ impl Inputs {
         self.queues.range((from, Bound::Unbounded)).next().map(|(&feed, _)| feed)
     }
 
-    /// Takes the feed's next slice, if it was logged before this time.
-    pub fn pop_logged_before(&mut self, feed: Feed, time_ms: u64) -> Option<Slice> {
-        self.queues.get_mut(&feed)?.pop_front_if(|slice| slice.mark.logged_ms < time_ms)
-    }
-
     pub fn store(&self) -> SharedStore {
         self.reached.store()
     }

@@ -6,7 +6,6 @@
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
 mod backlog;
-mod bulk;
 mod commit;
 mod divergence;
 mod inputs;
@@ -27,7 +26,6 @@ use std::time::Duration;
 use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
-pub(crate) use bulk::Scope;
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
 use inputs::{Input, Inputs};
@@ -125,7 +123,6 @@ pub(crate) struct Task {
     lanes: Vec<Lane>,
     step: Step,
     inputs: Inputs,
-    may_defer_windowed: bool,
     pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
@@ -214,7 +211,6 @@ impl Task {
             pinning: Pinning::default(),
             meter: Meter::default(),
             suspect: None,
-            may_defer_windowed: bulk::may_defer_windowed(&lanes),
             wiring,
             lanes,
             inputs,

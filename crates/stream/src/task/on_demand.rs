@@ -75,7 +75,6 @@ mod tests {
 
     use super::*;
     use crate::state::UnnamedFile;
-    use crate::task::Scope;
     use crate::{Budget, Definition, Job, Rehearsal, Sink, Sizes, Source};
 
     fn fussy(job: &mut Job) {
@@ -103,7 +102,7 @@ mod tests {
         [1000, 800, 1001].iter().for_each(|number| job.send("numbers", "", number));
         let log = Vec::from_iter(job.stored().cloned());
         let mut task = job.into_first_task();
-        let turn = |task: &mut Task| task.turn(Duration::ZERO, Scope::All, &mut Unpacker::new());
+        let turn = |task: &mut Task| task.turn(Duration::ZERO, &mut Unpacker::new());
 
         turn(&mut task).unwrap();
         assert!(task.step.waiting_events >= 2);

@@ -299,12 +299,12 @@ impl Task {
             || !self.paced(tag).is_some_and(|paced| self.must_wait(paced))
     }
 
-    /// Whether it was offered anything that it may process now, other than bulk input.
+    /// Whether it was offered anything that it may process now.
     pub(super) fn has_work(&self) -> bool {
         self.inputs.queues.iter().any(|(feed, queue)| {
             queue.front().is_some_and(|slice| match feed {
                 Feed::Apart(_) => self.admit_from_backlog(slice) != Admission::Blocked,
-                _ => !self.pacing.blocked.contains_key(feed) && !self.is_bulk(*feed),
+                _ => !self.pacing.blocked.contains_key(feed),
             })
         })
     }

@@ -1,5 +1,6 @@
 //! A turn: a fraction of a millisecond of one task's work, after which others get theirs.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tagline_batch::{Batch, Unpacker};
@@ -8,7 +9,7 @@ use tagline_log::Slice;
 use super::inputs::{Input, Reached};
 use super::pacing::Admission;
 use super::watermarks::Announcer;
-use super::{Fault, Origin, Scope, Task};
+use super::{Fault, Origin, Task};
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -17,38 +18,21 @@ const TURN_FUEL: usize = 512;
 const RATIONED_FUEL: usize = 32;
 /// Going on with a batch means unpacking it again, so it is not cut into more turns than this.
 const BATCH_TURNS: usize = 4;
-/// Bulk input that was logged this long before the rest no longer waits for spare time. Windows stay
-/// open until it has been processed, so a task that is catching up would otherwise hold ever more.
-const MAX_BULK_LAG_MS: u64 = 60_000;
-/// It then gets this many events of a turn for each other event.
-const LAGGING_BULK_SHARE: usize = 4;
 
 impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
-    pub fn turn(
-        &mut self,
-        now: Duration,
-        scope: Scope,
-        unpacker: &mut Unpacker,
-    ) -> Result<(), Fault> {
+    pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), Fault> {
         self.step.now = now;
-        let had_bulk_work = scope == Scope::All && self.has_bulk_work();
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
-        let (mut events, mut served, mut latest_logged_ms) = (0, None, 0_u64);
+        let (mut events, mut served) = (0, None);
         let takes_input = self.step.waiting_events == 0;
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
-            let mut logged_before_ms = u64::MAX;
-            if scope == Scope::Urgent && self.is_bulk(feed) {
-                logged_before_ms = latest_logged_ms.saturating_sub(MAX_BULK_LAG_MS);
-                self.step.fuel = LAGGING_BULK_SHARE * events;
-            }
             while self.step.fuel > 0
                 && !self.is_blocked()
-                && let Some(slice) = self.inputs.pop_logged_before(feed, logged_before_ms)
+                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
             {
-                latest_logged_ms = latest_logged_ms.max(slice.mark.logged_ms);
                 let (done, is_finished) = match self.admit(feed, &slice, unpacker)? {
                     Admission::Before(limit) => self.consume(&slice, limit, unpacker)?,
                     Admission::Passed { decoded } => (decoded, true),
@@ -76,9 +60,6 @@ impl Task {
         }
         self.announcers.iter_mut().for_each(Announcer::read_clock);
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
-        if had_bulk_work && !self.has_bulk_work() {
-            self.note_bulk_batch_done();
-        }
         Ok(())
     }
 

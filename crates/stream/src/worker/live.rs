@@ -5,10 +5,9 @@ use std::time::Duration;
 use tagline_batch::Unpacker;
 use tagline_log::{AppendError, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey};
 
-use super::linger::{BATCH_BYTES, Linger};
 use super::link::Link;
 use crate::flow::Feed;
-use crate::task::{Fault, Overlap, Scope, Task};
+use crate::task::{Fault, Overlap, Task};
 
 /// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
 const WINDOW_BYTES: usize = 512 << 10;
@@ -24,10 +23,8 @@ struct Reading {
     /// Whether it started at the task's cursor, and not at the oldest slices retained.
     is_resumed: bool,
     overlap: Overlap,
-    /// When to take what the session has for it, if the session may have something.
-    take_at: Option<Duration>,
-    /// Only a feed of bulk input has one.
-    linger: Option<Linger>,
+    /// Whether the session may have something for it.
+    is_readable: bool,
 }
 
 pub(super) struct Live {
@@ -47,47 +44,26 @@ impl Live {
         self.has_joined = true;
     }
 
-    /// Notes that a read has slices, or that one which lingers has gathered a whole batch.
-    pub fn handle_readable(
-        &mut self,
-        now: Duration,
-        link: &mut Link<'_>,
-        task: &Task,
-        read: ReadKey,
-    ) {
-        let Some(reading) = self.readings.iter_mut().find(|it| it.read == read) else { return };
-        reading.take_at = Some(match (&mut reading.linger, reading.take_at) {
-            (Some(linger), None) => {
-                link.session.await_bytes(read, BATCH_BYTES);
-                linger.start(now, task.until_window_end())
-            }
-            _ => now,
-        });
+    pub fn handle_readable(&mut self, read: ReadKey) {
+        self.readings.iter_mut().filter(|it| it.read == read).for_each(|it| it.is_readable = true);
     }
 
-    /// Has the next turn take whatever the session holds.
-    pub fn stop_lingering(&mut self, now: Duration) {
-        self.readings.iter_mut().flat_map(|it| &mut it.take_at).for_each(|at| *at = now);
-    }
-
-    /// When the task next needs an ordinary turn, unless the session has news for it first.
+    /// When the task next needs a turn, unless the session has news for it first.
     pub fn due(&self, task: &Task) -> Option<Duration> {
-        let takes =
-            self.readings.iter().filter_map(|it| it.take_at.filter(|_| task.wants(it.feed)));
-        takes.chain(task.due()).min()
+        let can_take = self.readings.iter().any(|it| it.is_readable && task.wants(it.feed));
+        if can_take { Some(Duration::ZERO) } else { task.due() }
     }
 
     pub fn turn(
         &mut self,
         now: Duration,
-        scope: Scope,
         link: &mut Link<'_>,
         task: &mut Task,
         writer: WriterKey,
         unpacker: &mut Unpacker,
     ) -> Result<(), Fault> {
-        self.refill(now, link, task)?;
-        task.turn(now, scope, unpacker)?;
+        self.refill(link, task)?;
+        task.turn(now, unpacker)?;
         if task.poll_regrouped() {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
@@ -102,25 +78,19 @@ impl Live {
                 unreachable!("a marker is always a sound record, but {error}");
             }
         }
-        self.refill(now, link, task)
+        self.refill(link, task)
     }
 
-    fn refill(&mut self, now: Duration, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
+    fn refill(&mut self, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
         for reading in &mut self.readings {
-            if reading.take_at.is_none_or(|at| at > now) || !task.wants(reading.feed) {
+            if !reading.is_readable || !task.wants(reading.feed) {
                 continue;
             }
             match link.session.take(reading.read) {
-                Ok(None) => reading.take_at = None,
+                Ok(None) => reading.is_readable = false,
                 Ok(Some(batch)) => {
                     reading.overlap.confirm(&batch.slices, task)?;
                     task.offer(reading.feed, batch.slices);
-                    // One take can make more slices ready without an event. An ordinary feed takes
-                    // until it gets nothing, and one that lingers asks for the event.
-                    if reading.linger.is_some() {
-                        reading.take_at = None;
-                        link.session.await_bytes(reading.read, 0);
-                    }
                 }
                 // One cursor covers many tags, and some may have been trimmed before the job
                 // started. The task skips what it has had, and notices a real gap by its offsets.
@@ -147,8 +117,7 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let spec =
         ReadSpec { from, order, window_bytes: WINDOW_BYTES, push_interval, ..ReadSpec::new(tags) };
     let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
-    let linger = task.is_bulk(feed).then(Linger::default);
-    Reading { feed, read: link.read(spec), is_resumed, overlap, take_at: None, linger }
+    Reading { feed, read: link.read(spec), is_resumed, overlap, is_readable: false }
 }
 
 /// Gives each node that can shuffle to the task an equal share of the packets.

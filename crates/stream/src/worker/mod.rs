@@ -4,11 +4,9 @@
 //! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
 //! runs the same.
 
-mod bulk_queue;
 mod cpu;
 mod fetcher;
 mod janitor;
-mod linger;
 mod link;
 mod live;
 mod pulse;
@@ -26,7 +24,6 @@ use tagline_batch::Unpacker;
 use tagline_control::{Duties, JobId, TaskId, TaskReport};
 use tagline_log::{Event, Session};
 
-use bulk_queue::BulkQueue;
 use cpu::ThreadCpu;
 use janitor::Janitor;
 use link::{Link, Owners};
@@ -35,7 +32,6 @@ use rota::Rota;
 use runner::{Recipe, Runner, recipe};
 pub use supervisor::{Supervisor, ThreadId};
 
-use crate::task::Scope;
 use crate::{Definition, Memory};
 
 /// How often holds and trims are sent, and lag is measured.
@@ -58,7 +54,6 @@ pub struct Worker {
     owners: Owners,
     /// Tasks that have work.
     ready: Rota,
-    bulk: BulkQueue,
     /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
     /// at a time, when nothing else is ready.
     building: VecDeque<TaskId>,
@@ -85,7 +80,6 @@ impl Worker {
             runners: BTreeMap::new(),
             owners: Owners::default(),
             ready: Rota::default(),
-            bulk: BulkQueue::default(),
             building: VecDeque::new(),
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
@@ -103,6 +97,7 @@ impl Worker {
     /// Has it show its progress on `pulse`, and report what its tasks take of the calling thread.
     /// That figure is the only thing that it then takes from a clock.
     pub fn on_real_thread(self, pulse: Arc<Pulse>) -> Self {
+        pulse.attach_to_thread();
         Self { pulse, cpu: Some(ThreadCpu::new()), ..self }
     }
 
@@ -121,7 +116,6 @@ impl Worker {
             runner.stop(&mut Link { session, owners, task });
             self.reported.remove(&task);
             self.reports.remove(&task);
-            self.bulk.remove(task);
         }
         let mut recipes = BTreeMap::<JobId, Recipe>::new();
         for (&task, &duty) in &duties.tasks {
@@ -158,7 +152,7 @@ impl Worker {
             let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
             let was_steady = runner.is_steady();
             runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
-            // A saved marker or the first slice of a bulk batch seldom gives a task anything to do.
+            // A saved marker seldom gives a task anything to do.
             match was_steady && runner.is_steady() {
                 true => self.schedule(now, task),
                 false => {
@@ -200,26 +194,16 @@ impl Worker {
             && let Some(task) = self.building.pop_front()
         {
             self.built_at = now;
-            self.turn(now, session, task, Scope::Urgent);
+            self.turn(now, session, task);
         }
-        let has_urgent_work = !self.ready.is_empty();
         for _ in 0..TURNS_PER_CALL {
             let Some(task) = self.ready.pop() else { break };
             match self.runners.get(&task).is_some_and(Runner::is_building) {
                 true => self.building.push_back(task),
-                false => self.turn(now, session, task, Scope::Urgent),
+                false => self.turn(now, session, task),
             }
         }
-        for _ in 0..self.bulk.allowance(now, has_urgent_work) {
-            let Some(task) = self.bulk.next(now) else { break };
-            self.turn(now, session, task, Scope::All);
-            let runner = self.runners.get_mut(&task);
-            if !runner.as_ref().is_some_and(|runner| runner.has_bulk_work()) {
-                runner.into_iter().for_each(|runner| runner.is_queued_for_bulk = false);
-                self.bulk.finish();
-            }
-        }
-        !(self.ready.is_empty() && self.building.is_empty() && self.bulk.is_empty())
+        !(self.ready.is_empty() && self.building.is_empty())
     }
 
     /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
@@ -235,14 +219,14 @@ impl Worker {
         }
     }
 
-    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId, scope: Scope) {
+    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId) {
         let Some(runner) = self.runners.get_mut(&task) else { return };
-        runner.is_queued &= scope != Scope::Urgent;
+        runner.is_queued = false;
         let was_steady = runner.is_steady();
         let link = &mut Link { session, owners: &mut self.owners, task };
         self.pulse.note(Some(task));
         let began = self.cpu.is_some().then(Instant::now);
-        runner.turn(now, scope, link, &mut self.unpacker);
+        runner.turn(now, link, &mut self.unpacker);
         runner.cpu.busy += began.map_or(Duration::ZERO, |began| began.elapsed());
         self.pulse.note(None);
         if !(was_steady && runner.is_steady()) {
@@ -251,13 +235,9 @@ impl Worker {
         self.schedule(now, task);
     }
 
-    /// Queues the task for the turns that it needs, or sets its alarm.
+    /// Queues the task if it needs a turn, or sets its alarm.
     fn schedule(&mut self, now: Duration, task: TaskId) {
         let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) else { return };
-        if !runner.is_queued_for_bulk && runner.has_bulk_work() {
-            runner.is_queued_for_bulk = true;
-            self.bulk.push(now, task);
-        }
         match runner.due(now) {
             Some(due) if due <= now => self.wake(task),
             Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {

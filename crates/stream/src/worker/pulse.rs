@@ -1,5 +1,7 @@
 //! How a thread that runs tasks shows another thread that it is making progress.
 
+use std::cell::RefCell;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,12 +16,31 @@ pub struct Pulse {
     task: AtomicU64,
 }
 
+thread_local! {
+    static OWN: RefCell<Option<Arc<Pulse>>> = const { RefCell::new(None) };
+}
+
 impl Pulse {
+    /// Makes it the one that the calling thread [beats](Pulse::beat).
+    pub(crate) fn attach_to_thread(self: &Arc<Self>) {
+        OWN.set(Some(self.clone()));
+    }
+
+    /// Shows progress in the middle of a turn. One event can release any number of others, so a turn
+    /// can be long without being stuck.
+    pub(crate) fn beat() {
+        OWN.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.advance()));
+    }
+
+    fn advance(&self) {
+        self.count.store(self.count.load(Relaxed) + 1, Relaxed);
+    }
+
     /// Notes that the thread begins a turn of this task, or work of its own.
     pub fn note(&self, task: Option<TaskId>) {
         let packed = task.map_or(0, |task| u64::from(task.job.0) << 32 | u64::from(task.index));
         self.task.store(packed, Relaxed);
-        self.count.store(self.count.load(Relaxed) + 1, Relaxed);
+        self.advance();
     }
 
     /// A number that stays the same while the thread is stuck, and the task that it is in.
@@ -27,5 +48,23 @@ impl Pulse {
         let packed = self.task.load(Relaxed);
         let task = TaskId { job: JobId((packed >> 32) as u32), index: packed as u32 };
         (self.count.load(Relaxed), (packed != 0).then_some(task))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Queues;
+
+    #[test]
+    fn going_through_a_long_queue_shows_progress_and_polling_an_empty_one_does_not() {
+        let (pulse, mut queues) = (Arc::<Pulse>::default(), Queues::<u8, u32>::new());
+        (0..100).for_each(|item| queues.push(&0, item));
+        pulse.attach_to_thread();
+        queues.for_each(&0, |_| {});
+        queues.retain(&0, |_| true);
+        while queues.pop_if(&0, |_| true).is_some() {}
+        assert_eq!(queues.pop_if(&0, |_| true), None);
+        assert_eq!(pulse.read().0, 300);
     }
 }

@@ -33,7 +33,7 @@ use super::live::Live;
 use super::replay::Replay;
 use crate::plan::Wiring;
 use crate::state::Unavailable;
-use crate::task::{Fault, Origin, Scope, Task};
+use crate::task::{Fault, Origin, Task};
 use crate::{Definition, Memory};
 use rollback::UnsavedWork;
 
@@ -102,7 +102,6 @@ pub(super) struct Runner {
     pub alarm: Option<Duration>,
     pub is_queued: bool,
     pub cpu: TaskCpu,
-    pub is_queued_for_bulk: bool,
 }
 
 impl Runner {
@@ -127,7 +126,6 @@ impl Runner {
             alarm: None,
             is_queued: false,
             cpu: TaskCpu::default(),
-            is_queued_for_bulk: false,
         }
     }
 
@@ -142,10 +140,6 @@ impl Runner {
 
     pub fn is_swamped(&self) -> bool {
         self.task.as_ref().is_some_and(Task::is_swamped)
-    }
-
-    pub fn has_bulk_work(&self) -> bool {
-        self.task.as_ref().is_some_and(Task::has_bulk_work)
     }
 
     /// Whether it runs and has committed. While that lasts, only sweeps change its report.
@@ -177,8 +171,7 @@ impl Runner {
                 self.stop(link);
                 let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
                 let fresh = Self::new(recipe, self.report.revision, duty, memory);
-                let Self { is_queued, is_queued_for_bulk, .. } = *self;
-                *self = Self { is_queued, is_queued_for_bulk, ..fresh };
+                *self = Self { is_queued: self.is_queued, ..fresh };
             }
         }
     }
@@ -221,9 +214,8 @@ impl Runner {
                 }
             }
             (&Event::Readable(read), State::Running(live, _)) => {
-                let task = self.task.as_ref().expect("a running task is in memory");
                 self.fetcher.handle_readable(read);
-                live.handle_readable(now, link, task, read);
+                live.handle_readable(read);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
@@ -274,14 +266,8 @@ impl Runner {
     }
 
     /// Does a little work. A panic fails this task and no other.
-    pub fn turn(
-        &mut self,
-        now: Duration,
-        scope: Scope,
-        link: &mut Link<'_>,
-        unpacker: &mut Unpacker,
-    ) {
-        match catch_unwind(AssertUnwindSafe(|| self.advance(now, scope, link, unpacker))) {
+    pub fn turn(&mut self, now: Duration, link: &mut Link<'_>, unpacker: &mut Unpacker) {
+        match catch_unwind(AssertUnwindSafe(|| self.advance(now, link, unpacker))) {
             Ok(Ok(())) => {}
             // A replay that a trim has overtaken was only slow, or began on a replica that was. An
             // instance may have been replaced without knowing, which fencing again will show.
@@ -300,7 +286,7 @@ impl Runner {
         }
     }
 
-    /// When it next needs an ordinary turn, unless the session has news for it first.
+    /// When it next needs a turn, unless the session has news for it first.
     pub fn due(&self, now: Duration) -> Option<Duration> {
         match &self.state {
             State::Waiting(until) => Some(*until),
@@ -334,7 +320,6 @@ impl Runner {
     fn advance(
         &mut self,
         now: Duration,
-        scope: Scope,
         link: &mut Link<'_>,
         unpacker: &mut Unpacker,
     ) -> Result<(), Fault> {
@@ -367,7 +352,7 @@ impl Runner {
                 replay.close(link);
                 task.fetch_indexes();
                 self.state = State::Indexing;
-                return self.advance(now, scope, link, unpacker);
+                return self.advance(now, link, unpacker);
             }
             State::Indexing => {
                 self.fetcher.receive(link, task)?;
@@ -388,13 +373,7 @@ impl Runner {
             }
             State::Running(live, _) => {
                 self.fetcher.receive(link, task)?;
-                // Bulk input that came before a connection broke must be judged with the rest.
-                let mut scope = scope;
-                if self.unsaved.is_in_doubt() {
-                    live.stop_lingering(now);
-                    scope = Scope::All;
-                }
-                live.turn(now, scope, link, task, self.writer.expect("it has fenced"), unpacker)?;
+                live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
                 self.fetcher.send(link, task, true);
                 if self.unsaved.note_turn(now, task.slices_consumed()) {
                     tracing::info!(task = ?link.task, "reading unsaved input again");

@@ -36,10 +36,6 @@ impl UnsavedWork {
         Self { saved_at: now, ..Self::default() }
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
-    }
-
     pub fn note_saved(&mut self, now: Duration) {
         (self.saved_at, self.since) = (now, None);
     }
