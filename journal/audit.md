@@ -774,7 +774,7 @@ Two ask for less than they did, and both concern only how the cluster keeps work
 | changed test | verdict |
 | --- | --- |
 | `sick.rs`: loss on all links | **Looser than its first draft,** which failed and allowed no handover. Two new terms are now allowed in the first 8 s, and none in the next 15. The [reason](sick-nodes.md) holds, but it is the limit that gave way. It judges no records. |
-| The audit's `lose_control` (`c780d7a`) | The fault is as hard. **But 622 no longer checks that charges go on,** since any majority of five takes one of its data shards down too. The new 623 does, without TLS. It was not among the short runs. |
+| The audit's `lose_control` (`c780d7a`) | The fault is as hard. **But 622 no longer checks that charges go on,** since any majority of five takes one of its data shards down too. The new 623 does, without TLS, and is now among the short runs. |
 | The rack test; `controller/shards.rs`, `control/nodes.rs`, `kafka/harness.rs` (`c780d7a`) | As strict. They are exact for five control replicas, and still kill a majority. |
 | The pipelining producer in `failover.rs` (`cf83235`) | Stricter. It only goes on writing after the last fault. |
 | `NoZombies` (`fd6bd34`) | It has one new excuse, which is sound: the holder of the last fence sent those very bytes. A copy still breaks `ExactlyOnce`, and the planted weak fence is still found. |
@@ -789,3 +789,22 @@ Two ask for less than they did, and both concern only how the cluster keeps work
 
 The fix of finding D (`96e0226`) is sound. It cannot refuse a right batch, since an opening saves a cut before it writes, and only frames move a log's end.
 It compares only those ends, so two histories that differ in nothing but a vote or copied slices could still be joined. That too takes a folder which guarantees.md excludes.
+
+## The eighth round
+
+`audit/from-source --short` and run 623, once, on `0e99983`, after the last fixes. It was a release build without link-time optimisation, with its folders
+in memory, and the machine's load reached 270 on 32 cores. **49 of 50 were right, in 576 s, and all were reached.** The judges caught all 31 forgeries.
+No acknowledged record was lost, and no output was wrong. 623 saw charges go on without the control shard four times in four, and 622 never checked that.
+
+Just before, CI had failed two cases of `test_avalanches` on `cef25ad`. One was a [wrong answer](bulk-in-tasks.md#why-it-went), windows in two rows, which `3fd18f2` fixed and which
+was right here. The other [lost its thread](hung-tasks.md#a-long-turn-is-not-a-hang) in a long turn. That is fixed too, but the case failed again:
+
+- **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Not fixed.** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
+  so it killed nothing and failed. That release was therefore not tested under deaths on this build. The same input without faults was given to both builds, side by side.
+  Every outcome was right each time, and no thread was abandoned. A profile shows the difference mostly in copying memory and in fresh pages. We suspect
+  the blocks that large tables and queues have had since `a74d2ad`, but have not shown that. Only the older build had link-time optimisation.
+
+| machine's load | first row, `1cbf7d5` | first row, `0e99983` | workers' CPU for the whole input |
+| --- | --- | --- | --- |
+| 260; 270 | 2.4 s; 2.2 s | 5.2 s; 4.5 s | 2.2 s → 3.2 and 3.3 s |
+| 4 | 0.4 s | 2.9 s | 1.7 s → 3.9 s |
