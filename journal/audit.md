@@ -801,8 +801,9 @@ was right here. The other [lost its thread](hung-tasks.md#a-long-turn-is-not-a-h
 
 - **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Not fixed.** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
   so it killed nothing and failed. That release was therefore not tested under deaths on this build. The same input without faults was given to both builds, side by side.
-  Every outcome was right each time, and no thread was abandoned. A profile shows the difference mostly in copying memory and in fresh pages. We suspect
-  the blocks that large tables and queues have had since `a74d2ad`, but have not shown that. Only the older build had link-time optimisation.
+  Every outcome was right each time, and no thread was abandoned. Half of the profile is copying memory and clearing fresh huge pages.
+  We suspected the blocks of large queues, but the callers are mostly `Markers::commit` and the outbox, which copy the one huge commit several times.
+  Why that costs more than it did is not known, and the price of a fresh page may vary on this virtual machine. Only the older build had link-time optimisation.
 
 | machine's load | first row, `1cbf7d5` | first row, `0e99983` | workers' CPU for the whole input |
 | --- | --- | --- | --- |
