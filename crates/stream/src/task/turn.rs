@@ -49,6 +49,8 @@ impl Task {
         }
         self.step.origin = None;
         self.regroup_if_needed();
+        // If the events have filled a marker with state, it goes out before timers add to it.
+        self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
         for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
