@@ -799,7 +799,7 @@ No acknowledged record was lost, and no output was wrong. 623 saw charges go on 
 Just before, CI had failed two cases of `test_avalanches` on `cef25ad`. One was a [wrong answer](bulk-in-tasks.md#why-it-went), windows in two rows, which `3fd18f2` fixed and which
 was right here. The other [lost its thread](hung-tasks.md#a-long-turn-is-not-a-hang) in a long turn. That is fixed too, but the case failed again:
 
-- **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Not fixed.** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
+- **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Partly fixed, see below.** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
   so it killed nothing and failed. That release was therefore not tested under deaths on this build. The same input without faults was given to both builds, side by side.
   Every outcome was right each time, and no thread was abandoned. Half of the profile is copying memory and clearing fresh huge pages.
   We suspected the blocks of large queues, but the callers are mostly `Markers::commit` and the outbox, which copy the one huge commit several times.
@@ -809,3 +809,9 @@ was right here. The other [lost its thread](hung-tasks.md#a-long-turn-is-not-a-h
 | --- | --- | --- | --- |
 | 260; 270 | 2.4 s; 2.2 s | 5.2 s; 4.5 s | 2.2 s → 3.2 and 3.3 s |
 | 4 | 0.4 s | 2.9 s | 1.7 s → 3.9 s |
+
+**Most of F was a race that both builds have.** If the impression and the heartbeat after it fall in one turn, all 200,000 rows join the impression's commit,
+and the first row waits for the last. That gave first rows after 1.8 and 3.1 s at `1cbf7d5`, and 3.4 and 4.2 s at `0e99983`, which is behind on the clicks more often.
+Since `50aea0e` a large change of state is committed before timers add to it, and the first row came after 1.8 to 2.9 s in five runs beside the unit tests.
+A sixth printed nothing, and we had not kept its errors. What is left is a real cost: with a pause before the impression, the first row takes 1.6 s where it took 0.3,
+and the last 4.0 s where it took 2.5. That fix came after the eighth round, and only CI's audit suite was run on it.
