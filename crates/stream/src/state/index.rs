@@ -56,22 +56,32 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// The places that have this print. All are compared at once, as the bytes of one number.
+    /// The places that have this print.
     #[inline]
     fn places(&self, print: u8) -> impl Iterator<Item = usize> + use<> {
-        const ONES: u128 = u128::MAX / 0xff;
-        const LOW_BITS: u128 = ONES * 0x7f;
-        let mut prints = [0; 16];
-        prints[..BUCKET_HANDLES].copy_from_slice(&self.prints);
-        let difference = u128::from_le_bytes(prints) ^ (ONES * u128::from(print));
-        let equal = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
-        let mut left = equal & ((1 << (8 * BUCKET_HANDLES)) - 1);
-        std::iter::from_fn(move || {
-            let place = (left != 0).then(|| left.trailing_zeros() as usize / 8)?;
-            left &= left - 1;
-            Some(place)
-        })
+        places_of(print, &self.prints, BUCKET_HANDLES)
     }
+}
+
+/// Which of the first `len` prints equal this one. All are compared at once, as the bytes of one number.
+#[inline]
+pub(super) fn places_of<const N: usize>(
+    print: u8,
+    prints: &[u8; N],
+    len: usize,
+) -> impl Iterator<Item = usize> + use<N> {
+    const ONES: u128 = u128::MAX / 0xff;
+    const LOW_BITS: u128 = ONES * 0x7f;
+    let mut bytes = [0; 16];
+    bytes[..N].copy_from_slice(prints);
+    let difference = u128::from_le_bytes(bytes) ^ (ONES * u128::from(print));
+    let equal = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
+    let mut left = equal & ((1 << (8 * len)) - 1);
+    std::iter::from_fn(move || {
+        let place = (left != 0).then(|| left.trailing_zeros() as usize / 8)?;
+        left &= left - 1;
+        Some(place)
+    })
 }
 
 struct Part {

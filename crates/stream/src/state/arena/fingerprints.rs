@@ -15,6 +15,8 @@ use std::ops::{Index, IndexMut, Range};
 
 use smallvec::SmallVec;
 
+use crate::state::index::places_of;
+
 const BUCKET_ITEMS: usize = 12;
 const PAGE_BUCKETS: usize = 64;
 /// A part is split off whenever there are this many items for each.
@@ -39,21 +41,10 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// The places that have this print. All are compared at once, as the bytes of one number.
+    /// The places that have this print.
     #[inline]
     fn places(&self, print: u8) -> impl Iterator<Item = usize> + use<> {
-        const ONES: u128 = u128::MAX / 0xff;
-        const LOW_BITS: u128 = ONES * 0x7f;
-        let mut prints = [0; 16];
-        prints[..BUCKET_ITEMS].copy_from_slice(&self.prints);
-        let difference = u128::from_le_bytes(prints) ^ (ONES * u128::from(print));
-        let equal = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
-        let mut left = equal & ((1 << (8 * self.len)) - 1);
-        std::iter::from_fn(move || {
-            let place = (left != 0).then(|| left.trailing_zeros() as usize / 8)?;
-            left &= left - 1;
-            Some(place)
-        })
+        places_of(print, &self.prints, usize::from(self.len))
     }
 }
 
