@@ -79,5 +79,8 @@ def in_background(history, work):
 
 def read_tag(cluster, tag):
     """Its (position, number) pairs, or as many as came before an error."""
-    slices = map(json.loads, cluster.command("log", "read", "--json", "--tag", tag).stdout.splitlines())
+    answer = cluster.command("log", "read", "--json", "--tag", tag)
+    if answer.returncode:
+        print(time.strftime("%T"), f"  reading {tag}:", answer.stderr.strip(), flush=True)
+    slices = map(json.loads, answer.stdout.splitlines())
     return [(it["position"], int(it["data"])) for it in slices]

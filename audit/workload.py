@@ -60,7 +60,8 @@ class Workload:
 
     def rest(self):
         """The records that were being held back."""
-        return [record for _, _, record in sorted(self.delayed)]
+        rest, self.delayed = [record for _, _, record in sorted(self.delayed)], []
+        return rest
 
     def closing(self):
         """Heartbeats beyond every event, which settle every click and close every window."""
@@ -205,4 +206,5 @@ class Lulls(Workload):
                 yield record
 
     def rest(self):
-        return self.withheld + super().rest()
+        rest, self.withheld = self.withheld + super().rest(), []
+        return rest

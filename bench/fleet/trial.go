@@ -29,7 +29,7 @@ type trial struct {
 	// The client for budgets and heartbeats, which do not linger.
 	control    *kgo.Client
 	partitions map[string]int32
-	apart      *apart
+	waits      *waitsFile
 }
 
 func (t *trial) now() time.Duration { return time.Since(t.recipe.start) }
@@ -64,14 +64,17 @@ func (t *trial) send() []progress {
 func (t *trial) run() []progress {
 	t.control = connect(t.options, kgo.ProducerLinger(0), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(partitionControl)))
 	t.countPartitions()
-	if t.options.apartFrom > 0 {
-		t.apart = newApart(t.control, int32(t.options.apartFrom))
+	if t.options.waitsPath != "" {
+		t.waits = createWaitsFile(t.options.waitsPath, int(t.partitions["clicks"]))
+		defer t.waits.flush()
 	}
 	// Charges have a consumer to themselves, so that a window's burst of rows does not delay them in the client.
 	go t.consume("charges")
-	go t.consume("cutoffs")
 	go t.consume("spend", "unbilled", "rejects")
-	go t.sendBudgets()
+	if t.recipe.resumed == nil {
+		go t.consume("cutoffs")
+		go t.sendBudgets()
+	}
 	go t.closeWindows()
 	samples := t.send()
 
@@ -81,7 +84,7 @@ func (t *trial) run() []progress {
 	t.judge.ending = true
 	t.judge.Unlock()
 	// Each round closes one more window, which also brings out the rows for events that were late.
-	ts := t.recipe.start.Add(t.length() + t.options.lateness).UnixMilli()
+	ts := t.recipe.startMs + (t.length() + t.options.lateness).Milliseconds()
 	for range mostFinalHeartbeats {
 		ts += windowMs
 		t.sendHeartbeats(ts, t.now())
@@ -125,8 +128,8 @@ func (t *trial) consume(outputs ...string) {
 		t.judge.Lock()
 		fetches.EachRecord(func(record *kgo.Record) {
 			t.judge.read(record.Topic, record.Key, record.Value, now)
-			if t.apart != nil && record.Topic == "charges" && t.judge.lastChargeDue >= time.Duration(t.options.warmup)*time.Second {
-				t.apart.note(record, now-t.judge.lastChargeDue)
+			if t.waits != nil && record.Topic == "charges" {
+				t.waits.note(record, t.judge.lastChargeDue, now)
 			}
 		})
 		t.judge.Unlock()

@@ -43,11 +43,11 @@ pub struct Cutoff {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Account {
-    seq: u64,
+    pub seq: u64,
     /// Wide enough for `u64::MAX` charges of the highest amount.
-    total: u128,
+    pub total: u128,
     /// The budget of the cutoff that is armed.
-    armed: Option<u64>,
+    pub armed: Option<u64>,
 }
 
 impl Account {

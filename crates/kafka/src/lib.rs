@@ -9,6 +9,7 @@
 //! batches go on to the log through the `accumulator`.
 
 mod accumulator;
+mod answer_pacer;
 mod api;
 mod connection;
 mod door;
@@ -16,10 +17,13 @@ mod groups;
 mod leader_epoch;
 mod partitions;
 mod producer_ids;
+mod redirects;
 mod scout;
 mod search;
+mod survey;
 mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
 pub use door::{Door, Host};
 pub use producer_ids::FIRST_SOURCE;
+pub use redirects::Redirects;

@@ -8,6 +8,7 @@ mod tally;
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tagline_log::{OLDEST_FORMAT, format};
 use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 use tagline_stream::program::parse_with_config;
@@ -21,6 +22,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Cli {
     #[command(flatten)]
     logs: LogArgs,
+    /// Behave as a build that knows no later format, so that a new cluster starts in this one
+    #[arg(
+        long,
+        global = true,
+        env = "TAGLINE_MAX_FORMAT",
+        value_name = "N",
+        hide_short_help = true
+    )]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(OLDEST_FORMAT)..), display_order = 101)]
+    max_format: Option<u32>,
     #[command(subcommand)]
     command: commands::Command,
 }
@@ -43,7 +54,8 @@ fn main() -> ExitCode {
     code
 }
 
-fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {
+fn run(Cli { logs, max_format, command }: Cli) -> anyhow::Result<()> {
+    max_format.into_iter().for_each(format::limit_to);
     parent::follow()?;
     // The usual soft limit of 1,024 open files is too few for a node's connections.
     let files = getrlimit(Resource::Nofile);

@@ -76,7 +76,8 @@ impl Moves {
                 continue;
             }
             let others = |&it: &WorkerId| it != from && !scene.is_draining(it);
-            let to = near.best(seat, pool).filter(others);
+            // Large tasks get away soonest if many workers read their state side by side.
+            let to = near.best(seat, pool).filter(others).filter(|_| !seat.is_large);
             match to.or_else(|| pool.lightest_first().find(others)) {
                 Some(to) => wanted.push(book(seat, from, to, pool)),
                 // With nowhere to warm up, a new revision starts cold.
@@ -84,7 +85,8 @@ impl Moves {
                 None => {}
             }
         }
-        if scene.calm && wanted.is_empty() && !seats.iter().any(|seat| seat.is_outdated) {
+        let is_in_flux = |seat: &Seat| seat.is_outdated || seat.is_rescaling;
+        if scene.calm && wanted.is_empty() && !seats.iter().any(is_in_flux) {
             wanted = self.even_out(seats, near, pool);
         }
         for (task, to) in wanted {

@@ -4,6 +4,8 @@ mod attending;
 mod edits;
 mod hangs;
 mod large;
+mod large_tasks;
+mod rescales;
 mod restores;
 mod rollouts;
 mod shards;

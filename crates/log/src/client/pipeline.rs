@@ -208,6 +208,7 @@ impl Pipeline {
             | Refusal::AlreadyStored
             | Refusal::ClockSkew(_)
             | Refusal::StaleClaim(_)
+            | Refusal::BackupLapsed
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

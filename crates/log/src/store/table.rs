@@ -76,7 +76,7 @@ pub(super) struct Section {
 
 impl Section {
     pub fn decode(bytes: &[u8]) -> Option<Vec<Block>> {
-        postcard::from_bytes(bytes).ok()
+        crate::format::decode(bytes).ok()
     }
 }
 
@@ -205,7 +205,7 @@ impl TableBuilder {
         let first = blocks.iter().map(|block| block.first).fold(Stamp::MAX, Stamp::min);
         let last = blocks.iter().map(|block| block.last.stamp).fold(Stamp::ZERO, Stamp::max);
         let offset = self.offset();
-        postcard::to_io(&blocks, &mut self.pending).expect("a vector takes any section");
+        crate::format::append(&blocks, &mut self.pending);
         let (tags, len) = (low.tag..=high.tag, self.offset() - offset);
         self.table.sections.push(Section { tenancy, tags, first, last, offset, len });
     }

@@ -6,6 +6,7 @@
 mod board;
 mod budget;
 mod config;
+mod rescale;
 mod serve;
 mod start;
 mod state;
@@ -20,6 +21,7 @@ use tagline_security::ClusterArg;
 
 pub use budget::machine_memory_bytes;
 pub use config::parse_with_config;
+pub use rescale::RescaleArgs;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;

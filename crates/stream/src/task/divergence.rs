@@ -57,11 +57,9 @@ impl Task {
     /// What a read of this feed must start with, if it starts at the feed's cursor.
     pub fn overlap(&self, feed: Feed) -> Overlap {
         let mut records = BTreeMap::new();
-        self.inputs.reached.for_each(|(tag, shard), reached| {
-            if self.inputs.is_in(tag, feed) {
-                let last = records.entry(shard).or_insert((reached.stamp, tag));
-                *last = (reached.stamp, tag).max(*last);
-            }
+        self.inputs.for_each_read(feed, |tag, shard, stamp| {
+            let last = records.entry(shard).or_insert((stamp, tag));
+            *last = (stamp, tag).max(*last);
         });
         Overlap(records)
     }
@@ -75,8 +73,11 @@ impl Task {
 
     /// The fault of finding that `shard` lacks what the task has had of an input or its changelog.
     pub fn diverged(&self, tag: Tag, shard: ShardId) -> Fault {
-        let is_changelog = tag == self.changelog();
-        let name = if is_changelog { "its changelog".into() } else { self.name_of(tag) };
+        let name = match self.inputs.roles.contains_key(&tag) {
+            true => self.name_of(tag),
+            false if tag == self.changelog() => "its changelog".into(),
+            false => "its parent's changelog".into(),
+        };
         Fault::Diverged { name, shard }
     }
 }

@@ -1,6 +1,8 @@
 //! The control plane and the command line, on real processes.
 
+mod addresses;
 mod clocks;
+mod formats;
 mod halts;
 mod hangs;
 mod identity;

@@ -40,7 +40,10 @@ fn worker_that_reports(
     };
     tokio::spawn(async move {
         let (_, hangs) = watch::channel(Default::default());
-        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, hangs, pending()), work);
+        _ = tokio::join!(
+            Attendant::attend(&address, worker, publisher, inbox, hangs, pending()),
+            work
+        );
     })
 }
 

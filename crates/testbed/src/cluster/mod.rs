@@ -9,11 +9,13 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod backup;
 mod cli;
 mod local;
 mod process;
 mod status;
 
+pub use backup::BackupReport;
 pub use cli::Cli;
 pub use local::{Layout, LocalCluster, free_ports};
 pub use process::{Process, Usage};
