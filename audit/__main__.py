@@ -16,7 +16,7 @@ from pathlib import Path
 
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from . import clocks, doctor, restores, run
+from . import clocks, doctor, run
 from .ailments import AILMENTS
 from .ambushes import AMBUSHES, HASTES
 from .changes import CHANGES
@@ -29,7 +29,6 @@ from .history import INPUTS, OUTPUTS, History
 from .mechanisms import MECHANISMS, Mechanisms, count_merged_batches
 from .neighbours import NEIGHBOURS
 from .network import Network
-from .operators import OPERATOR_FAULTS, OPERATORS, NewWorkers
 from .past import live_through
 from .sick import SICKNESSES
 from .sieges import SIEGES
@@ -39,7 +38,7 @@ from .workers import WORKER_FAULTS
 
 FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
               "values": VALUE_FAULTS, "sicknesses": SICKNESSES}
-BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *HASTES, *WORKER_FAULTS, *OPERATOR_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
+BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *HASTES, *WORKER_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 
 
@@ -72,12 +71,6 @@ def arguments():
     add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
-    add("--operators", type=some_of(OPERATORS), default="none", help=f"at work meanwhile, and all at once: all, none, or some of {OPERATORS}")
-    add("--restore-on", type=lambda text: list(map(int, text.split(","))), default=[], metavar="NODES,...",
-        help="for each number, then restore a backup on so many nodes, send the input after its cut again, and go on there")
-    add("--try-backups", type=int, default=0, metavar="N", help="first restore so many other backups, and only let the job finish what each has")
-    add("--old-format", type=int, metavar="N", help="create the cluster in this format, for the fault raise_format")
-    add("--old-build", metavar="PROGRAM", help="with --old-format, run this earlier release until then, and not the same program with a limit")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
@@ -91,13 +84,8 @@ def arguments():
     add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
     add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
     options = parser.parse_args()
-    options.has_releases = "release" in options.operators
     if (options.rough_start or options.past) and options.cluster:
         parser.error("--rough-start and --past make faults, so they need a cluster of their own")
-    if options.operators and (options.changes or options.cluster):
-        parser.error("--operators goes with neither --changes nor --cluster")
-    if (options.restore_on or options.try_backups) and "backup" not in options.operators:
-        parser.error("--restore-on and --try-backups need --operators backup")
     return options
 
 
@@ -164,55 +152,24 @@ def audit_given(options):
 
 
 def audit_own(options, folder):
-    """Yields the history of the first cluster, and then that of each which was restored from the one before."""
-    up = shlex.split(options.up) + ["--secure"] * options.secure
-    history, workload = live(options, folder / "cluster", up, options.log_nodes)
-    yield history
-    up = shlex.split(re.sub(r"--(shards|replicas) \d+", "", options.up))
-    calm = argparse.Namespace(**vars(options) | {"faults": [], "operators": [], "beside": [], "must_meet": [], "seconds": 0})
-    for backup in restores.hardest_first(history, options.seed)[1 : 1 + options.try_backups]:
-        place = folder / "tried"
-        yield live(calm, place, up, 3, restores.restore(options.tagline, history, backup, place, 3), restores.Ended(workload))[0]
-        shutil.rmtree(place)
-    for life, nodes in enumerate(options.restore_on, 1):
-        backup, place = restores.hardest_first(history, options.seed)[0], folder / f"restored-{life}"
-        resumed = restores.Resumed(workload, history, backup)
-        history, _ = live(options, place, up, nodes, restores.restore(options.tagline, history, backup, place, nodes), resumed)
-        yield history
-
-
-def live(options, place, up, nodes, history=None, workload=None):
-    """One cluster's run. One that was restored has a history already, and a job."""
     network = Network() if set(options.faults) & {*CUTS, "outlast_cut"} else None
-    environment = clocks.environment(place, nodes) if set(options.faults) & set(CLOCK_FAULTS) else {}
-    program = options.tagline
-    if options.old_format and not history:
-        program, environment["TAGLINE_MAX_FORMAT"] = options.old_build or program, str(options.old_format)
-    cluster = LocalCluster(program, place, up, nodes, network, environment, roams="new_addresses" in options.faults)
-    cluster.next_program = options.tagline
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback(cluster.stop, signal.SIGKILL)
+    environment = clocks.environment(folder / "cluster", options.log_nodes) if set(options.faults) & set(CLOCK_FAULTS) else {}
+    up = shlex.split(options.up) + ["--secure"] * options.secure
+    cluster = LocalCluster(options.tagline, folder / "cluster", up, options.log_nodes, network, environment)
+    try:
         if options.secure:
             os.environ["TAGLINE_TLS"] = str(cluster.folder / "tls" / "localhost")
-        history, start_job = (history, lambda: None) if history else prepare(cluster, options)
-        workload, seed = workload or run.new_workload(history, options), options.seed + len(history.sends)
-        faults, mechanisms = Faults(cluster, history, seed), Mechanisms(cluster, history)
-        if new_workers := options.has_releases and NewWorkers(cluster, history, seed):
-            cleanup.callback(new_workers.close)
-
-        def make_faults():
-            faults.run(options.faults, time.time() + options.seconds)
-            if new_workers:
-                new_workers.is_calm = True
-
+        history, start_job = prepare(cluster, options)
+        faults, mechanisms = Faults(cluster, history, options.seed), Mechanisms(cluster, history)
         with noting_hangs(history):
-            run.record(cluster, history, options, start_job, make_faults, workload)
+            run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds))
             mechanisms.stop()
-            (place.parent / "status.json").write_text(cluster.command("status", "--json").stdout)
+            (folder / "status.json").write_text(cluster.command("status", "--json").stdout)
             cluster.stop(signal.SIGKILL)  # so that the second reading comes from the disks
             cluster.start()
             run.reread(cluster, history)
-    restores.verify_all(options.tagline, history)
+    finally:
+        cluster.stop(signal.SIGKILL)
     for log in cluster.folder.glob("*.log"):
         for panic in re.findall(r"panicked at.*\n.*", log.read_text(errors="replace")):
             history.troubles.append(("no crashes", f"{log.name}: {panic}"))
@@ -220,7 +177,7 @@ def live(options, place, up, nodes, history=None, workload=None):
             history.troubles.append(("replicas agree", f"{log.name}: {halt}"))
     count_merged_batches(history)
     history.troubles += [("coverage", f"no {name} were seen at work") for name in options.must_meet if not history.met.get(name)]
-    return history, workload
+    return history
 
 
 def report(history):
@@ -256,12 +213,12 @@ def main():
         return report(history) and (not options.doctor or doctor.all_caught(history))
     folder = Path(tempfile.mkdtemp(prefix="audit-"))
     print(f"seed {options.seed}; the evidence is in {folder}, and stays there if anything is wrong", flush=True)
-    for history in [audit_given(options)] if options.cluster else audit_own(options, folder):
-        history.save(options.keep or folder / "history")
-        if not report(history) or options.doctor and not doctor.all_caught(history):
-            return False
-    shutil.rmtree(folder)
-    return True
+    history = audit_given(options) if options.cluster else audit_own(options, folder)
+    history.save(options.keep or folder / "history")
+    right = report(history) and (not options.doctor or doctor.all_caught(history))
+    if right:
+        shutil.rmtree(folder)
+    return right
 
 
 sys.exit(0 if main() else 1)

@@ -20,7 +20,7 @@ class Ailments:
 
     def _ancient(self, node):
         """A copy of its folder as it was when this was first asked."""
-        kept = self.cluster.folder.with_name(f"ancient-{self.cluster.folder.name}-{node}")
+        kept = self.cluster.folder.with_name(f"ancient-{node}")
         if not kept.exists():
             self._copy(node).rename(kept)
         return kept

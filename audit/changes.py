@@ -13,7 +13,7 @@ from .history import INPUTS, OUTPUTS
 
 CHANGES = ("add_shard", "move_partition", "move_task", "rebalance", "upgrade", "rollback", "drain_worker", "remake_topic")
 MOST_SHARDS = 12
-NO_MOVE = ("already",)
+NO_MOVE = ("already", "nothing can return")
 
 
 class Changes:
@@ -39,7 +39,7 @@ class Changes:
         return [shard["id"] for shard in self._ask("shard", "list")]
 
     def _move(self, what, home):
-        """Tries shards until one is not its home."""
+        """Tries shards until one is new to it."""
         shards = self._shards()
         for to in self.random.sample(shards, len(shards)):
             if self.cluster.insist("shard", "move", *what, "--to", to, unless=NO_MOVE).returncode == 0:

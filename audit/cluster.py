@@ -13,7 +13,7 @@ from pathlib import Path
 
 PASSWORD = "correct horse battery staple"
 PORT_BLOCK = 24
-_CLAIMS = {}  # by first port, sockets whose names tell other audits on this machine which ports are taken
+_CLAIMS = []  # sockets whose names tell other audits on this machine which ports are taken
 
 
 class Hang(Exception):
@@ -39,13 +39,8 @@ def free_ports(count=PORT_BLOCK):
                 claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0audit-ports-{block}")
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
-            _CLAIMS[first] = claims.pop_all()
+            _CLAIMS.append(claims.pop_all())
             return first
-
-
-def release_ports(first):
-    """Only for those that no client is left to dial."""
-    _CLAIMS.pop(first).close()
 
 
 def running(pid):
@@ -58,7 +53,6 @@ class Cluster:
     def __init__(self, program, address):
         self.program, self.address = program, address
         self.changing = threading.Lock()  # `tagline wait` cannot return while changes keep coming
-        self.change_began = threading.Condition()  # for those who aim at the middle of an operator's change
 
     def command(self, *words, **options):
         line = [self.program, *map(str, words), "--cluster", self.address]
@@ -76,11 +70,6 @@ class Cluster:
             time.sleep(0.5)
         return answer
 
-    def interrupt(self, seconds, *words):
-        """Gives a command, and kills it if it has not ended by then."""
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            subprocess.run([self.program, *map(str, words), "--cluster", self.address], capture_output=True, timeout=seconds)
-
     def add_user(self, name, *rights):
         self.insist("user", "add", name, *rights, unless=["exists", "already"], env=os.environ | {"TAGLINE_NEW_PASSWORD": PASSWORD})
 
@@ -97,20 +86,16 @@ class Cluster:
 
 
 class LocalCluster(Cluster):
-    """`tagline up`. Signals go only to it and to its children. One that `roams` has the addresses of every place that it may move to."""
+    """`tagline up`. Signals go only to it and to its children."""
 
-    def __init__(self, program, folder, options=(), nodes=3, network=None, environment=(), roams=False):
+    def __init__(self, program, folder, options=(), nodes=3, network=None, environment=()):
         self.folder, self.port, self.nodes, self.network = folder, free_ports(max(PORT_BLOCK, nodes + 16)), nodes, network
         self.ever_seen, self.environment = set(), dict(environment)
-        self.next_program = program  # which the fault raise_format installs
-        self.other_workers = {}  # by name, processes that are not children of `up`
         self.faults_landed = 0  # signals that reached a process, and other faults that are known to have had an effect
         self.options = ["--log-nodes", str(nodes), *options]
         if network:
             self.options += ["--advertise-port", str(network.relay(self.port, nodes))]
-        self.first_ports = [self.port, self.port + 1, free_ports()] if roams else [self.port]
-        ports = sorted({first + n for first in self.first_ports for n in range(nodes)})
-        super().__init__(program, ",".join(f"127.0.0.1:{port}" for port in ports))
+        super().__init__(program, ",".join(f"127.0.0.1:{self.port + n}" for n in range(nodes)))
         self.start()
 
     def start(self):

@@ -4,8 +4,8 @@ import json
 from collections import defaultdict
 from dataclasses import replace
 
-from . import judge_billing, judge_log, restores
-from .history import Backup, Row, Send
+from . import judge_billing, judge_log
+from .history import Row, Send
 
 
 def _rewrite(stream, change, where=lambda fields: True):
@@ -120,25 +120,7 @@ def _hasten(row):
     return [replace(row, read=0)]
 
 
-def _wrong_last_charge(history):
-    charge = json.loads(history.rows("charges")[0][1].value)
-    history.last_charges = [(charge["advertiser"], charge["seq"], charge["ts"] + 1)]
-
-
-def _backup(lacking):
-    """One that was taken after the end, and lacks the last record of this partition."""
-
-    def forge(history):
-        offsets = {place: len(rows) - (place == lacking) for place, rows in history.final.items()}
-        history.backups = [Backup("forged", "0.0", offsets, float("inf"), float("inf"), 0, 0, set())]
-
-    return forge
-
-
 FORGERIES = [
-    ("backup without an acknowledged record", "a backup's cut", _backup(lacking=("bids", 0))),
-    ("backup without a row that was read", "a backup's cut", _backup(lacking=("charges", 0))),
-    ("added field that is stale", "rule 3 evolved state", _wrong_last_charge),
     ("lost input", "P2 durability", _in_log("bids", lambda rows: rows[1:])),
     ("doubled input", "idempotence", _in_log("bids", lambda rows: rows + rows[:1])),
     ("resent in the same epoch", "idempotence", _resent(copies=1, epochs=0, timeouts=1)),
@@ -178,7 +160,7 @@ def all_caught(history):
     for name, promise, forge in FORGERIES:
         forged = replace(history, live=defaultdict(list, history.live), final=defaultdict(list, history.final))
         forge(forged)
-        judge = judge_billing.judge if promise.startswith("rule") else restores.judge if "backup" in promise else judge_log.judge
+        judge = judge_billing.judge if promise.startswith("rule") else judge_log.judge
         caught = any(broken == promise for broken, _ in judge(forged))
         print(f"forgery {'caught' if caught else 'MISSED'}: {name} ({promise})")
         missed += not caught

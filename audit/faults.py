@@ -17,7 +17,6 @@ from .clean_stops import CleanStops
 from .clients import settings
 from .clocks import Clocks
 from .cluster import Hang, free_ports, running, wait_for
-from .operators import OperatorFaults
 from .sick import Sick
 from .sieges import Sieges
 from .values import Values
@@ -28,11 +27,11 @@ KINDS = ("kill_worker", "zombies", "kill_leader", "pause_leader", "kill_controll
          "ruin_manifests", "rolling_restart", "visitors", "stutter")
 CUTS = ("cut_leader", "cut_one_way", "cut_link", "cut_worker", "cut_all")  # these need a network of proxies
 # These strike no process, or may find nothing to do: a node reads its disk only now and then, and shards are limited.
-UNCOUNTED = ("stop_job", "stop_either_version", "twin_worker", "fail_calls", "fail_reads", "ambush_new_shard")
+UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_shard")
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, OperatorFaults, Sick, Values, Workers):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]

@@ -52,20 +52,6 @@ class Batch:
         return self.producer_id == -1
 
 
-@dataclass(slots=True)
-class Backup:
-    """One that was reported complete."""
-
-    folder: str
-    position: str
-    offsets: dict = field(repr=False)  # (stream, partition): where it goes on after the cut
-    began: float
-    ended: float
-    appends: int  # how many raw appends had been made when it began
-    commits: int  # the same, of the group's commits
-    amid: set  # the changes that were under way then
-
-
 @dataclass
 class History:
     widths: dict  # stream: its number of partitions
@@ -86,9 +72,6 @@ class History:
     tag_readings: list = field(default_factory=list)  # of (position, append); the last two are of both tags, at the end
     commits: list = field(default_factory=list)  # of a group: (offset, whether it was saved, the offset fetched afterwards)
     accounts: list = field(default_factory=list)  # (advertiser, seq, total), as `job state` showed them
-    last_charges: list = field(default_factory=list)  # (advertiser, seq, last_charged), as version 2's state showed them
-    backups: list = field(default_factory=list)
-    closed_at: int = 0  # the number of the first send that ends the run's event time
     outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
     met: dict = field(default_factory=dict)  # mechanism: how much of it was seen at work
     troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors

@@ -34,9 +34,6 @@ def judge(history):
     for advertiser, seq, total in history.accounts:
         if [row["total"] for row in out["charges"][advertiser][seq - 1 : seq]] != [total]:
             yield "rule 3 state", f"{advertiser!r} was shown with {total} at charge {seq}"
-    for advertiser, seq, ts in history.last_charges:
-        if [row["ts"] for row in out["charges"][advertiser][seq - 1 : seq]] != [ts]:
-            yield "rule 3 evolved state", f"{advertiser!r} was shown as last charged at {ts}, at charge {seq}"
     yield from _windows(history, inputs, charged, out["spend"])
 
 

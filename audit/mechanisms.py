@@ -47,8 +47,7 @@ class Mechanisms:
         while not self.stopping.wait(3):
             with contextlib.suppress(OSError):
                 self._note("value_logs", sum(len(value_segments(folder)) for folder in self.cluster.folder.glob("node-*/")))
-            workers = [pid for name, pid in self.cluster.children().items() if name.startswith("worker")]
-            self._note("caches", sum(len(caches(pid)) for pid in workers + [it.pid for it in list(self.cluster.other_workers.values())]))
+            self._note("caches", sum(len(caches(pid)) for name, pid in self.cluster.children().items() if name.startswith("worker")))
 
     def _note(self, name, count):
         self.met[name] = max(self.met.get(name, 0), int(count))

@@ -79,8 +79,5 @@ def in_background(history, work):
 
 def read_tag(cluster, tag):
     """Its (position, number) pairs, or as many as came before an error."""
-    answer = cluster.command("log", "read", "--json", "--tag", tag)
-    if answer.returncode:
-        print(time.strftime("%T"), f"  reading {tag}:", answer.stderr.strip(), flush=True)
-    slices = map(json.loads, answer.stdout.splitlines())
+    slices = map(json.loads, cluster.command("log", "read", "--json", "--tag", tag).stdout.splitlines())
     return [(it["position"], int(it["data"])) for it in slices]

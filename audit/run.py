@@ -3,13 +3,12 @@
 import json
 import time
 
-from . import bounds, judge_billing, judge_log, restores
+from . import bounds, judge_billing, judge_log
 from .batches import read_batches
 from .changes import Changes
 from .clients import Reader, Writers
 from .history import INPUTS, OUTPUTS
 from .neighbours import Neighbours
-from .operators import Operators
 from .probes import Probes, in_background, read_tag
 from .workload import Lulls, Workload
 
@@ -20,34 +19,28 @@ def verdict(history):
     """Every (promise, what is wrong)."""
     if not history.batches:  # the second reading never happened, and the troubles say why
         return history.troubles
-    return [*judge_log.judge(history), *judge_billing.judge(history), *bounds.judge(history), *restores.judge(history)]
+    return [*judge_log.judge(history), *judge_billing.judge(history), *bounds.judge(history)]
 
 
-def new_workload(history, options):
-    return (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds, options.heavy)
-
-
-def record(cluster, history, options, start_job, make_faults, workload=None):
+def record(cluster, history, options, start_job, make_faults):
     """Fills the history. Traffic lasts `options.seconds`, and for as long as faults or changes are being made."""
     reader = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live)
     writers = Writers(cluster.address, history, options.crowd, options.bids_apart)
-    workload, earlier = workload or new_workload(history, options), len(history.sends)
+    workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds, options.heavy)
     probes, neighbours, began = Probes(cluster, history), Neighbours(cluster, history, options), time.time()
 
     def disturb():
         start_job()
         faults = in_background(history, make_faults)
-        wanted = lambda: faults.is_alive() or time.time() < began + options.seconds
         try:
-            Operators(cluster, history, options.seed + earlier).run(options.operators, wanted)
-            Changes(cluster, history, options.seed).run(options.changes, wanted)
+            Changes(cluster, history, options.seed).run(options.changes, lambda: faults.is_alive() or time.time() < began + options.seconds)
         finally:
             faults.join()
 
     disturbance, reported = in_background(history, disturb), began
     print("traffic has begun", flush=True)
     while time.time() < began + options.seconds or disturbance.is_alive():
-        for _ in range(min(200, int((time.time() - began) * options.rate) - len(history.sends) + earlier)):
+        for _ in range(min(200, int((time.time() - began) * options.rate) - len(history.sends))):
             for item in workload.step():
                 writers.send(*item)
         waiting = writers.poll()
@@ -59,7 +52,6 @@ def record(cluster, history, options, start_job, make_faults, workload=None):
     probes.stop()
     neighbours.stop()
     for items in (workload.rest, workload.closing):
-        history.closed_at = len(history.sends)
         for item in items():
             writers.send(*item)
         writers.flush(PATIENCE_S)

@@ -8,7 +8,6 @@ import os
 import signal
 import subprocess
 import tempfile
-import threading
 import time
 import unittest
 from pathlib import Path
@@ -17,9 +16,6 @@ from .cluster import LocalCluster
 from .faults import Faults
 from .history import History
 from .mechanisms import Mechanisms
-from .operators import Operators
-from .probes import in_background
-from .restores import verify_all
 from .test_commands import PROGRAM
 
 RATE, PRODUCERS, SECONDS = 200_000, 50, 40
@@ -28,7 +24,7 @@ RIGHT_BUT_RATE_NOT_HELD = 3
 
 
 class Fleet(unittest.TestCase):
-    def run_under(self, kinds, *load, up=(), job=(), operators=()):
+    def run_under(self, kinds, *load, up=(), job=()):
         folder, history = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="audit-"))), History({}, 0, 0, 0)
         subprocess.run(["go", "build", "-buildvcs=false", "-o", folder / "fleet"], cwd=Path(__file__).parent.parent / "bench/fleet", check=True)
         cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "3", "--workers", "3", "--worker-threads", "2", *up])
@@ -38,15 +34,9 @@ class Fleet(unittest.TestCase):
         fleet, mechanisms = self.enterContext(subprocess.Popen(list(map(str, line)), stdout=subprocess.PIPE, text=True)), Mechanisms(cluster, history)
         self.addCleanup(fleet.kill)
         time.sleep(6)
-        seed, history.widths = int(os.environ.get("SEED", 1)), cluster.widths()
-        calm = threading.Event()
-        others = in_background(history, lambda: Operators(cluster, history, seed).run(operators, lambda: not calm.is_set()))
-        Faults(cluster, history, seed).run(kinds, time.time() + SECONDS - 20)
-        calm.set()
+        Faults(cluster, history, int(os.environ.get("SEED", 1))).run(kinds, time.time() + SECONDS - 20)
         report = json.loads(fleet.communicate(timeout=300)[0])
-        others.join()
         mechanisms.stop()
-        verify_all(PROGRAM, history)
         print(report, history.met, flush=True)
         self.assertIn(fleet.returncode, (0, RIGHT_BUT_RATE_NOT_HELD))
         self.assertEqual((history.troubles, report["late_clicks"]), ([], 0))
@@ -61,8 +51,3 @@ class Fleet(unittest.TestCase):
         faults = ["kill_leader", "pause_leader", "kill_worker", "wipe", "roll_back", "delete_cache"]
         met = self.run_under(faults, "--separate-bids", "--linger", "50ms", up=["--worker-memory", "1MiB"], job=["--standbys", 1])
         self.assertTrue(met["caches"] and met["value_logs"])
-
-    def test_the_same_while_the_job_is_rescaled_and_backed_up_and_shards_are_retired(self):
-        faults, job = ["ambush_operator", "ambush_operator", "kill_worker"], ["--tasks", 12, "--max-tasks", 48]
-        met = self.run_under(faults, "--linger", "50ms", up=["--worker-memory", "1MiB"], job=job, operators=["rescale", "retire", "backup"])
-        self.assertTrue(met["caches"])

@@ -70,7 +70,7 @@ class Idle(Billing):
         wait_for("the burst's charges", lambda: self.count("charges") >= self.clicks, PATIENCE_S)
 
     def leads(self, node):
-        """The data shards that a node leads, by its log. To ask for the status might wake one whose leader has failed."""
+        """The data shards that a node leads, by its log. To ask for the status, or for the controller's metrics, would wake them."""
         changes = re.findall(r"leadership changed shard=([1-9]\d*) term=(\d+) leading=(\w+)", (self.cluster.folder / f"{node}.log").read_text())
         last = {int(shard): (int(term), leading) for shard, term, leading in changes}
         return {shard: term for shard, (term, leading) in last.items() if leading == "true"}
@@ -80,15 +80,9 @@ class Idle(Billing):
         return {shard: node for _, shard, node in claims}
 
     def go_idle(self):
-        """Waits until no node has written anything for some time, although all are being scraped.
-
-        Returns the leader of a data shard, and then the other nodes.
-        """
+        """Waits until no node has written anything for some time. Returns the leader of a data shard, and then the other nodes."""
 
         def is_idle():
-            for node in self.nodes:
-                with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{self.address(node)}/metrics", timeout=0.5) as page:
-                    page.read()
             with contextlib.suppress(FileNotFoundError):
                 return max(path.stat().st_mtime for path in self.cluster.folder.glob("node-*/*")) < time.time() - IDLE_S
 

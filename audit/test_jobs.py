@@ -27,11 +27,12 @@ FAULTS = ["kill_leader", "pause_leader", "pause_controller", "kill_all", "wipe",
 WIDTH, LAST_KEY = 3, 10**6
 
 
-class Medley(unittest.TestCase):
-    worker_options = ()
+class Jobs(unittest.TestCase):
+    def test_every_operator_is_exact_with_a_task_for_each_part(self):
+        self.play(1, "--tasks", 16, "--standbys", 1)
 
-    def meanwhile(self, wanted):
-        """What else is done for as long as nodes fail."""
+    def test_every_operator_is_exact_in_one_task_that_marks_by_the_clock(self):
+        self.play(2, "--tasks", 1, "--param", "marker-interval=100ms")
 
     def play(self, seed, *options):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="audit-")))
@@ -64,8 +65,7 @@ class Medley(unittest.TestCase):
 
         disturbance = in_background(history, fail_nodes)
         killer = in_background(history, fail_workers)
-        other = in_background(history, lambda: self.meanwhile(disturbance.is_alive))
-        left, right = self.send(random.Random(seed), lambda: killer.is_alive() or other.is_alive())
+        left, right = self.send(random.Random(seed), killer.is_alive)
         self.assertEqual(history.troubles, [])
         self.judge(left, right)
 
@@ -74,7 +74,7 @@ class Medley(unittest.TestCase):
             old.kill()
             old.wait()
         with (self.folder / "workers.log").open("a") as log:
-            line = [MEDLEY, "worker", "--name", name, "--cluster", self.cluster.address, *self.worker_options]
+            line = [MEDLEY, "worker", "--name", name, "--cluster", self.cluster.address]
             self.workers[name] = subprocess.Popen(line, stdout=log, stderr=log, env=os.environ | {"MEDLEY_NEW": "1"})
 
     def send(self, chance, wanted):
@@ -139,14 +139,6 @@ class Medley(unittest.TestCase):
             self.assertTrue(list(recounts) == sorted(set(recounts)), f"the order of {key} across the second shuffle")
             for same in _by(events, lambda e: e["partition"]).values():
                 self.assertTrue(all(rows[a["id"]] < rows[b["id"]] for a, b in pairwise(same)), f"the order of {key} in a partition")
-
-
-class Jobs(Medley):
-    def test_every_operator_is_exact_with_a_task_for_each_part(self):
-        self.play(1, "--tasks", 16, "--standbys", 1)
-
-    def test_every_operator_is_exact_in_one_task_that_marks_by_the_clock(self):
-        self.play(2, "--tasks", 1, "--param", "marker-interval=100ms")
 
 
 def _by(events, what):

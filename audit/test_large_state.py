@@ -23,7 +23,7 @@ def name(number):
     return f"{number * 0x9E3779B97F4A7C15F39CC0605CEDC835**2 % 2**256:064x}"
 
 
-class HeldImpressions(Billing):
+class LargeState(Billing):
     def hold(self, *options, memory="1MiB", count=IMPRESSIONS):
         self.start(*options, up=["--worker-memory", memory])
         self.seed = int(os.environ.get("SEED", 1))
@@ -53,8 +53,6 @@ class HeldImpressions(Billing):
         unbilled = sorted((row["impression_id"], row["reason"]) for row in rows["unbilled"])
         self.assertTrue(unbilled == sorted((name(n), "duplicate") for n in self.duplicates), "all other clicks are duplicates")
 
-
-class LargeState(HeldImpressions):
     def all_caches(self):
         return [cache for process, pid in self.cluster.children().items() if process in self.faults.workers for cache in caches(pid)]
 
@@ -92,22 +90,12 @@ class LargeState(HeldImpressions):
         self.judge()
 
     def test_a_successor_runs_before_it_has_read_most_of_its_state(self):
-        """All impressions come at once, as in a catch-up, so the state is written in large markers."""
-        self.hold(memory="4GiB")
-        self.click()
-        self.judge()
-        self.take_over_reading_little()
-
-    def test_a_successor_runs_before_it_has_read_most_of_the_state_of_a_steady_load(self):
-        """Clicks keep the markers small, so each block of state is spread over several."""
+        """The log is read by whole markers, so the state is built up as under a steady load, with clicks that keep markers small."""
         self.hold(memory="4GiB", count=0)
         self.producer = Producer(settings(self.cluster.address) | {"enable.idempotence": True, "linger.ms": 1})
         while self.held < IMPRESSIONS // 2:
             self.impress(200), self.click(6)
         self.judge()
-        self.take_over_reading_little()
-
-    def take_over_reading_little(self):
         state_bytes = sum(task["state_bytes"] for task in self.cluster.status()["tasks"])
         self.cluster.signal(self.faults.workers, signal.SIGKILL)
         self.cluster.heal()

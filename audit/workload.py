@@ -60,8 +60,7 @@ class Workload:
 
     def rest(self):
         """The records that were being held back."""
-        rest, self.delayed = [record for _, _, record in sorted(self.delayed)], []
-        return rest
+        return [record for _, _, record in sorted(self.delayed)]
 
     def closing(self):
         """Heartbeats beyond every event, which settle every click and close every window."""
@@ -206,5 +205,4 @@ class Lulls(Workload):
                 yield record
 
     def rest(self):
-        rest, self.withheld = self.withheld + super().rest(), []
-        return rest
+        return self.withheld + super().rest()

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import sys
 import time
 from pathlib import Path
 
@@ -36,21 +35,19 @@ def resident_bytes(pids):
 
 
 class Disk:
-    """The whole block device that holds a folder. For a folder in memory there is none, and nothing counts as written."""
+    """The whole block device that holds a folder."""
 
     def __init__(self, folder):
         device = os.stat(folder).st_dev
         self.path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve()
         if not self.path.exists():
-            print(f"{folder} is not on a block device, so its writes are not counted", file=sys.stderr)
-            self.path = self.number = None
-            return
+            raise SystemExit(f"{folder} is not on a block device, so its writes cannot be counted; choose another folder")
         if (self.path / "partition").exists():
             self.path = self.path.parent
         self.number = (self.path / "dev").read_text().strip()
 
     def bytes_written(self):
-        return 512 * int((self.path / "stat").read_text().split()[6]) if self.path else 0
+        return 512 * int((self.path / "stat").read_text().split()[6])
 
 
 class ControlGroup:
@@ -67,7 +64,7 @@ class ControlGroup:
     def create(cls, name, disk):
         """Gives None if this machine or this user cannot have one."""
         for parent, control in ((CGROUPS / "blkio", "blkio.throttle.write_bps_device"), (CGROUPS, "io.max")):
-            if disk.path and (parent / "cgroup.procs").exists():
+            if (parent / "cgroup.procs").exists():
                 with contextlib.suppress(OSError):
                     (parent / name).mkdir()
                     if (parent / name / control).exists():

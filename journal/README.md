@@ -9,7 +9,6 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
 - [value-logs.md](value-logs.md): input is written once, and nothing is rewritten that is about to die
-- [where-a-click-waits.md](where-a-click-waits.md): three equal steps of six threads each, and what shortened them
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
 - [clean-stops.md](clean-stops.md): a replica that was stopped cleanly returns beside a dead peer
 - [cluster-identity.md](cluster-identity.md): a random id, agreed before any node runs, and checked before a folder is written
@@ -17,11 +16,6 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
 - [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
-- [proving-loss.md](proving-loss.md): a node is blamed for lost packets only once probes show that its peers lose none
-- [faults-at-peak.md](faults-at-peak.md): large tasks are taken over by many workers, and standbys are built at a steady pace
-- [new-addresses.md](new-addresses.md): a node that has moved tells its peers directly, until the catalog has it
-- [formats.md](formats.md): types only grow, a value is written in the oldest format that can express it, and an operator raises the format
-- [returning-and-retiring.md](returning-and-retiring.md): a shard remembers each visit of a tag, and a retired shard stays to point the way
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out
@@ -35,14 +29,10 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
-- [state-within-budget.md](state-within-budget.md): reading state by its bytes, indexes that spill, and timers and windows beyond memory
-- [waiting-clicks.md](waiting-clicks.md): an impression that finds 200,000 clicks waiting
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [pacing-and-late-events.md](pacing-and-late-events.md): a bill does not depend on how much memory was in use
 - [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked
-- [rescaling.md](rescaling.md): lanes are fixed, tasks are replaced, and large state stays in the old changelogs
 - [job-versions.md](job-versions.md): whether new code may inherit old state
-- [evolving-state.md](evolving-state.md): values are converted as they are read, and written in both forms until an upgrade is final
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
 - [running-input-again.md](running-input-again.md): a removed job's outputs are not written again unasked
 - [asking-about-the-past.md](asking-about-the-past.md): state as of a position, and the marker behind an output
@@ -62,7 +52,6 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [liveness.md](liveness.md): noticing that a worker is gone
 - [planned-moves.md](planned-moves.md): draining, restarting and upgrading without a crash's pause
 - [task-weights.md](task-weights.md): tasks are placed by the processor time and memory that they take
-- [backups.md](backups.md): a position is not yet a cut, and what a backup copies
 - [copy-pacing.md](copy-pacing.md): copies start slowly, and yield to commits
 - [security.md](security.md): keeping others out of four protocols on one port
 - [slow-clients.md](slow-clients.md): one budget for half-sent requests, and evicting idle connections
@@ -95,8 +84,6 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [lag-from-the-log.md](lag-from-the-log.md): a stalled job shows, whatever its tasks say
 - [hung-tasks.md](hung-tasks.md): a thread that stops turning loses its tasks, and a task that hangs everywhere is set apart
 - [idle-traffic.md](idle-traffic.md): idle shards go quiescent, and quiet links are pinged once in ten seconds
-- [surveys.md](surveys.md): after a rack is lost, metadata comes from nodes that have the connections, and the dead are seldom dialled
-- [answer-pacing.md](answer-pacing.md): a full machine paces its producers; forwarding and relays lost
 - [controller-at-scale.md](controller-at-scale.md): moves of replicas are planned when something has changed, and run side by side
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root

@@ -70,8 +70,6 @@ None of these was kept. A single run with no lingering in the door met a stretch
 
 ## What is left
 
-[A later trace](where-a-click-waits.md) explains the 25 ms and the flood of bids, and changed when clicks are merged and how tight the throttle is.
-
 **We did not find one bottleneck behind the 25 ms.** Tasks' own meters put about 13 ms between a click's stamp and the ledger's commit, or 4 ms for each commit. The rest is the linger, the
 client's encoding, the door and the consumer's fetches. Every thread on the way is half to two thirds busy, and a fifth to a third of the log's thread goes on waking other threads.
 With 100 producers the load generator itself takes 16 of the 32 cores. We would next trace single clicks on a machine where the load runs elsewhere.

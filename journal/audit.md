@@ -754,10 +754,10 @@ In no run was an acknowledged record lost, or an output wrong.
 
 ### Findings
 
-- **A. State that was written in large markers is mostly read at a takeover. [Since fixed](state-within-budget.md), and the test is back in its first form.** After 400,000 impressions had come at once, in markers of about 330 KB,
+- **A. State that was written in large markers is mostly read at a takeover. Not fixed.** After 400,000 impressions had come at once, in markers of about 330 KB,
   successors read 16 MB before any click came, for 17.5 MB of state. An index or a block comes with its whole marker. That costs only time, and
   architecture.md now says so. The test now builds its state in small markers, as a steady load does.
-- **B. Scraping the controller's node keeps shards awake. Fixed later, in `0bf642e`.** Each scrape costs each of a job's shards a few entries, to measure lag. So the first `test_idle`,
+- **B. Scraping the controller's node keeps shards awake. Not changed.** Each scrape costs each of a job's shards a few entries, to measure lag. So the first `test_idle`,
   which watched metrics, never saw an idle cluster. It now reads only logs and the times of files, and monitoring.md says what a scrape costs.
 - **C. A node with a slow disk kept its leads for over 30 s (711). Fixed in `7187d6a`.** Only a minority may be sick, and a peer whose disk had recovered still counted
   as sick for the 32 s of its penalty. Such a node is now only on probation, once its peers are far worse than it is.
@@ -787,9 +787,6 @@ Two ask for less than they did, and both concern only how the cluster keeps work
 | `test_small_print` (`412a4bf`) | As strict. It keeps what it asks about, and asks the same. |
 | The store's `space.rs`, `reading.rs` and model | The limits are the same. `reading.rs` waits 180 s for 60, as a roomy store now settles in 120 s for 15. The model gained value logs, and lost a seek that no longer exists. |
 
-Both have since been made strict again. `sick.rs` allows no new term, [after a change to the system](proving-loss.md). 622 has a seventh node, so it can lose the control shard alone, and saw
-charges go on three times in three. And an idle leader now answers a scrape's questions without a commit, so `test_idle` scrapes every node while it waits for the shards to be idle.
-
 The fix of finding D (`96e0226`) is sound. It cannot refuse a right batch, since an opening saves a cut before it writes, and only frames move a log's end.
 It compares only those ends, so two histories that differ in nothing but a vote or copied slices could still be joined. That too takes a folder which guarantees.md excludes.
 
@@ -802,7 +799,7 @@ No acknowledged record was lost, and no output was wrong. 623 saw charges go on 
 Just before, CI had failed two cases of `test_avalanches` on `cef25ad`. One was a [wrong answer](bulk-in-tasks.md#why-it-went), windows in two rows, which `3fd18f2` fixed and which
 was right here. The other [lost its thread](hung-tasks.md#a-long-turn-is-not-a-hang) in a long turn. That is fixed too, but the case failed again:
 
-- **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Partly fixed, see below, and [later wholly](waiting-clicks.md).** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
+- **F. A host of waiting clicks is released much more slowly than at `1cbf7d5`. Partly fixed, see below.** One impression frees 200,000 clicks, and the test saw no row within its 5 s,
   so it killed nothing and failed. That release was therefore not tested under deaths on this build. The same input without faults was given to both builds, side by side.
   Every outcome was right each time, and no thread was abandoned. Half of the profile is copying memory and clearing fresh huge pages.
   We suspected the blocks of large queues, but the callers are mostly `Markers::commit` and the outbox, which copy the one huge commit several times.
@@ -818,110 +815,3 @@ and the first row waits for the last. That gave first rows after 1.8 and 3.1 s a
 Since `50aea0e` a large change of state is committed before timers add to it, and the first row came after 1.8 to 2.9 s in five runs beside the unit tests.
 A sixth printed nothing, and we had not kept its errors. What is left is a real cost: with a pause before the impression, the first row takes 1.6 s where it took 0.3,
 and the last 4.0 s where it took 2.5. That fix came after the eighth round, and only CI's audit suite was run on it.
-
-## The ninth round
-
-By another auditor, who wrote none of the product. The promises were taken from the brief and the documents. The machine's load was 20 to 80 on 32 cores.
-
-### What is new since `76aff74`
-
-Each feature came with tests of its own, so this round looked at them together. Operators now work side by side, faults are aimed at the moment after one has begun,
-and a run goes on in clusters that are restored from it.
-
-| promise | how it is checked | evidence that it was in play |
-| --- | --- | --- |
-| A rescale keeps all state and each key's partition and order, under any fault. The same command can be given again. | `--operators rescale` in 801 to 815; `test_fleet.py` at 200,000 events/s | Each must end with the number of tasks that was asked for. |
-| That holds for every operator, and with timers, windows, sessions and joins beyond the memory budget | `test_jobs_rescaled.py`; 804 | Caches, in 804 only |
-| State in old changelogs stays readable through further rescales, a retirement and a restore | `test_years.py`: seven rescales, two restores, and then clicks all over the state | |
-| A flood of waiting clicks comes out once and in order | `test_years.py`: 60,000 cross a restore, and are freed amid rescales and kills. `test_avalanches.py` is unchanged. | |
-| A size that cannot be, or a second rescale, is refused. A stopped job is rescaled when it resumes, and a removed one leaves nothing. | `test_mistakes.py` | |
-| A release can add a field, and a rollback loses only that. After `finalize` there is none. | `--operators release` in 803, 804, 810 and 815; `test_years.py`, across rescales and restores | Each `last_charged` that `job state` shows must be that charge's `ts`. |
-| A backup has all that was acknowledged or read before it began, and nothing that was sent after it ended. One that is killed harms no other. | Every backup of every run is judged and verified. | The changes that each was taken amid |
-| A restored cluster has just the records, raw tags and groups' offsets of the cut | It is first run without workers, and compared with the old history. | |
-| Given the input after the cut, each click has one outcome, and every `seq` and `total` goes on. A rescale, rollout or move that was under way is finished. | `--restore-on` and `--try-backups`, on 3 to 5 nodes, also from a restored cluster's backup; `test_years.py`, also with trimmed input | `status` of the restored cluster shows the rescale. |
-| A damaged backup is refused, is not passed over, and is not handed down. A restore overwrites nothing, and a killed one does not run. An old worker cannot join. | `test_mistakes.py`: five kinds of damage to each file | |
-| Nodes can move to new addresses, and P6 holds there | `new_addresses` in 804, 805, 807, 814 and 815, with the same clients throughout. Nodes take each other's ports, and one may have a folder from before. Every restored cluster moves too. | |
-| A retired shard is empty, and a partition can return | `--operators retire,move` | `shard list` |
-| A format is raised only once all can read it, and then on every shard | 811, and once with a real build of format 16 (`--old-build`) | `format show` |
-| A producer that passes held bids never passes its own | `test_held_bulk.py`, with and without idempotence, while every sync takes 60 ms | None. No figure shows that bids were held. |
-| A takeover reads little, also of state that came in large markers | `test_large_state.py` | The bytes that were read |
-| Deferred applying, direct I/O and paced answers change no answer | Every run. Those with value logs were also made on a real disk. | None for pacing, though the machine was full. |
-
-**Not checked here:** power loss, since `kill -9` leaves the page cache, and so whether a backup or a restore is synced; any time that a change takes or costs;
-conversions of types, and added or dropped states; builds of two formats side by side, since `up` restarts all at once; one node that moves alone, and a copy of a running node's folder;
-the restore of a secured cluster, of an older format, or on separate machines; clients that run on through a restore; that old changelogs are deleted in the end, and the disk that they take;
-how long a dead backup holds back trims.
-
-### While the checks were written
-
-Runs 801 to 815 and the new modules were made on builds from `054a8d5` to `f8181c7`. **They found no defect in the product,** but the whole audit then [found one](#the-whole-short-audit). Seven runs were wrong, each through the audit's own fault.
-
-| run | why it was wrong | what was done |
-| --- | --- | --- |
-| 803 | It resumed version 2 of the job with `tagline`, which has only version 1, so the job stayed stopped. The refusal is right, but its advice to "resume it as it is" does not say which program to use. | The fault now asks both programs. |
-| 804 | It demands caches, and looked only at the workers of `up`. In the restored cluster all tasks were on those of `billing-2`. | It looks at both. |
-| 811, five times | It took the exit code 0 of `format raise` for a raise. When *every* node is old, the command succeeds and changes nothing, although operations.md said that it is refused, until `20aba44`. The first three were also on builds with only one format. | It now looks at the format in use, and demands that `--to 17` is refused. |
-
-### A fourth review of changed tests
-
-These are all the changes to existing fault tests from `76aff74` to `cfa4cca`, judged by reading. None changes a limit, a time or a load so that a failing test passes.
-One checker was loosened and then tightened again, and two tests no longer reach a staged commit.
-
-| changed test | verdict |
-| --- | --- |
-| `sick.rs`: loss on all links (`a9e296e`) | Stricter. It allows no new term again, which undoes what the third review objected to. |
-| Run 622 (`0bf642e`) | Stricter. With a seventh node it can lose the control shard alone, and must then see charges go on. |
-| `test_idle.py` (`0bf642e`) | Stricter. The cluster must go idle while it is scraped. The scrapes end before the fault. |
-| `test_large_state.py` (`7020a12`) | Stricter. The old case stays, and the one with large markers is back with the same limit. |
-| `changes.py`, `moves.rs`, `control/shards.rs`, `kafka-clients` (`a146cdc`, `1a04569`) | As strict. A return was refused and is now promised, so it must succeed, with its offsets. A move from the wrong shard is still refused. |
-| `up.rs` (`cb2cf3e`) | As strict. Another port is now promised, and has a test. Another shape is still refused. |
-| The simulator's `NoZombies` (`57a0072`) | The same for a job that is not rescaled. **For one that is, it was looser than the promise:** it accepted the last instance of any generation that ever wrote the partition. |
-| The same (`cfa4cca`) | Stricter, and sound. An old generation may not write an account's entry once a later one has. It still cannot see a late commit that comes before that, or from the successor's own worker. Only `ExactlyOnce` would. |
-| The simulator's excuses for a task that "does not fit", and for a node that refuses its folder | Sound. The first needs a later release, and the second an older build, so neither applies to an old subject. |
-| `tasks/growth.rs`, `chaos/growth.rs` | The checks are the same, with retirements and one more assertion. Old seeds now make other runs, and about one move in twelve of `chaos --grow` has become a retirement. |
-| The simulator's hosts (`072b1c6`) | Harder. Followers now take input with entries still to apply, as real ones do. |
-| `contract.rs`: the flood of clicks (`f57f409`) | The input, the crashes and the assertions are the same. **But the flood no longer makes a staged commit,** and nor does the one in `test_avalanches.py`, which is unchanged. No test is now known to kill real processes inside one. That is a loss, and a job of one's own should make up for it. |
-| `bench/fleet`'s judge (`76c51fe`) | Stricter. One slow impression excused every lost charge, and now each needs its own proof. |
-| `bench/faults` (`c669a2f`) | It is a benchmark with the same judge, and has no limits of its own. |
-| `chaos --rescale`, and its test in `billing.rs` (`7a5d89c`) | Stricter. Sizes go down to one task, and a refusal is no longer excused. |
-| `hostile.rs`, `native.rs`, `startup.rs`, the controller's world, `health/tests.rs`, the store's `format.rs` | As strict. Hand-made messages gained the new fields, and the rest are additions. |
-| `stream/tests/jobs/state.rs` and `upgrades.rs` | As strict or stricter. An entry may take 3 bytes where it could take 10, and a renamed state is still refused. |
-| `nemesis.rs`, `tasks/trial.rs`, `chaos`, the CI suites | Only additions. The old subjects draw the same faults. |
-
-The audit's own older checks changed only by additions. `test_jobs.py`, `test_large_state.py` and `test_fleet.py` were opened up for the new cases, and their old ones ask the same.
-
-### The whole short audit
-
-The runs of `short.txt`, once, on `804f8cc`. It was a release build without link-time optimisation, and the machine's load reached 295 on 32 cores. Runs 703, 704, 708 and 805
-had their folders on a disk, and the others in memory. **61 of 62 were right, in 765 s, and all were reached.** The judges caught all 34 forgeries, also in two restored clusters.
-No acknowledged record was lost, and no output was wrong. Run 803 was wrong, and was not repeated.
-
-- **G. A command that connects just after the nodes have moved can fail after 10 s. Fixed since, as the end of this item says.** In 803, `log read` gave nothing for a raw tag of a cluster that had just been restored
-  and started on other ports. The tag was whole when it was read later, and every output of that life was right. The run did not keep the error, which the audit now prints,
-  but that step took 10 s longer than usual. Restoring the same backup again and again gave such a failure, with "no answer from the shard". The command's debug log shows it dialling one node's
-  *old* address for all of its patience, although `up` had said `ready` and the next command worked. So a client can start with a list of addresses that is partly old, and never be told the rest.
-  Whether a worker or another client that lives long recovers by itself was not tested. Any run with `--restore-on` or `--try-backups` can meet this, so 809 was kept out of CI.
-  The maintainer first had nodes tell each new client of earlier moves. That closed a real gap, but the failures went on. The ten seconds were the life of a *hint*, and by our reading a node can hold one
-  with a peer's old address. A client now drops a hint at which it finds nobody. With eight clusters moving again and again, 13 of 4,452 reads failed before, and none of 5,264 after. The audit has not been repeated since.
-
-| before the reads | reads | failed |
-| --- | --- | --- |
-| a restore, and a start on other ports, within about a second | 1,368 | 2 |
-| a restart on other ports, the same | 1,548 | 1 |
-| a restart on the same ports, the same | 1,756 | 0 |
-| no restore and no move: idle or restarted, on this build and two earlier ones | 6,228 | 0 |
-
-Our first guess, that an idle shard had missed a question now that entries are applied later, was wrong: the last row was made to test it.
-
-### After that pass
-
-Wider runs of the simulator and of the store's model test then found four things. The audit has not been repeated since.
-
-| seed | what it showed | what changed |
-| --- | --- | --- |
-| 2327, store with flipped bits | After damage, a value log's next segment could get a number that a replayed pointer named. | The store now numbers past those. |
-| 169014545353475, `simulate log` | `clock accept` took a clock that had gone back eleven minutes since the operator saw it. | The shard now allows 5 s. |
-| 20406529818831 | The check of time was wrong. A record in doubt was stored after the clock was set back. | Only an acknowledgement, of it or of a later record, now bounds when it was stored. |
-| 219101776970270 | The check was wrong again. Two acceptances in a row ended a second below the start. | That case is excused, if the first came after the earlier record. |
-
-Two reviewers agreed that the check was wrong, and each found the replacement of the moment too loose. It was tightened as they advised, but for one point: one acceptance can still excuse several small steps back. Nobody has reviewed the last tightening.

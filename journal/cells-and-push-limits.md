@@ -68,8 +68,6 @@ set aside, and `tagline shard rebalance` spreads a stage that has several tasks 
 
 ## Wrong guesses, and what is left
 
-These were taken up in [answer-pacing.md](answer-pacing.md) and [surveys.md](surveys.md).
-
 - We expected a one-core leader to have room for 80,000 events/s. It is full at half that with eight producers, at about 5,000 packets a second. Its node and worker take a third
   of the core, and the network and the host most of the rest. With two producers a cell gave a p50 of 13 ms, against 31 with eight. So producers' requests are the next thing to move off
   the leader, and its followers are three quarters idle.

@@ -23,14 +23,6 @@ had reported 23 to 34 ms. The README has those runs.
 - **Slow the disk with a preloaded library or with a control group.** The control group needs root, but it works below every way of writing and for Kafka too,
   so the library was not built. In a trial at 100,000 events/s, a limit of 58.7 MiB/s gave 58.9.
 
-## Proving that a click was late
-
-A click may lose its charge if its impression was late. The judge used to excuse every such click if any impression from its own machine had been slow, and none otherwise. That was both too loose and too strict:
-it called a run wrong in which two producers on other machines had stalled, and 111,422 clicks were unbilled. Gathering every sender's slowest wait would have cured only the second half.
-
-Now the judge reads the inputs back, if any charge was lost, and works out each partition's watermark at the offset of that click's impression, and of the click. With one of two load processes paused for 20 s, at 100,000 events/s,
-10,427 clicks lost their charge and each was proved late. With an attribution of 10 s it was 15,060, and those of 3,633 impressions needed the second case of the rule. The run that was judged wrong cannot be judged again, since its data is gone.
-
 ## The marker storm past its limit
 
 `bench markers --writers 1200 --seconds 60` ended with "the cluster did not answer within 60s". Its writers queued all that was due, without limit, and then had a

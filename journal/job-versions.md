@@ -38,7 +38,7 @@ These were reasoned about, and not raced.
 A type may refuse a made-up value, which ends the pass. So each field of a struct gets to be first once. What follows such a type
 inside a *tuple* is still not seen.
 
-The rule was equality, until [state could evolve](evolving-state.md). Adding a variant would be safe forwards, but then the old version could not read what the new one wrote, either
+The rule is equality. Adding a variant would be safe forwards, but then the old version could not read what the new one wrote, either
 after a rollback or from a shuffle while both run.
 
 ## Parameters are state too

@@ -68,7 +68,7 @@ reader from the oldest slice starts after the gap, or fails if it has begun. Ret
 slice, which dropped nothing. On a new home that would have ended the whole past.
 
 This rule is why nothing can return to a shard that it left. Its homes would no longer be in one order. A rebalance onto new shards never
-needs to. Undoing a move does, and could not be done until [later](returning-and-retiring.md).
+needs to. Undoing a move does, and cannot be done.
 
 ## What the tests found, and missed
 

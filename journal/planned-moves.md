@@ -17,8 +17,7 @@ At most eight tasks warm up on one worker, since they take turns with its runnin
 would outlive the process, and the next one could not tell it from an operator's. The controller, not the worker, says when it may go,
 because only the controller knows that nobody else could take the tasks. Otherwise a whole cluster's shutdown would wait for timeouts.
 
-**A log node** uses the handover that a leader with a slow disk already had. It then stays for 200 ms to tell clients where to go, and
-[longer](formats.md#what-the-upgrades-showed) while producers still come.
+**A log node** uses the handover that a leader with a slow disk already had. It then stays for 200 ms to tell clients where to go.
 
 **`tagline wait`** exists because `/readyz` was not enough. A returning replica is "in sync" once it has what its peers had *when it
 asked*. If the next node stops then, commits wait for the rest of that catching up. So `wait` looks twice, 200 ms apart, and wants every

@@ -3,8 +3,6 @@
 We keep entries in blocks of 4 KiB under an index of 32-bit fingerprints, and log that index too. A successor replays only the recent markers, loads the
 index, and fetches a block from the changelog when an event needs it. Blocks beyond a worker's budget go to a local file without a name.
 
-[A later note](state-within-budget.md) has reads by bytes, indexes in the cache, timers and windows, and the runs within a budget.
-
 ## The problem
 
 With ten minutes of state at 2,000,000 events/s, a lost rack made charges wait 3.55 s, because each join task replayed 78 MB. And 56 million impressions took
@@ -43,7 +41,7 @@ a fingerprint has all live keys that have it, and the index is a plain map in wh
 **A cache with names,** which a restarted worker could use again, would have to be checked against markers, clusters and restores. One without a name needs none of that.
 
 **Tables** keep their newest 4 MiB decoded, and the rest in the same blocks. An older entry is logged twice more when it is changed: once as it comes back, and once as it leaves
-again. Timers and open windows need an order by time, which the blocks do not give, so at first they stayed in memory and were replayed.
+again. Timers and open windows need an order by time, which the blocks do not give, so they stay in memory and are replayed.
 
 ## What it gives
 
@@ -58,9 +56,9 @@ usual rate to catch up with. The two builds differ in more than this. In another
 
 56 million impressions at 500,000 events/s on two workers with budgets of 300 MiB, with 21 join tasks, **went over the budget**: they peaked at 385 and 363 MiB. Each worker wrote about 2 MB/s to its
 cache, which came to 0.8 GB. By arithmetic the index is about 200 MB. We put much of the rest down to the allocator: the index's tables grew through its size classes, and were
-over-allocated for alignment. They are now made of pages the size of a block. `bench/budget` repeats the run, with a takeover.
+over-allocated for alignment. They are now made of pages the size of a block. `bench/budget.sh` repeats the run, with a takeover.
 
-That run is in [the later note](state-within-budget.md#where-the-memory-went).
+Not measured yet: that run since the change, its takeover, and a rack of 50 tasks at ten minutes of state, which is now the default of `tagline bench recovery`.
 
 ## Wrong guesses
 

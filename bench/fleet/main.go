@@ -20,11 +20,10 @@ const (
 )
 
 type options struct {
-	brokers, sender, spansFile              string
+	brokers, sender                         string
 	rate, producers                         int64
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
-	attribution                             time.Duration
 	separateClicks, separateBids, keyedBids bool
 	seed                                    uint64
 	startMs                                 int64
@@ -33,8 +32,7 @@ type options struct {
 	spellFrom, spellTo int
 	timeline           bool
 	quickFailover      bool
-	waitsPath          string
-	resumeFile         string
+	apartFrom          int
 }
 
 func (o *options) ownProducers() int64 { return (o.producers - o.share + o.shares - 1) / o.shares }
@@ -53,13 +51,10 @@ func parseOptions() *options {
 	flag.BoolVar(&o.separateBids, "separate-bids", false, "send bids from as many producers again, of their own")
 	flag.BoolVar(&o.keyedBids, "keyed-bids", false, "key bids by their id, which spreads them into smaller batches")
 	flag.DurationVar(&o.lateness, "lateness", 5*time.Second, "the job's parameter of that name")
-	flag.DurationVar(&o.attribution, "attribution", 10*time.Minute, "the job's parameter of that name")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
 	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
 	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go the timeouts that docs/kafka.md advises")
-	flag.StringVar(&o.spansFile, "spans", "", "a `file` that is read at the end, with lines \"FROM TO\": also report on each of these spans of seconds")
-	flag.StringVar(&o.waitsPath, "waits", "", "write every charge's wait to this `file`, at 12 bytes each")
-	flag.StringVar(&o.resumeFile, "resume", "", "go on with the load of the same options and --start, on a cluster restored from the backup that this `file` describes")
+	flag.IntVar(&o.apartFrom, "apart-from", 0, "also report on the charges whose input and output partitions this `broker` did not lead")
 	flag.BoolVar(&o.timeline, "timeline", false, "also print each second's figures")
 	flag.Func("share", "`I/N`: be machine I of N, from 0, all with the same options and --start; machine 0 judges", func(text string) error {
 		_, err := fmt.Sscanf(text, "%d/%d", &o.share, &o.shares)
@@ -83,7 +78,6 @@ func parseOptions() *options {
 	require(0 <= o.share && o.share < o.shares && o.shares <= o.producers, "--share I/N needs I < N <= --producers")
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
-	require(o.resumeFile == "" || o.startMs != 0 && o.shares == 1 && o.sender == "", "--resume needs --start, and neither --share nor --sender")
 	if o.clickLinger >= 0 {
 		o.separateClicks = true
 	} else {
@@ -98,10 +92,6 @@ func parseOptions() *options {
 func main() {
 	log.SetFlags(0)
 	log.SetPrefix("fleet: ")
-	if len(os.Args) == 3 && os.Args[1] == "drill" {
-		reportDrill(os.Args[2])
-		return
-	}
 	o := parseOptions()
 	// The live heap is small, so the collector would run many times a second. This memory is never touched.
 	ballast := make([]byte, 512<<20)
@@ -116,17 +106,11 @@ func main() {
 	if o.share == 0 {
 		t.judge = newJudge(o, t.recipe)
 	}
-	if o.resumeFile != "" {
-		t.recipe.resumed = resume(o, t.recipe)
-	} else if t.now() > 0 {
+	if t.now() > 0 {
 		log.Printf("ready %v after the start, so the load begins with a backlog; give a later --start", t.now())
 	}
 	right, held := true, false
-	if o.resumeFile != "" {
-		r := t.reportResumed(t.run())
-		right, held = r.Right, true
-		printJSON(r)
-	} else if t.judge != nil {
+	if t.judge != nil {
 		r := t.report(t.run())
 		right, held = r.Right, r.Held
 		printJSON(r)

@@ -52,8 +52,6 @@ type recipe struct {
 	clickLags [len(clickDelaysMs)]int64
 	// A duplicate repeats the click this many before it. That one has the same producer, so their order is certain.
 	duplicateLag int64
-	// Set if the load goes on from a backup. Then start is later than startMs, by the time that has passed since the cut.
-	resumed *resumption
 }
 
 func newRecipe(o *options) *recipe {

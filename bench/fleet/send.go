@@ -165,11 +165,7 @@ func (f *franzFleet) send(group []*producer) {
 	end := time.Duration(f.options.seconds) * time.Second
 	time.Sleep(time.Until(f.recipe.start))
 	// A sender that is behind catches up in short steps, so that its streams and producers stay level with each other.
-	sent := time.Duration(0)
-	if f.recipe.resumed != nil {
-		sent = f.recipe.resumed.from
-	}
-	for sent < end {
+	for sent := time.Duration(0); sent < end; {
 		time.Sleep(time.Until(f.recipe.start.Add(sent + tick)))
 		sent = min(time.Since(f.recipe.start), sent+4*tick, end)
 		for _, p := range group {
@@ -187,9 +183,6 @@ func (f *franzFleet) sendDue(p *producer, elapsed time.Duration) {
 	for _, s := range p.streams {
 		n, end := p.next[s], f.recipe.dueBefore(s, elapsed)
 		for ; n < end; n += f.options.producers {
-			if f.recipe.resumed.isInBackup(s, n) {
-				continue
-			}
 			record, ts := spareRecords.Get().(*kgo.Record), f.recipe.ts(s, n)
 			key, value := f.recipe.appendEvent(record.Value[:0], s, n, ts)
 			if s == bids && !f.options.keyedBids {

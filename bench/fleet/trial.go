@@ -29,7 +29,7 @@ type trial struct {
 	// The client for budgets and heartbeats, which do not linger.
 	control    *kgo.Client
 	partitions map[string]int32
-	waits      *waitsFile
+	apart      *apart
 }
 
 func (t *trial) now() time.Duration { return time.Since(t.recipe.start) }
@@ -64,17 +64,14 @@ func (t *trial) send() []progress {
 func (t *trial) run() []progress {
 	t.control = connect(t.options, kgo.ProducerLinger(0), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(partitionControl)))
 	t.countPartitions()
-	if t.options.waitsPath != "" {
-		t.waits = createWaitsFile(t.options.waitsPath, int(t.partitions["clicks"]))
-		defer t.waits.flush()
+	if t.options.apartFrom > 0 {
+		t.apart = newApart(t.control, int32(t.options.apartFrom))
 	}
 	// Charges have a consumer to themselves, so that a window's burst of rows does not delay them in the client.
 	go t.consume("charges")
+	go t.consume("cutoffs")
 	go t.consume("spend", "unbilled", "rejects")
-	if t.recipe.resumed == nil {
-		go t.consume("cutoffs")
-		go t.sendBudgets()
-	}
+	go t.sendBudgets()
 	go t.closeWindows()
 	samples := t.send()
 
@@ -84,7 +81,7 @@ func (t *trial) run() []progress {
 	t.judge.ending = true
 	t.judge.Unlock()
 	// Each round closes one more window, which also brings out the rows for events that were late.
-	ts := t.recipe.startMs + (t.length() + t.options.lateness).Milliseconds()
+	ts := t.recipe.start.Add(t.length() + t.options.lateness).UnixMilli()
 	for range mostFinalHeartbeats {
 		ts += windowMs
 		t.sendHeartbeats(ts, t.now())
@@ -128,8 +125,8 @@ func (t *trial) consume(outputs ...string) {
 		t.judge.Lock()
 		fetches.EachRecord(func(record *kgo.Record) {
 			t.judge.read(record.Topic, record.Key, record.Value, now)
-			if t.waits != nil && record.Topic == "charges" {
-				t.waits.note(record, t.judge.lastChargeDue, now)
+			if t.apart != nil && record.Topic == "charges" && t.judge.lastChargeDue >= time.Duration(t.options.warmup)*time.Second {
+				t.apart.note(record, now-t.judge.lastChargeDue)
 			}
 		})
 		t.judge.Unlock()

@@ -155,17 +155,13 @@ class Clients(unittest.TestCase):
         self.assert_nothing_is_lost_or_repeated(strike)
 
     @only_on_tagline
-    def test_nor_while_shards_are_added_and_retired_and_partitions_are_moved_between_them(self):
+    def test_nor_while_shards_are_added_and_partitions_are_moved_onto_them(self):
         def grow(topic, wait_for_progress):
             for _ in range(2):
                 wait_for_progress()
                 shard = json.loads(cluster.run("shard add --json"))[-1]["id"]
                 for partition in range(PARTITIONS):
                     cluster.run(f"shard move --stream {topic} --partition {partition} --to {shard}")
-            # That sends them back to shards where some have been.
-            wait_for_progress()
-            for added in (shard - 1, shard):
-                cluster.run(f"shard retire {added}")
 
         self.assert_nothing_is_lost_or_repeated(grow)
 

@@ -1,17 +1,9 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
-use tagline_stream::{
-    Either, Expiring, Out, Packed, Process, Queues, Side, State, Table, Time, Timers,
-};
+use tagline_stream::{Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
-
-/// The most rows that one event or timer releases. One call is one commit, so a flood of rows would
-/// otherwise all be in memory at once, and the first would wait for the last.
-const RELEASE_ROWS: usize = 256;
 
 /// A click that is to be charged.
 #[derive(Serialize, Deserialize)]
@@ -48,22 +40,12 @@ struct Held {
     charged: bool,
 }
 
-/// A click that has not been charged, with its reason as things stood when it came.
+/// A click that has not been charged, with its reason as things stand.
 #[derive(Serialize, Deserialize)]
 struct Waiting {
     click_id: Id,
     ts: Time,
     reason: Reason,
-}
-
-/// Which of the clicks that an impression found waiting are duplicates. Noting this once spares going
-/// through them, however many they are.
-#[derive(Serialize, Deserialize)]
-struct Duplicates {
-    /// They are among this many at the front of the queue,
-    among: u64,
-    /// and have these times.
-    times: RangeInclusive<Time>,
 }
 
 pub struct Join {
@@ -73,8 +55,6 @@ pub struct Join {
     held: Expiring<Packed, Held>,
     /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
     waiting: Queues<Id, Waiting>,
-    /// There are several only if the impression expired and came again.
-    duplicates: Table<Id, Vec<Duplicates>>,
     /// These follow the watermark of `impressions` alone.
     deadlines: Timers<Id>,
 }
@@ -85,9 +65,8 @@ impl Join {
             attribution,
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: state.expiring("impressions").without_read_back().on_demand(),
-            waiting: state.queues("waiting clicks").on_demand(),
+            waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
-            duplicates: state.table("duplicates"),
         }
     }
 
@@ -106,15 +85,13 @@ impl Join {
         let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
         let expiry = out.time().saturating_add(self.attribution);
         // Rule 6: a click that the watermark has passed stays `no_impression`.
-        let times = out.time().max(self.deadlines.watermark())..=expiry;
-        if let Some(mut click) = self.waiting.take_first(id, |click| times.contains(&click.ts)) {
-            charge(id, &mut held, &mut click, out);
-            if let among @ 1.. = self.waiting.len(id) {
-                self.duplicates.entry(id).push(Duplicates { among, times });
-                self.release(id, out);
-            }
-        }
+        let matching = out.time().max(self.deadlines.watermark())..=expiry;
+        self.waiting
+            .retain(id, |it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
         self.held.insert(&key, &held, expiry);
+        if held.charged {
+            self.release(id, out);
+        }
     }
 
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
@@ -136,27 +113,9 @@ impl Join {
     /// Writes the impression's `unbilled` rows, in order, up to the first that is not due.
     fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         let watermark = self.deadlines.watermark();
-        let mut found = self.duplicates.remove(id).unwrap_or_default();
-        for row in 1..=RELEASE_ROWS {
-            let is_duplicate = |click: &Waiting| {
-                click.reason == Reason::Duplicate
-                    || found.iter().any(|it| it.times.contains(&click.ts))
-            };
-            let is_due = |click: &Waiting| is_duplicate(click) || watermark > click.ts;
-            let Some(click) = self.waiting.pop_if(id, is_due) else { break };
-            let reason =
-                if is_duplicate(&click) { Reason::Duplicate } else { Reason::NoImpression };
-            let Waiting { click_id, ts, .. } = click;
+        let is_due = |it: &Waiting| it.reason == Reason::Duplicate || watermark > it.ts;
+        while let Some(Waiting { click_id, ts, reason }) = self.waiting.pop_if(id, is_due) {
             out.emit_at(ts, Either::Right(Unbilled { click_id, impression_id: *id, reason, ts }));
-            found.iter_mut().for_each(|it| it.among -= 1);
-            found.retain(|it| it.among > 0);
-            if row == RELEASE_ROWS {
-                // This timer is due at once, and goes on from here.
-                self.deadlines.set(id, watermark);
-            }
-        }
-        if !found.is_empty() {
-            self.duplicates.insert(id, found);
         }
     }
 }
@@ -195,11 +154,6 @@ impl Process for Join {
 
     fn prefetch(&mut self, id: &Id, _: &Self::In) {
         self.held.prefetch(&pack(id));
-        self.waiting.prefetch(id);
-    }
-
-    fn prefetch_timer(&mut self, id: &Id, _: Time) {
-        self.waiting.prefetch(id);
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

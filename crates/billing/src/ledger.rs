@@ -43,11 +43,11 @@ pub struct Cutoff {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Account {
-    pub seq: u64,
+    seq: u64,
     /// Wide enough for `u64::MAX` charges of the highest amount.
-    pub total: u128,
+    total: u128,
     /// The budget of the cutoff that is armed.
-    pub armed: Option<u64>,
+    armed: Option<u64>,
 }
 
 impl Account {

@@ -14,28 +14,23 @@ mod join;
 mod json;
 mod ledger;
 mod spend;
-mod version_2;
 
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tagline_stream::{Data, Definition, Either, Job, Out, Priority, Sink, Source, millis};
+use tagline_stream::{Definition, Job, Priority, Sink, Source, millis};
 
 use events::{Bid, Budget, Click, Impression};
 use join::{Join, Unbilled};
 use ledger::{Account, Charge, Cutoff, Entry};
 use spend::{Activity, Counts, Spend};
-pub use version_2::BILLING_2;
 
 /// The job, for a worker to run.
-pub const BILLING: Definition = Definition::new("billing", |job| billing(job, Account::post));
+pub const BILLING: Definition = Definition::new("billing", billing);
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Applies a click or a budget to an account, of whichever type a version keeps.
-type Post<A> = fn(&mut A, Entry, &mut Out<'_, Either<Charge, Cutoff>>);
-
-fn billing<A: Data + Default>(job: &mut Job, post: Post<A>) {
+fn billing(job: &mut Job) {
     let attribution = job.duration("attribution", 10 * MINUTE);
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let pace_above = job.param("pace-above", ByteSize::mib(64));
@@ -70,7 +65,7 @@ fn billing<A: Data + Default>(job: &mut Job, post: Post<A>) {
         .merge(budgets.map(Entry::Budget))
         .key_by(Entry::advertiser)
         .ahead()
-        .scan("accounts", post)
+        .scan("accounts", Account::post)
         .split();
     charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser));
     cutoffs.write(Sink::json("cutoffs").keyed_by(|it: &Cutoff| it.advertiser));

@@ -305,7 +305,7 @@ fn an_unknown_field_is_ignored_whatever_its_name() {
 }
 
 #[test]
-fn a_flood_of_clicks_on_one_impression_comes_out_once_in_many_markers() {
+fn a_flood_of_clicks_on_one_impression_is_too_large_for_a_marker_and_still_comes_out_once() {
     let mut job = Exchange::new();
     let clicks: Vec<_> = (0..60_000)
         .map(|n| json!({"click_id": format!("{n:064}"), "impression_id": "i", "ts": 9}).to_string())
@@ -313,46 +313,13 @@ fn a_flood_of_clicks_on_one_impression_comes_out_once_in_many_markers() {
     job.0.send_batch("clicks", 0, clicks.iter().map(|it| (None, Some(it.as_bytes()))));
     job.0.run();
     job.impression("i", 1, 0);
+    // Crashes fall among the commit's pieces, and then among its deliveries.
     for steps in 1..10 {
         (0..steps).for_each(|_| _ = job.0.step());
         job.0.crash();
     }
     assert_eq!(job.charged(), [format!("{:064}", 0)]);
     assert!(job.unbilled().into_iter().eq((1..60_000).map(|n| format!("{n:064} duplicate"))));
-}
-
-#[test]
-fn an_impression_costs_the_same_however_many_clicks_are_waiting_behind_the_one_that_it_charges() {
-    let mut job = Exchange::new();
-    job.click("too-early", "i", 0);
-    (0..5_000).for_each(|number| job.click(&number.to_string(), "i", 2_000));
-    job.0.run();
-    let before = job.0.changelog_bytes_written();
-    job.impression("i", 1, 1_000);
-    assert_eq!(job.charged(), ["0"]);
-    assert!(job.0.changelog_bytes_written() - before < 5_000);
-    job.watermark(&["impressions"], 1);
-    let rows = job.unbilled();
-    assert_eq!(rows[0], "too-early no_impression");
-    assert!(rows[1..].iter().cloned().eq((1..5_000).map(|number| format!("{number} duplicate"))));
-}
-
-#[test]
-fn a_click_after_its_impression_has_expired_is_no_duplicate_though_duplicates_still_wait() {
-    let mut job = Exchange::new();
-    job.click("far-ahead", "i", 20_000_000);
-    ["first", "second"].iter().for_each(|click| job.click(click, "i", 2_000));
-    job.impression("i", 1, 1_000);
-    job.watermark(&["impressions"], 9_000_000);
-    job.0.run();
-    job.0.crash();
-    job.click("late", "i", 2_000);
-    job.watermark(&["impressions"], 20_000_001);
-    assert_eq!(job.charged(), ["first"]);
-    assert_eq!(
-        job.unbilled(),
-        ["far-ahead no_impression", "second duplicate", "late no_impression"]
-    );
 }
 
 #[test]

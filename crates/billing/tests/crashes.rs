@@ -94,45 +94,6 @@ fn crashes_and_the_number_of_tasks_change_no_result() {
 }
 
 #[test]
-fn rescales_between_any_two_sizes_change_no_result_even_with_crashes_and_pacing() {
-    for (seed, pace_above) in [(1, "64MiB"), (2, "0")] {
-        let mut calm = start(3);
-        drive(&mut calm, seed, |_| {});
-        let (mut stormy, mut rng) = (start_with(4, pace_above), SmallRng::seed_from_u64(seed));
-        drive(&mut stormy, seed, |job| match rng.random_range(0..400) {
-            0 => job.rescale(rng.random_range(1..=16)).unwrap(),
-            1..4 => job.crash(),
-            4..60 => _ = job.step(),
-            _ => {}
-        });
-        assert!(results(&mut stormy) == results(&mut calm), "seed {seed}");
-    }
-}
-
-#[test]
-fn records_that_wait_in_the_log_for_a_silent_partner_survive_rescales() {
-    let run = |rescales: bool| {
-        let (mut job, mut rng) = (start_with(4, "1KiB"), SmallRng::seed_from_u64(1));
-        for stream in ["impressions", "clicks"] {
-            for n in 0..3_000 {
-                let id = format!("{n:048}");
-                let event = json!({"impression_id": id, "click_id": id, "advertiser": "a", "cpc": n, "ts": n * 100});
-                job.send(stream, &id, &event);
-                match rng.random_range(0..200) {
-                    0 if rescales => job.rescale(rng.random_range(1..=6)).unwrap(),
-                    1 => job.crash(),
-                    2..15 => _ = job.step(),
-                    _ => {}
-                }
-            }
-        }
-        results(&mut job)
-    };
-    let rescaled = run(true);
-    assert!(rescaled == run(false) && rescaled.len() == 3_000);
-}
-
-#[test]
 fn while_one_side_of_the_join_is_silent_the_other_waits_in_the_log_and_no_result_changes() {
     for (first, second, tasks) in [("impressions", "clicks", 2), ("clicks", "impressions", 1)] {
         let run = |pace_above| {
@@ -159,10 +120,4 @@ fn while_one_side_of_the_join_is_silent_the_other_waits_in_the_log_and_no_result
         assert!(paced.0 * 4 < free.0, "{} bytes against {}", paced.0, free.0);
         assert!(paced.1 == free.1 && paced.1.len() == 8_000);
     }
-}
-
-#[test]
-fn version_2_adds_one_field_and_nothing_else() {
-    let changes = Rehearsal::new(BILLING).upgrade(tagline_billing::BILLING_2);
-    assert_eq!(changes.unwrap(), ["state \"accounts\" value.last_charged is added"]);
 }

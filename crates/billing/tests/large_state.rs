@@ -7,10 +7,26 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, Sizes};
+use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Sizes};
 
 const PARTITIONS: u32 = 2;
 const EVENTS: i64 = 5_000;
+
+/// A cache in memory.
+#[derive(Default)]
+struct Pages(BTreeMap<u64, Vec<u8>>);
+
+impl CacheFile for Pages {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.insert(offset, bytes.to_vec());
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
+        Ok(())
+    }
+}
 
 fn start(tasks: u32, pace_above: &str) -> Rehearsal {
     let params = [("attribution", "30s"), ("pace-above", pace_above)];
@@ -80,7 +96,7 @@ fn takeovers_with_no_memory_for_state_and_colliding_ids_change_no_bill() {
         assert!(expected.0.iter().filter(|row| row.contains("advertiser")).count() > 500);
 
         let sizes = Sizes { fingerprint_bits: [7, 32][seed as usize % 2], ..Sizes::TINY };
-        let memory = Memory::new(Budget::new(0), Box::new(Vec::new()), sizes, seed);
+        let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), sizes, seed);
         let (tasks, pace_above) = [(2, "1GiB"), (4, "1KiB")][seed as usize / 2 % 2];
         let mut cramped = start(tasks, pace_above).with_memory(memory);
         let mut rng = SmallRng::seed_from_u64(seed);

@@ -58,7 +58,7 @@ async fn survey(console: &Console) -> Overview {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let client = admin.client().with_patience(PATIENCE);
     let (status, records) = join(admin.status(), count_records(&client, &catalog)).await;
-    let outlines = catalog.current_jobs().map(|job| (job.plan.name.clone(), Outline::of(job)));
+    let outlines = catalog.jobs.values().map(|job| (job.plan.name.clone(), Outline::of(job)));
     Overview {
         at_ms: now.as_millis() as u64,
         node: console.host.node,

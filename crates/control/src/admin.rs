@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tagline_log::{Client, NodeId, OLDEST_FORMAT, ShardId, format};
+use tagline_log::{Client, NodeId, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
@@ -58,10 +58,6 @@ impl Admin {
     /// Has an edit made, at most once however often it must be sent, and returns a version of the
     /// catalog that has it.
     pub async fn edit(&self, edit: Edit) -> Result<u64, AdminError> {
-        // A controller of an older build could not even say what is wrong with it.
-        if format::needed(&edit) > OLDEST_FORMAT {
-            self.catalog().await?.check_format_of(&edit)?;
-        }
         let request = Request::Edit { token: rand::random(), edit };
         if encode(&request).len() > MAX_REQUEST_BYTES {
             return Err(Rejection::TooLarge.into());

@@ -12,9 +12,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tagline_log::format::TooOld;
 use tagline_log::protocol::{self as log, Inquiry};
-use tagline_log::{CallId, ConnectError, Contact, Event, NodeId, Session, ShardId, Transport};
+use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -103,7 +102,7 @@ impl Attendant {
 
     /// Attends on a connection of its own, until `reports` closes, or until `stop` has come and
     /// the tasks are handed over. Run it on a thread that nothing blocks: a worker that is silent
-    /// for a third of a second is replaced. It fails if the cluster uses a format that this build lacks.
+    /// for a third of a second is replaced.
     pub async fn attend(
         contact: impl Into<Contact>,
         worker: Worker,
@@ -111,18 +110,15 @@ impl Attendant {
         mut reports: mpsc::Receiver<(TaskId, TaskReport)>,
         mut hangs: watch::Receiver<BTreeMap<TaskId, Hang>>,
         stop: impl Future<Output = ()>,
-    ) -> Result<(), TooOld> {
+    ) {
         let (contact, mut stop) = (contact.into(), pin!(stop.fuse()));
         let (mut transport, mut session) = loop {
             match Transport::connect(contact.clone()).await {
                 Ok(connected) => break connected,
-                Err(ConnectError::TooOld(_, id, verdict)) if contact.may_be_of(id) => {
-                    return Err(verdict);
-                }
                 Err(error) => tracing::warn!(%error, "waiting for the cluster"),
             }
             if timeout(WIDE_SEARCH_PAUSE, &mut stop).await.is_ok() {
-                return Ok(());
+                return;
             }
         };
         let start = Instant::now();
@@ -146,9 +142,7 @@ impl Attendant {
             if let Some(news) = attendant.take_duties() {
                 duties.send_replace(news);
             }
-            transport.too_old().map_or(Ok(()), Err)?;
         }
-        Ok(())
     }
 
     /// Asks for the worker's tasks to be moved, so that it can stop.

@@ -21,10 +21,10 @@ pub mod startup;
 pub mod status;
 
 pub use admin::{Admin, AdminError, NotRunning};
-pub use agent::{Agent, SurveyRequest};
+pub use agent::Agent;
 pub use attendant::Attendant;
 pub use catalog::*;
-pub use edit::{Edit, Rejection, RescalePlan};
+pub use edit::{Edit, Rejection};
 pub use entry::Entry;
 pub use founding::{Founder, FoundingError, default_shards, genesis};
 pub use growth::Movable;

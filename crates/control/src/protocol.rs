@@ -1,12 +1,12 @@
 //! The messages that travel in the log's opaque questions, and their encoding.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::{Leader, NodeId, ShardId, Symptom, format};
+use tagline_log::{NodeId, ShardId, Symptom};
 
 use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
 
@@ -34,8 +34,6 @@ pub enum Request {
     Sightings,
     /// What a user's [`Request::Catalog`] becomes: see [`Catalog::seen_by`].
     CatalogFor(String),
-    /// For any node, which finds out afresh who leads these shards. Gives [`Reply::Survey`].
-    Survey(Vec<ShardId>),
 }
 
 /// A node's answer to a [`Request`].
@@ -67,8 +65,6 @@ pub enum Reply {
     Sightings(Sightings),
     /// The worker that is leaving runs nothing that another could take over.
     Dismissed,
-    /// What the node has found.
-    Survey(Survey),
 }
 
 /// A worker's sign of life.
@@ -134,26 +130,17 @@ pub struct Sightings {
     pub workers: Vec<(WorkerBeat, u64)>,
 }
 
-/// What Kafka clients are told of the cluster. All of it rests on answers of the last moment.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survey {
-    /// The leaders that were found.
-    pub leaders: BTreeMap<ShardId, Leader>,
-    /// The nodes that have answered, and that clients can reach.
-    pub alive: BTreeSet<NodeId>,
-}
-
 /// The bytes of a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    format::encode(message).into()
+    postcard::to_stdvec(message).expect("a vector takes any message").into()
 }
 
 /// How many bytes [`encode`] would give.
 pub(crate) fn encoded_len(message: &impl Serialize) -> usize {
-    format::encoded_len(message)
+    postcard::serialize_with_flavor(message, Size::default()).expect("any message can be counted")
 }
 
 /// The message in these bytes, if they are one.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    format::decode(bytes).ok()
+    postcard::from_bytes(bytes).ok()
 }

@@ -1,6 +1,6 @@
 //! What passes between a worker and the controller: duties one way, reports the other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +11,12 @@ use crate::{Job, JobId, TaskId};
 /// Everything that one worker should be doing. It stops whatever is not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duties {
-    /// The [format](tagline_log::format) that the cluster uses. Tasks write nothing of a later one.
-    pub format: u32,
     /// Its part in each task.
     pub tasks: BTreeMap<TaskId, Duty>,
     /// The jobs of those tasks.
     pub jobs: BTreeMap<JobId, Arc<Job>>,
     /// The [`Assignment::hangs`](crate::Assignment::hangs) of those that have any.
     pub hangs: BTreeMap<TaskId, u32>,
-    /// Those that are [closing](crate::Catalog::closing).
-    pub closing: BTreeSet<TaskId>,
 }
 
 /// A worker's part in one task.
@@ -46,13 +42,10 @@ pub enum Phase {
     Restoring,
     /// It has the state, and is processing input.
     Running,
-    /// It is a standby that has caught up, so a takeover would be quick. Or it is a new task of a
-    /// rescale that has caught up with its parents, and waits for them to close.
+    /// It is a standby that has caught up, so a takeover would be quick.
     Following,
     /// The task failed, and will be tried again.
     Failed,
-    /// The task has written its last marker, and its children go on from there.
-    Closed,
 }
 
 /// What a worker says of one task.
@@ -92,9 +85,6 @@ pub struct TaskReport {
     pub error: Option<String>,
     /// Set if its thread has stopped turning. The rest is then the last that it said.
     pub hang: Option<Hang>,
-    /// For a task of a rescaled job, the space of the oldest changelog in which its saved state lies.
-    /// Unset until that is all that it needs of its parents.
-    pub oldest_changelog: Option<u32>,
 }
 
 /// Says that a task is on a thread that has stopped turning.

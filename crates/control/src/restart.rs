@@ -18,6 +18,8 @@ use crate::{Admin, Phase};
 const POLL: Duration = Duration::from_millis(20);
 /// A node stops after this long even if nobody has taken the lead from it.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
+/// How long it then goes on telling clients who leads.
+const LINGER: Duration = Duration::from_millis(200);
 /// How long its replicas then have to leave word with a peer.
 const WITNESS_LIMIT: Duration = Duration::from_secs(1);
 /// A replica has caught up if it is no further behind than this.
@@ -25,27 +27,19 @@ const BEHIND: Duration = Duration::from_millis(200);
 
 impl Admin {
     /// Has a log node hand over all that it leads and leave its groups. It should then stop.
-    /// In between, `linger` gives its clients time to hear where to go.
-    pub async fn step_down(&self, node: NodeId, linger: impl Future<Output = ()>) {
+    pub async fn step_down(&self, node: NodeId) {
         let leads = async || match self.client().inquire(node, Inquiry::StepDown).await {
             Ok(Reply::Status(status)) => status.replicas.iter().any(|it| it.role == Role::Leader),
             _ => false,
         };
-        let handed_over = async {
+        let farewell = async {
             while leads().await {
                 sleep(POLL).await;
             }
+            sleep(LINGER).await;
         };
-        // The request lapses unless it is repeated.
-        let stay_down = async {
-            loop {
-                sleep(POLL).await;
-                leads().await;
-            }
-        };
-        match timeout(HANDOVER_LIMIT, handed_over).await {
-            Ok(()) => tokio::select! { () = linger => (), () = stay_down => () },
-            Err(_) => tracing::warn!("stopping, although not every shard has found another leader"),
+        if timeout(HANDOVER_LIMIT + LINGER, farewell).await.is_err() {
+            tracing::warn!("stopping, although not every shard has found another leader");
         }
         let waits = async || match self.client().inquire(node, Inquiry::PrepareToStop).await {
             Ok(Reply::Status(status)) => {
@@ -97,12 +91,6 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));
     for node in status.nodes.iter().filter(|it| !it.up && !it.draining) {
         reasons.push(format!("{0} is down; if that is for good, `tagline remove {0}`", node.id));
-    }
-    for node in status.nodes.iter().filter(|it| !it.is_listed) {
-        reasons.push(format!(
-            "the controller has yet to hear from node {} since its restart",
-            node.id
-        ));
     }
     for shard in &status.shards {
         let mut members = shard.replicas.iter().chain(&shard.wanted);

@@ -9,17 +9,14 @@
 //!
 //! So no cluster runs until every founder has its id on disk. An empty folder beside a cluster that
 //! has run is therefore a lost disk, and never a reason to create another cluster.
-//!
-//! A node may be started at a new address if it brings its folder along. It first makes sure that
-//! nothing answers for it at the old one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterId, ClusterIdentity, DuplicateNode, Introduction, NodeId, Topology};
+use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Topology};
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
-pub const SAMPLE: usize = 8;
+const SAMPLE: usize = 8;
 
 /// The answers of other nodes, by the address that was asked.
 pub type Answers = BTreeMap<String, Introduction>;
@@ -39,7 +36,7 @@ pub struct Startup {
     pub genesis: Option<Topology>,
     /// Addresses of other nodes, if it joins.
     pub seeds: Vec<String>,
-    /// Whether an empty node may join on the word of a minority, or at a new address.
+    /// Whether an empty node may join on the word of a minority.
     pub force_join: bool,
 }
 
@@ -72,7 +69,6 @@ impl Startup {
             let others = list.into_iter().filter(|address| *address != self.address);
             addresses.extend(others.take(if needs_all { usize::MAX } else { SAMPLE }));
         }
-        addresses.extend(self.former_addresses(folder, answers).cloned());
         if folder.owner().is_none() {
             let clusters = clusters_that_have_run(answers);
             addresses.extend(clusters.values().flat_map(|(topology, _)| nodes(topology)));
@@ -85,7 +81,6 @@ impl Startup {
     pub fn has_majority(&self, folder: &FolderState, answers: &Answers, asked: usize) -> bool {
         let clusters = clusters_that_have_run(answers);
         match folder.owner() {
-            _ if self.former_addresses(folder, answers).next().is_some() => false,
             Some(owner) => {
                 clusters.get(&owner.cluster).is_some_and(|(_, nodes)| 2 * nodes.len() >= asked)
             }
@@ -95,56 +90,13 @@ impl Startup {
 
     /// Decides what to do. `random` becomes the id, if this is the moment to create a cluster.
     pub fn decide(&self, folder: &FolderState, answers: &Answers, random: u128) -> Step {
-        let step = match folder.owner() {
+        match folder.owner() {
             Some(owner) => self.resume(folder, &owner.cluster, answers),
             None if clusters_that_have_run(answers).is_empty() => {
                 self.create(folder, answers, random)
             }
             None => self.join(folder, answers),
-        };
-        let Step::Start(cluster, topology) = &step else { return step };
-        let (node, address) = (self.node, &self.address);
-        let listed = topology.as_ref().and_then(|topology| topology.nodes.get(&node));
-        let is_twin = |(_, peer): &(_, &Introduction)| {
-            peer.node == node && peer.is_running && cluster_of(peer) == Some(cluster)
-        };
-        match (listed.filter(|listed| *listed != address), answers.iter().find(is_twin)) {
-            // Otherwise a mistyped id would make two disks for one node.
-            (Some(listed), _) if folder.owner().is_none() && !self.force_join => {
-                Step::Refuse(format!(
-                    "node {node} is at {listed}, not {address}. To move it, bring its folder along. If \
-                 that is lost for good, give this node a new id, or start it once with --force-join"
-                ))
-            }
-            (_, Some((address, _))) => {
-                Step::Wait(DuplicateNode { node, address: address.clone() }.to_string())
-            }
-            _ => step,
         }
-    }
-
-    /// The addresses of other nodes that the command line names.
-    pub fn given_addresses(&self) -> impl Iterator<Item = &String> {
-        let founders = self.genesis.iter().flat_map(|first| first.nodes.values());
-        founders.chain(&self.seeds).filter(|address| **address != self.address)
-    }
-
-    /// Where its own folder or other nodes of its cluster have this node, if that is not here.
-    fn former_addresses<'a>(
-        &'a self,
-        folder: &'a FolderState,
-        answers: &'a Answers,
-    ) -> impl Iterator<Item = &'a String> {
-        let folders = answers.values().map(|peer| &peer.folder).chain([folder]);
-        let listed = folders.filter_map(|theirs| match theirs {
-            FolderState::Used(owner, topology)
-                if folder.owner().is_none_or(|own| own.cluster == owner.cluster) =>
-            {
-                topology.nodes.get(&self.node)
-            }
-            _ => None,
-        });
-        listed.filter(|listed| **listed != self.address)
     }
 
     /// Whether the command line allows the node to be of `cluster`.
@@ -159,10 +111,6 @@ impl Startup {
         let ours = 1 + count(answers.values().filter(|peer| is_ours(peer)));
         // A node that is only starting has no say, so a foreign folder cannot hold others up.
         let foreign = answers.iter().filter(|(_, peer)| peer.is_running && !is_ours(peer));
-        // If it has moved, so may its peers have, and anyone may be at their old addresses now.
-        let has_moved = self.former_addresses(folder, &Answers::new()).next().is_some();
-        let foreign =
-            foreign.filter(|&(at, _)| !has_moved || self.given_addresses().any(|it| it == at));
         let against = count(foreign.clone().map(|(_, peer)| peer));
         if against >= ours {
             let reason = format!(
@@ -207,12 +155,6 @@ impl Startup {
         let found = clusters.keys().next().copied();
         clusters.retain(|cluster, _| self.accepts(cluster));
         match (clusters.pop_first(), found) {
-            // Nobody would tell a node that is not listed where the others have gone.
-            (Some((_, (topology, _))), _)
-                if !topology.nodes.contains_key(&self.node) && !is_settled(topology, answers) =>
-            {
-                Step::Wait("the other nodes are starting, or have yet to list new addresses".into())
-            }
             (Some((cluster, (topology, _))), _) if clusters.is_empty() => {
                 self.start(cluster, topology)
             }
@@ -327,14 +269,6 @@ fn clusters_that_have_run(
         }
     }
     clusters
-}
-
-/// Whether a running node has `topology`, and knows of no node that is not where it says.
-fn is_settled(topology: &Topology, answers: &Answers) -> bool {
-    answers.values().any(|peer| {
-        let has_it = matches!(&peer.folder, FolderState::Used(_, theirs) if theirs == topology);
-        has_it && peer.is_running && peer.moved.is_empty()
-    })
 }
 
 /// Whether `topology` began as `first`. It may have been given more shards since.

@@ -55,12 +55,7 @@ impl World {
         let machine = self.machines.iter().find(|it| it.startup.address == address)?;
         let (node, is_running) = (machine.startup.node, machine.process == Process::Running);
         let folder = if is_running { machine.used() } else { machine.folder.clone() };
-        (machine.process != Process::Down).then_some(Introduction {
-            node,
-            folder,
-            is_running,
-            moved: [].into(),
-        })
+        (machine.process != Process::Down).then_some(Introduction { node, folder, is_running })
     }
 
     /// One machine takes one step. With `is_rough` it may crash, or decide without some answers.
@@ -164,25 +159,4 @@ fn a_wiped_founder_never_joins_the_cluster_of_one_foreign_folder() {
         world.run();
         assert_eq!(world.machines[wiped].folder, FolderState::Empty, "seed {seed}");
     }
-}
-
-#[test]
-fn a_new_node_joins_only_once_the_others_are_listed_where_they_are() {
-    let world = World::new(1, 0);
-    let founder = world.machines[0].startup.clone();
-    let owner = Identity { cluster: ClusterIdentity::new("tagline", 1), node: founder.node };
-    let folder = FolderState::Used(owner, founder.genesis.clone().unwrap());
-    let (seed, address) = (String::from("elsewhere:9092"), "host-2:9092".into());
-    let seeds = vec![seed.clone()];
-    let newcomer = Startup { node: NodeId(2), address, genesis: None, seeds, ..founder };
-    let starts = |is_running, has_moved: bool| {
-        let moved = has_moved.then(|| (NodeId(1), seed.clone())).into_iter().collect();
-        let peer = Introduction { node: NodeId(1), folder: folder.clone(), is_running, moved };
-        let step = newcomer.decide(&FolderState::Empty, &[(seed.clone(), peer)].into(), 0);
-        matches!(step, Step::Start(..))
-    };
-    assert_eq!(
-        [starts(false, false), starts(true, true), starts(true, false)],
-        [false, false, true]
-    );
 }

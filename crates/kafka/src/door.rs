@@ -3,27 +3,23 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
-use tagline_control::{Admin, Catalog, Stream, SurveyRequest};
+use tagline_control::{Admin, Catalog, Stream};
 use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
 use tagline_security::{Gatekeeper, Login};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 use crate::accumulator::Accumulator;
-use crate::answer_pacer::AnswerPacer;
 use crate::api::{Caller, Library, log_in, watch_leads};
 use crate::connection::{self, Hangup};
 use crate::groups::Seats;
 use crate::partitions::Tails;
 use crate::producer_ids::ProducerIds;
-use crate::redirects::Redirects;
 use crate::scout::Scout;
-use crate::survey;
 
 /// How long the log gets to answer a question, before the client is told to look elsewhere.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -43,42 +39,35 @@ pub struct Host {
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.
     pub gatekeeper: Option<Gatekeeper>,
-    /// Told whenever a producer is sent elsewhere.
-    pub redirects: Redirects,
 }
 
 /// Serves Kafka clients on one node.
 pub struct Door {
     pub(crate) host: Host,
     pub(crate) accumulator: Accumulator,
-    pub(crate) answer_pacer: Arc<AnswerPacer>,
     pub(crate) scout: Scout,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: Tails,
     pub(crate) seats: Seats,
     pub(crate) producer_ids: ProducerIds,
-    pub(crate) connections_served: AtomicU64,
 }
 
 impl Door {
     /// Starts the door's background work on the current runtime.
-    pub fn open(mut host: Host, survey_requests: mpsc::Receiver<SurveyRequest>) -> Arc<Self> {
+    pub fn open(mut host: Host) -> Arc<Self> {
         host.client = host.client.with_patience(PATIENCE);
         let leading = host.leading.clone();
         let door = Arc::new(Self {
             accumulator: Accumulator::new(host.node, &host.client),
-            answer_pacer: AnswerPacer::new(),
             scout: Scout::new(host.clone()),
             ended_terms: Mutex::default(),
             tails: Tails::new(host.client.clone()),
             seats: Seats::start(host.clone()),
             producer_ids: ProducerIds::default(),
-            connections_served: AtomicU64::new(0),
             host,
         });
         tokio::spawn(watch_leads(Arc::downgrade(&door), leading));
-        tokio::spawn(survey::serve_other_nodes(Arc::downgrade(&door), survey_requests));
         door
     }
 
@@ -114,17 +103,11 @@ impl Door {
         }
         let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
         let caller = Caller::new(self, from.ip(), login, library);
-        // A client keeps idle connections across this node's restart. If a request cannot be written
-        // to one, it dials again at once. If only the answer is missing, it backs off first.
-        socket.reset_on_close(true)?;
-        let ending = tokio::select! {
+        tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),
-            ending = connection::serve(&mut socket, slot, &caller) => ending,
-        };
-        // Answers that are still in the send buffer would be lost in a reset.
-        socket.reset_on_close(false)?;
-        ending
+            ending = connection::serve(socket, slot, &caller) => ending,
+        }
     }
 
     pub(crate) fn catalog(&self) -> Catalog {

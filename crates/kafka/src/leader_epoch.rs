@@ -12,7 +12,7 @@ use tagline_log::Tag;
 
 /// No epoch. Java and librdkafka forget the one that they had when they are told this.
 pub const NO_EPOCH: i32 = -1;
-/// Room for half a million terms. The catalog lets no partition move more than 2,000 times.
+/// Room for half a million terms. A partition cannot move more often than there are shards.
 const EPOCHS_PER_MOVE: u64 = 1 << 20;
 
 /// Where a leader stands in the history of its shard.

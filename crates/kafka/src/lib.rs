@@ -9,7 +9,6 @@
 //! batches go on to the log through the `accumulator`.
 
 mod accumulator;
-mod answer_pacer;
 mod api;
 mod connection;
 mod door;
@@ -17,13 +16,10 @@ mod groups;
 mod leader_epoch;
 mod partitions;
 mod producer_ids;
-mod redirects;
 mod scout;
 mod search;
-mod survey;
 mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
 pub use door::{Door, Host};
 pub use producer_ids::FIRST_SOURCE;
-pub use redirects::Redirects;

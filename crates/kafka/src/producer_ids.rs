@@ -42,7 +42,7 @@ impl ProducerIds {
     pub async fn next(&self, door: &Door) -> Option<i64> {
         let mut block = self.block.lock().await;
         if block.ids.is_empty() {
-            let mut shards: Vec<ShardId> = door.catalog().open_shards();
+            let mut shards: Vec<ShardId> = door.catalog().data_shards();
             shards.sort_by_key(|&shard| !door.leads(shard));
             let home = *shards.get(block.failures % shards.len().max(1))?;
             let spec = WriterSpec { id: WRITER, home, claim: 0, reserved: true };

@@ -17,7 +17,7 @@ const LATE_FRESHNESS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search<V> {
-    Open { started: Instant, due: Instant },
+    Open { started: Instant, due: Instant, failed_before: bool },
     Over { found: Option<V>, fresh_until: Instant },
 }
 
@@ -33,12 +33,20 @@ impl<V: Copy> Search<V> {
             None => false,
         };
         let due = now + if failed_before { WAIT_AGAIN } else { wait };
-        Some(Self::Open { started: now, due })
+        Some(Self::Open { started: now, due, failed_before })
     }
 
     fn end(self, found: Option<V>, now: Instant, freshness: Duration) -> Self {
         let is_late = found.is_some() && matches!(self, Self::Open { due, .. } if now >= due);
         Self::Over { found, fresh_until: now + if is_late { LATE_FRESHNESS } else { freshness } }
+    }
+
+    /// Whether it has succeeded, or there is no reason yet to think that it will fail.
+    pub fn is_hopeful(self) -> bool {
+        match self {
+            Self::Open { due, failed_before, .. } => !failed_before && Instant::now() < due,
+            Self::Over { found, .. } => found.is_some(),
+        }
     }
 }
 
@@ -82,7 +90,7 @@ where
 
     /// What `search` finds before it is due, and within `patience` of its start.
     pub async fn outcome(&self, key: K, mut search: Search<V>, patience: Duration) -> Option<V> {
-        if let Search::Open { started, due } = search {
+        if let Search::Open { started, due, .. } = search {
             let mut searches = self.searches.subscribe();
             let is_over = searches.wait_for(|searches| {
                 search = searches[&key];
@@ -118,6 +126,6 @@ mod tests {
     fn a_shard_that_had_no_leader_holds_clients_up_only_briefly() {
         let (next, started) = next_after(None, 3 * SECOND);
         let due = started + WAIT_AGAIN;
-        assert_eq!(next, Some(Search::Open { started, due }));
+        assert_eq!(next, Some(Search::Open { started, due, failed_before: true }));
     }
 }

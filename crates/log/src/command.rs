@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupId, BackupStep, Capacity, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId,
-    Slice, Spaces, Stamp, Tag, Violation, Visit, visit,
+    Capacity, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp,
+    Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -67,8 +67,7 @@ pub enum Command<B = Bytes> {
     Hold(Vec<(HolderId, Tag, Stamp)>),
     /// Ends holds. Gives [`Answer::Done`].
     Release(Vec<(HolderId, Tag)>),
-    /// Drops each tag's slices up to its stamp, or as far as holds allow. Those that a backup has
-    /// yet to copy are dropped once it has. Gives [`Answer::Done`].
+    /// Drops each tag's slices up to its stamp, or as far as holds allow. Gives [`Answer::Done`].
     Trim(Vec<(Tag, Stamp)>),
     /// Raises the frontier to this stamp on every replica. Gives [`Answer::Done`].
     Advance(Stamp),
@@ -91,19 +90,16 @@ pub enum Command<B = Bytes> {
     /// An operator's word that the nodes' clocks are right to show this
     /// [time](ClockSkew::wall_ms). It has no effect once they show another. Gives [`Answer::Done`].
     AcceptClocks(u64),
-    /// One step of a [backup](crate::backup).
-    Backup(BackupId, BackupStep),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
 ///
 /// Instances, numbers, offsets, holds and serials carry on. What was stored stays where it is, and
-/// writers and readers find the new home by asking the old. They may go where they have been
+/// writers and readers find the new home by asking the old. Nothing can go where it has been
 /// before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     /// Higher than that of any earlier move. Once a move is refused, so is its number, for good.
-    /// A repeat is refused too, without effect, if a later move has undone it.
     pub number: u64,
     /// Where they are.
     pub from: ShardId,
@@ -217,8 +213,6 @@ pub enum Query {
     OlderThan(u64),
     /// Gives [`Answer::Leader`].
     Leader,
-    /// How a session goes on with a [`Query::Seek`] on the shard that the tag has moved to.
-    SeekFrom(Moved, Seek),
 }
 
 /// Anything that a shard can be asked.
@@ -228,9 +222,6 @@ pub enum Operation {
     Command(Command),
     /// A question.
     Query(Query),
-    /// A question that an idle leader answers without a commit, so that its shard stays idle. The
-    /// answer is stale if that leader has been replaced and does not know. It is for monitoring.
-    Peek(Query),
 }
 
 impl From<Command> for Operation {
@@ -272,10 +263,6 @@ pub enum Answer {
     Aged(Stamp),
     /// Who has just committed the question.
     Leader(Leader),
-    /// How far the shard's stamps have come.
-    Reached(Stamp),
-    /// What is sought lies after this move. A session follows it, so its user never sees this.
-    Beyond(Moved),
 }
 
 /// A shard's leader, and the Raft term in which it leads.
@@ -324,26 +311,16 @@ pub struct TagInfo {
     pub guests: Vec<ShardId>,
     /// Elsewhere: whether this shard is one of those, and knows it.
     pub is_joined: bool,
-    /// The offset at which the tag last came to this shard. Zero unless it was moved here.
+    /// The offset at which the tag came to this shard. Zero unless it was moved here.
     pub arrival_offset: u64,
     /// Where it has gone from here.
     pub moved_to: Option<ShardId>,
-    /// Its visits to this shard, oldest first, if it has ever moved to it or from it.
-    pub visits: Vec<Visit>,
 }
 
 impl TagInfo {
     /// The offset that the next slice will get.
     pub fn end_offset(&self) -> u64 {
         self.last.map_or(0, |mark| mark.end_offset())
-    }
-
-    /// The trim point that the shard would have after a trim through `wanted`, holds aside.
-    pub fn trim_point(&self, wanted: Stamp) -> Stamp {
-        self.trimmed.max(match self.visits[..] {
-            [] => wanted.min(self.last.unwrap_or_default().stamp),
-            _ => visit::trim_point(self.visits.iter().copied(), wanted),
-        })
     }
 }
 
@@ -353,8 +330,7 @@ pub enum Refusal {
     /// The node does not lead the shard. It may know who does.
     #[error("the node does not lead the shard")]
     NotLeader(Option<NodeId>),
-    /// The leader has too much waiting to be replicated, a [`Move`] has yet to arrive, or a backup
-    /// is taking its cut.
+    /// The leader has too much waiting to be replicated, or a [`Move`] has yet to arrive.
     #[error("the shard is overloaded; try again")]
     Busy,
     /// The leader's disk has too little room.
@@ -379,8 +355,8 @@ pub enum Refusal {
     /// The writer or the tag has another home now.
     #[error("it has moved to shard {0}")]
     Moved(ShardId),
-    /// Some of a [`Move`] is not on the shard that it is to leave, or is part of another move.
-    #[error("it is not where the move starts, or is part of another move")]
+    /// Some of a [`Move`] is not on the shard that it is to leave, or has been where it is to go.
+    #[error("it is not where the move starts, or has been where the move ends")]
     Unmovable,
     /// The tag's space was retired.
     #[error("tag {0} was deleted")]
@@ -404,9 +380,6 @@ pub enum Refusal {
     /// A fence came with a lower claim than this one, which the shard has seen for the writer.
     #[error("the writer has been claimed with {0}, which is higher")]
     StaleClaim(u64),
-    /// A [`BackupStep`] came too late.
-    #[error("the shard has given up the backup")]
-    BackupLapsed,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -5,12 +5,10 @@
 //! get only their own slices. Start at [`Client`].
 
 mod appender;
-pub mod backup;
 mod capacity;
 mod client;
 mod cluster;
 mod command;
-pub mod format;
 mod health;
 mod net;
 mod node;
@@ -28,23 +26,17 @@ mod tag;
 mod topology;
 mod varint;
 mod vetting;
-mod visit;
 
 use std::time::Duration;
 
 pub use appender::Appender;
-use backup::*;
 pub use capacity::Capacity;
 pub use client::*;
 pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
 pub use command::*;
-pub use format::{FORMAT, OLDEST_FORMAT};
 pub use health::ClientContact;
 pub use net::*;
-pub use node::{
-    Applier, ConnectionId, CopyPacer, Envelope, Node, NodeConfig, Now, Output, Route, StartError,
-    Tuning,
-};
+pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
 pub use shard::{ClockSkew, Handover};
@@ -54,7 +46,11 @@ pub use status::*;
 pub use tag::*;
 pub use topology::*;
 pub use vetting::{MAX_OPERATION_BYTES, Violation};
-pub use visit::Visit;
+
+/// The version of all that is stored or sent, by the log and by whatever is built on it.
+///
+/// A folder or a peer of any other is refused. It must rise whenever an encoding changes.
+pub const FORMAT: u32 = 15;
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

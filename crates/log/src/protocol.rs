@@ -3,16 +3,11 @@
 //! They travel over a connection that delivers in order or breaks. All that a node keeps for a
 //! client ends with the connection.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::packed_slices::PackedSlices;
-use crate::{
-    Answer, BackupId, BackupPart, BackupRead, Failure, Moved, NodeId, NodeStatus, Operation,
-    ShardId, Stamp, Tag, Topology,
-};
+use crate::{Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Stamp, Tag, Topology};
 
 /// The most that a subscription may have on its way or unread, in [weight](crate::Slice::weight).
 pub const MAX_WINDOW_BYTES: usize = 8 << 20;
@@ -22,11 +17,6 @@ pub const MAX_SUBSCRIBED_TAGS: usize = 1_000_000;
 /// Names a request or a subscription. A client never uses one twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
-
-impl RequestId {
-    /// Stands in a [`Reply::Topology`] that a node sends by itself, because an address has changed.
-    pub const UNASKED: Self = Self(0);
-}
 
 /// From a client to a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,8 +71,6 @@ pub struct Subscription {
     /// Deliveries may be held back, so that the connection carries about one packet of them in each
     /// such interval. With zero they never are.
     pub push_interval_us: u32,
-    /// See [`ReadSpec::byte_ranges`](crate::ReadSpec::byte_ranges).
-    pub byte_ranges: Vec<Range<u64>>,
 }
 
 /// News on a subscription.
@@ -138,8 +126,6 @@ pub enum Inquiry {
     /// can return with only one of two peers up. They return by themselves if the node still runs
     /// after five seconds. Gets [`Reply::Status`], in which none waits for a peer once that is done.
     PrepareToStop,
-    /// Reads what the node's replica of a shard has for a backup. Gets [`Reply::Backup`].
-    Backup(ShardId, BackupId, BackupRead),
 }
 
 /// The outcome of an [`Inquiry`].
@@ -151,6 +137,4 @@ pub enum Reply {
     Status(NodeStatus),
     /// The owner's answer, or none if it dropped the question.
     Owner(Option<Bytes>),
-    /// Part of a backup.
-    Backup(BackupPart),
 }

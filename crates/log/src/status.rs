@@ -52,8 +52,6 @@ pub struct ReplicaStatus {
     pub voters: Vec<NodeId>,
     /// The members that do not vote yet.
     pub learners: Vec<NodeId>,
-    /// The format that the shard has been switched to, as of the last entry that it applied.
-    pub format: u32,
     /// The Raft index of the last entry that it applied.
     pub applied: u64,
     /// The same for the last entry with a command, or zero if there was none since the node started.

@@ -3,10 +3,11 @@
 //! A session checks this so that it never sends what could not be answered, a node so that nothing
 //! bad enters its log, and every replica again because an entry may not have come from a leader.
 
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
-use crate::{BackupStep, Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
+use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
 
 /// The most tags that one operation may name.
 pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
@@ -64,18 +65,17 @@ impl Operation {
             Self::Command(command) => {
                 Ok(Vetted { stamp: command.vet_all_but_run()?, run_bytes: 0 })
             }
-            Self::Query(Query::Describe(tags)) | Self::Peek(Query::Describe(tags))
-                if tags.len() > MAX_OPERATION_TAGS =>
-            {
+            Self::Query(Query::Describe(tags)) if tags.len() > MAX_OPERATION_TAGS => {
                 Err(Violation::TooManyTags)
             }
-            Self::Query(_) | Self::Peek(_) => Ok(Vetted::default()),
+            Self::Query(_) => Ok(Vetted::default()),
         }
     }
 
     /// Whether a node would take it, as far as that can be told without a clock.
     pub(crate) fn vet_for_sending(&self) -> Result<(), Violation> {
-        require(crate::format::encoded_len(self) <= MAX_OPERATION_BYTES, Violation::TooLarge)?;
+        let bytes = postcard::serialize_with_flavor(self, Size::default());
+        require(bytes.is_ok_and(|it: usize| it <= MAX_OPERATION_BYTES), Violation::TooLarge)?;
         self.vet().map(drop)
     }
 }
@@ -106,9 +106,6 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Release(holds) => (holds.len(), Stamp::ZERO),
             Self::Trim(trims) => (trims.len(), Stamp::ZERO),
             Self::Advance(stamp) => (0, *stamp),
-            Self::Backup(_, BackupStep::SetCut { cut, .. }) => (0, *cut),
-            Self::Backup(_, BackupStep::Renew { copied, .. }) => (copied.len(), Stamp::ZERO),
-            Self::Backup(..) => (0, Stamp::ZERO),
             Self::Expect(it) | Self::Seal(it) => {
                 exists(it.from.max(it.to))?;
                 (it.writers.len() + it.tags.len(), Stamp::ZERO)

@@ -51,11 +51,6 @@ impl ClusterArg {
         Ok(Admin::new(client.await.ok().with_context(silent)??))
     }
 
-    /// Whether the cluster is reached through TLS.
-    pub fn is_secured(&self) -> bool {
-        self.tls.is_some()
-    }
-
     /// Where the cluster is, which it must be, and how to be let in. It may ask for a password.
     pub fn contact(&self) -> anyhow::Result<Contact> {
         Ok(Contact::new(&self.cluster, self.credentials()?).expecting(self.cluster_id))

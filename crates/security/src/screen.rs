@@ -1,8 +1,7 @@
 //! What a user may ask of the log and of the catalog, on the log's own protocol.
 //!
 //! Only what is listed here passes. No user, not even an administrator, can fence a writer, append
-//! a marker, trim or pose as a worker. The catalog's tag, where the password hashes are, can be read
-//! only as part of a backup, which is for administrators.
+//! a marker, trim, pose as a worker or read the catalog's tag, where the password hashes are.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,7 +9,6 @@ use std::time::{Duration, SystemTime};
 use tagline_batch::{Batch, Compression, Unpacker};
 use tagline_control::protocol::{self, decode, encode};
 use tagline_control::{Account, CATALOG_TAG, Catalog, Edit, Rejection, Right, Stream, UserEdit};
-use tagline_log::backup::BackupStep;
 use tagline_log::protocol::{End, Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::{Command, Item, Operation, Query, Refusal, Screened, Stamp, Tag};
 use tokio::sync::watch;
@@ -36,11 +34,7 @@ impl Screen {
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
             Request::Inquire(
                 id,
-                Inquiry::Vouch
-                | Inquiry::StepDown
-                | Inquiry::PrepareToStop
-                | Inquiry::Skip(..)
-                | Inquiry::Backup(..),
+                Inquiry::Vouch | Inquiry::StepDown | Inquiry::PrepareToStop | Inquiry::Skip(..),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
             Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),
@@ -61,38 +55,25 @@ impl Screen {
     /// Whether it may be about a stream that was created a moment ago, and so should be retried.
     fn is_too_new(&self, operation: &Operation) -> bool {
         let tag = match operation {
-            Operation::Query(Query::Describe(tags)) | Operation::Peek(Query::Describe(tags)) => {
-                tags.first().copied()
-            }
+            Operation::Query(Query::Describe(tags)) => tags.first().copied(),
             Operation::Command(Command::Publish(items)) => items.first().map(|it| it.tag),
             _ => None,
         };
         tag.is_some_and(|it| it.space() >= self.catalog.borrow().next_space())
     }
 
-    fn may_ask(&self, query: &Query) -> bool {
-        match query {
-            Query::Describe(tags) => tags.iter().all(|&tag| {
+    fn may_call(&self, operation: &Operation) -> bool {
+        match operation {
+            Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| {
                 self.may_read(tag)
                     || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
             }),
-            Query::Seek(tag, _) | Query::Last(tag) => self.may_read(*tag),
-            Query::SeekFrom(moved, _) => self.may_read(moved.tag),
-            Query::Leader => true,
-            Query::List | Query::Time | Query::OlderThan(_) => self.account.is_administrator(),
-        }
-    }
-
-    fn may_call(&self, operation: &Operation) -> bool {
-        match operation {
-            Operation::Query(query) | Operation::Peek(query) => self.may_ask(query),
-            Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
+            Operation::Query(Query::Seek(tag, _) | Query::Last(tag)) => self.may_read(*tag),
+            Operation::Query(Query::Leader) => true,
+            Operation::Query(Query::List | Query::Time | Query::OlderThan(_))
+            | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
-            }
-            Operation::Command(Command::Backup(_, step)) => {
-                let is_far = matches!(step, BackupStep::SetCut { cut, .. } if *cut > horizon());
-                self.account.is_administrator() && !is_far
             }
             Operation::Command(Command::Advance(stamp)) => *stamp <= horizon(),
             Operation::Command(_) => false,

@@ -156,7 +156,6 @@ impl Read {
         match &self.spec.from {
             Start::Earliest => None,
             Start::After(cursor) => Some(cursor.on(shard)),
-            Start::AfterEach(_) => unreachable!("only tasks read so, and their output is judged"),
         }
     }
 

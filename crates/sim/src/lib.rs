@@ -14,7 +14,6 @@
 //! ```
 
 mod audit;
-mod backup_client;
 mod check;
 mod history;
 mod nemesis;
@@ -25,13 +24,11 @@ mod sabotage;
 mod tasks;
 mod trace;
 mod trial;
-mod upgrader;
 mod user;
 mod workload;
 mod world;
 
 pub use audit::audit;
-pub use backup_client::BackupClient;
 pub use check::{Breach, Promise, judge};
 pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHistory};
 pub use operator::Operator;

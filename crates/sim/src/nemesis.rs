@@ -10,11 +10,10 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::store::{DiskSnapshot, FileName, OpenError};
-use tagline_log::{FORMAT, NodeId, ShardId, StartError};
+use tagline_log::{NodeId, ShardId, StartError};
 
 use crate::audit::expect;
 use crate::operator::Harm;
-use crate::upgrader::Upgrader;
 use crate::{Breach, Operator, Party, Stop, Weather, World, ms};
 
 const ROOMY_BYTES: u64 = 1 << 40;
@@ -74,8 +73,6 @@ pub(crate) struct Nemesis {
     /// When each stopped node is started again.
     restarts: BTreeMap<NodeId, Duration>,
     backups: BTreeMap<NodeId, DiskSnapshot>,
-    /// Set in a cluster that was created in an earlier format.
-    upgrader: Option<Upgrader>,
 }
 
 impl Nemesis {
@@ -104,7 +101,6 @@ impl Nemesis {
             sequels: Vec::new(),
             restarts: BTreeMap::new(),
             backups: BTreeMap::new(),
-            upgrader: (world.first_format() < FORMAT).then(Upgrader::default),
         }
     }
 
@@ -127,7 +123,6 @@ impl Nemesis {
                 fault(self, world, node);
             }
         }
-        self.upgrader.iter_mut().for_each(|upgrader| upgrader.meddle(world, &self.operator));
         self.relieve(world, world.now());
     }
 
@@ -144,7 +139,6 @@ impl Nemesis {
         if self.bad_clock.is_none() {
             world.accept_clocks_from_now_on();
         }
-        self.upgrader.iter().for_each(|upgrader| upgrader.install_all(world));
         expect(world, "the cluster to recover", |world| {
             self.relent(world);
             if world.now() >= vouch_from {
@@ -155,8 +149,7 @@ impl Nemesis {
                 content_from = world.now();
             }
             world.now() >= content_from + ms(50)
-        })?;
-        self.upgrader.iter().try_for_each(|upgrader| upgrader.finish(world, &self.operator))
+        })
     }
 
     /// Ends every fault that can end. Bad clocks stay bad.
@@ -196,11 +189,6 @@ impl Nemesis {
             Ok(()) => {}
             Err(StartError::Store(OpenError::Io { .. })) if self.reliefs.iter().any(is_full) => {
                 world.mark(node, "too full to start", "");
-            }
-            Err(StartError::Store(OpenError::OtherFormat { .. }))
-                if world.installed_format(node) < FORMAT =>
-            {
-                world.mark(node, "upgrade: an old build refused its folder", "");
             }
             Err(error) => panic!("node {node} does not start: {error}"),
         }

@@ -56,18 +56,10 @@ pub enum Bug {
     IgnoresRetirement,
     /// The space after each retired range is retired too, before its time.
     RetiresEarly,
-    /// The catalog and consumers' offsets do not wait while a backup takes its cut.
-    CutsThroughCommits,
-    /// A job's function from its new type back to its old one loses a cent.
-    LossyWayBack,
-    /// An upgrade forgets the forms that values had before it.
-    ForgetsForms,
-    /// Tags that are to be read from different points, as after a rescale, all start at the latest.
-    OneCursor,
 }
 
 pub(crate) struct Saboteur {
-    pub bug: Option<Bug>,
+    bug: Option<Bug>,
     trims: BTreeMap<(ShardId, Tag), Stamp>,
     mounted: BTreeMap<NodeId, DiskSnapshot>,
 }
@@ -105,10 +97,6 @@ impl Saboteur {
                     *after = self.trims.get(&(wish.shard, *tag)).copied().max(*after);
                 }
             }
-            (Some(Bug::OneCursor), Request::Subscribe(_, wish)) => {
-                let latest = wish.tags.iter().map(|&(_, after)| after).max().flatten();
-                wish.tags.iter_mut().for_each(|(_, after)| *after = after.and(latest));
-            }
             (Some(bug), Request::Call(_, shard, Operation::Command(command))) => {
                 self.tamper_with_command(bug, client, *shard, command);
             }
@@ -125,7 +113,6 @@ impl Saboteur {
             (Bug::WeakFence, Command::Fence { writer, .. }) => writer.0 += (client as u64) << 32,
             (Bug::WeakFence, Command::Append(append)) => append.writer.0 += (client as u64) << 32,
             (Bug::IgnoresCause, Command::Append(append)) => append.after = Stamp::ZERO,
-            (Bug::CutsThroughCommits, Command::Append(append)) => append.reserved = false,
             (Bug::IgnoresHolds, Command::Hold(holds)) => holds.clear(),
             (Bug::IgnoresRetirement, Command::Retire(spaces)) => *spaces = Spaces::default(),
             (Bug::RetiresEarly, Command::Retire(spaces)) => {

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{FORMAT, Refusal, ShardId};
+use tagline_log::{Refusal, ShardId};
 
 use crate::audit::expect;
 use crate::history::Instance;
@@ -33,16 +33,6 @@ pub enum Subject {
     Bulk,
     /// A job whose workers have next to no memory, and caches that fail. Some seeds grow too.
     State,
-    /// The log or, for odd seeds, a growing job, while the nodes are taken to the next format.
-    Upgrade,
-    /// A job that grows and is rescaled while backups are taken, and then a cluster that is restored from one.
-    Backup,
-    /// A job whose releases change what it stores, and are rolled out and back. Half the seeds have next
-    /// to no memory, and some grow.
-    Releases,
-    /// A job that is rescaled again and again. Some seeds also grow, have little memory, or roll
-    /// releases out and back.
-    Rescale,
 }
 
 /// A run that has yet to be made.
@@ -76,45 +66,23 @@ impl Trial {
     }
 
     /// Makes the run and judges it.
-    pub fn run(mut self) -> Outcome {
-        let is_upgrade = self.subject == Subject::Upgrade;
-        if is_upgrade {
-            self.subject = if self.seed % 2 == 1 { Subject::Growth } else { Subject::Log };
-        }
+    pub fn run(self) -> Outcome {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
         // Only a cluster with a data shard of its own can grow.
         let shards = shards
-            + u16::from(matches!(
-                self.subject,
-                Subject::Growth
-                    | Subject::Bulk
-                    | Subject::State
-                    | Subject::Backup
-                    | Subject::Releases
-                    | Subject::Rescale
-            ));
-        let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
-        let mut world = match is_upgrade {
-            true => World::in_format(shape, seed, FORMAT - 1),
-            false => World::with_bug(shape, seed, self.bug),
-        };
+            + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk | Subject::State));
+        let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
         world.narrate(self.verbosity);
 
         let history = SharedHistory::default();
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
-            Subject::Log | Subject::Upgrade => {
-                play(&mut world, &history, false).map(|()| Vec::new())
-            }
+            Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
-            Subject::Backup => tasks::live_backup::play(&mut world),
-            Subject::Job
-            | Subject::Growth
-            | Subject::Bulk
-            | Subject::State
-            | Subject::Releases
-            | Subject::Rescale => tasks::play(&mut world, self.subject),
+            Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
+                tasks::play(&mut world, self.subject)
+            }
         }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -111,7 +111,6 @@ impl User {
         let cursor = match &spec.from {
             Start::Earliest => Cursor::default(),
             Start::After(cursor) => cursor.clone(),
-            Start::AfterEach(_) => unreachable!("only tasks read so, and their output is judged"),
         };
         reads.push(Read { spec, batches: Vec::new(), cursor, failure: None, told: self.now });
         id

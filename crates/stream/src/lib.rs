@@ -19,7 +19,6 @@ mod plan;
 pub mod program;
 mod read_back;
 mod rehearsal;
-mod schema;
 mod state;
 mod task;
 mod time;
@@ -31,10 +30,9 @@ pub use flow::{
     Sink, Source, State, Stream, Timers, Window, Windowed,
 };
 pub use packed::Packed;
-pub use plan::{JobSpec, PlanError, gathering_move, plan_rescale};
+pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Written};
-pub use schema::Rollout;
 pub use state::{Budget, CacheFile, Expiring, Memory, Queues, Sizes, Table};
 pub use tagline_control::Priority;
 pub use time::{Time, millis};

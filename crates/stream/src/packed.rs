@@ -59,15 +59,6 @@ fn unfold(head: u8) -> (usize, usize) {
 }
 
 impl Packed {
-    /// Lets a probe know the type, since serde has no word for a tuple whose length varies.
-    pub(crate) const SERDE_NAME: &str = "tagline_stream::Packed";
-
-    /// The length of the stored value that starts with this byte.
-    pub(crate) fn stored_bytes(head: u8) -> usize {
-        let (alphabet, len) = unfold(head);
-        1 + (len * BITS[alphabet]).div_ceil(8)
-    }
-
     /// Packs the text, unless it is empty or too long.
     #[inline]
     pub fn new(text: &str) -> Option<Self> {
@@ -137,7 +128,7 @@ impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match deserializer.is_human_readable() {
             true => deserializer.deserialize_str(Reader),
-            false => deserializer.deserialize_tuple_struct(Self::SERDE_NAME, 1 + MAX_LEN, Reader),
+            false => deserializer.deserialize_tuple(1 + MAX_LEN, Reader),
         }
     }
 }

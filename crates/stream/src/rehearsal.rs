@@ -1,7 +1,5 @@
 //! Running a job in memory, for its unit tests.
 
-mod rescaling;
-
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -10,15 +8,15 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, BatchBuilder, Unpacker};
-use tagline_control::{Catalog, Change, Edit, Settings, Worker, WorkerId};
-use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Start, Tag, Topology};
+use tagline_control::{Catalog, Change, Edit, Settings};
+use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
 
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
 use crate::state::Unavailable;
-use crate::task::{Fault, Part, ReplayStart, Task};
-use crate::{Definition, JobSpec, Memory, PlanError, Rollout, Time};
+use crate::task::{Fault, Part, Task};
+use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
 /// The rehearsal's one shard.
 const SHARD: ShardId = ShardId::CONTROL;
@@ -53,9 +51,6 @@ pub struct Written {
 /// ```
 pub struct Rehearsal {
     definition: Definition,
-    /// The code that a rollback returns to.
-    previous: Definition,
-    catalog: Catalog,
     wiring: Rc<Wiring>,
     tasks: Vec<Reader>,
     log: BTreeMap<Tag, Tail>,
@@ -64,7 +59,6 @@ pub struct Rehearsal {
     logged: Time,
     unpacker: Unpacker,
     memory: Memory,
-    read_bytes: u64,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -76,14 +70,7 @@ struct Reader {
 impl Reader {
     fn subscribe(&mut self) {
         let feeds = self.task.feeds().map(|feed| (feed, self.task.subscription(feed)));
-        let offered = |start| match start {
-            Start::Earliest => Stamp::ZERO,
-            Start::After(cursor) => cursor.on(SHARD),
-            Start::AfterEach(each) => {
-                each.values().map(|it| it.on(SHARD)).min().unwrap_or_default()
-            }
-        };
-        self.feeds = feeds.map(|(feed, (tags, start))| (feed, tags, offered(start))).collect();
+        self.feeds = feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();
     }
 }
 
@@ -95,39 +82,15 @@ struct Tail {
     total_bytes: u64,
 }
 
-/// Gives a task all that it has asked for of its changelog, and says how many bytes that was.
-fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<u64, Fault> {
-    let mut bytes = 0;
-    while let Some((changelog, fetch)) = task.poll_fetch() {
-        let slices = &log[&changelog].slices;
-        let start = slices.partition_point(|slice| slice.mark.stamp < fetch.location.first.stamp);
-        let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.location.last);
-        let wanted = Vec::from_iter(wanted.cloned());
-        bytes += fetch.location.len();
-        task.supply(fetch, &wanted)?;
+/// Gives a task all that it has asked for of its changelog.
+fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), Fault> {
+    while let Some(fetch) = task.poll_fetch() {
+        let slices = &log[&task.changelog()].slices;
+        let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
+        let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
+        task.supply(fetch, &Vec::from_iter(wanted.cloned()))?;
     }
-    Ok(bytes)
-}
-
-/// Replays what a takeover would of a task's changelog or a parent's, and says how many bytes that is.
-fn replay(log: &BTreeMap<Tag, Tail>, task: &mut Task, changelog: Tag) -> Result<u64, Fault> {
-    let slices = log.get(&changelog).into_iter().flat_map(|tail| &tail.slices);
-    let start = match slices.clone().next_back() {
-        Some(last) => task.recent_start(last, false)?.0,
-        None if changelog == task.changelog() => ReplayStart::Parents,
-        None => ReplayStart::Oldest,
-    };
-    let mut bytes = 0;
-    for parent in task.parent_changelogs().into_iter().filter(|_| start == ReplayStart::Parents) {
-        bytes += replay(log, task, parent)?;
-    }
-    for slice in
-        slices.filter(|it| !matches!(start, ReplayStart::At(first) if it.mark.stamp < first))
-    {
-        task.replay(slice)?;
-        bytes += slice.data.len() as u64;
-    }
-    Ok(bytes)
+    Ok(())
 }
 
 impl Rehearsal {
@@ -141,7 +104,7 @@ impl Rehearsal {
     pub fn with(definition: Definition, spec: &JobSpec) -> Result<Self, PlanError> {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
         let topology = Topology { shards, ..Topology::default() };
-        let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
+        let catalog = Catalog::founded("rehearsal", &topology, Settings::default());
         let start = Edit::StartJob {
             plan: definition.plan(spec, &catalog)?,
             input_retention: None,
@@ -150,11 +113,8 @@ impl Rehearsal {
         };
         let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
         let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };
-        changes.iter().for_each(|change| catalog.apply(change));
         let mut rehearsal = Self {
             definition,
-            previous: definition,
-            catalog,
             wiring: Rc::new(Wiring::new(job.clone()).expect("the layout was just written")),
             tasks: Vec::new(),
             log: BTreeMap::new(),
@@ -163,7 +123,6 @@ impl Rehearsal {
             logged: FIRST_LOGGED,
             unpacker: Unpacker::new(),
             memory: Memory::unlimited(),
-            read_bytes: 0,
         };
         rehearsal.crash();
         Ok(rehearsal)
@@ -184,7 +143,7 @@ impl Rehearsal {
 
     /// Adds a JSON record to the partition where Kafka's Java client would put `key`.
     pub fn send(&mut self, stream: &str, key: &str, value: &impl Serialize) {
-        let partitions = self.wiring.current.stages[0].partitions;
+        let partitions = self.wiring.layout.stages[0].partitions();
         let value = serde_json::to_vec(value).expect("the value can be written as JSON");
         let record = (Some(key.as_bytes()), Some(&value[..]));
         self.send_batch(stream, partition_hash(key.as_bytes()) % partitions, [record]);
@@ -217,7 +176,7 @@ impl Rehearsal {
     pub fn take_records(&mut self, stream: &str) -> Vec<Written> {
         self.run();
         let mut written = Vec::new();
-        for partition in 0..self.wiring.current.stages[0].partitions {
+        for partition in 0..self.wiring.layout.stages[0].partitions() {
             let tag = self.tag(stream, partition);
             for slice in std::mem::take(&mut self.log.entry(tag).or_default().slices) {
                 let batch = Batch::parse(&slice.data).expect("tasks write sound batches");
@@ -246,7 +205,7 @@ impl Rehearsal {
         for reader in &mut tasks {
             self.offer(reader);
             let task = &mut reader.task;
-            self.read_bytes += supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
+            supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
             let turn = catch_unwind(AssertUnwindSafe(|| task.turn(self.now, &mut self.unpacker)));
             let turn = turn.unwrap_or_else(|panic| match panic.downcast_ref::<Unavailable>() {
                 Some(why) => panic!("{why}"),
@@ -282,10 +241,13 @@ impl Rehearsal {
         let restore = |index| -> Result<Reader, Fault> {
             let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
             task.attach(&self.memory);
-            let own = task.changelog();
-            self.read_bytes += replay(&self.log, &mut task, own)?;
+            let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+            let last = changelog.clone().next_back();
+            let start = last.map(|last| task.recent_start(last)).transpose()?.flatten();
+            let mut recent = changelog.filter(|slice| Some(slice.mark.stamp) >= start);
+            recent.try_for_each(|slice| task.replay(slice))?;
             task.fetch_indexes();
-            self.read_bytes += supply(&self.log, &mut task)?;
+            supply(&self.log, &mut task)?;
             task.resume(1, None)?;
             let mut reader = Reader { task, feeds: Vec::new() };
             reader.subscribe();
@@ -293,39 +255,6 @@ impl Rehearsal {
         };
         let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
-    }
-
-    /// Has the job go on with another version, as after a [crash](Rehearsal::crash). Gives what that
-    /// changes about what is stored, or why a cluster would refuse it.
-    pub fn upgrade(&mut self, definition: Definition) -> Result<Vec<String>, PlanError> {
-        let params = definition.inherit(&self.wiring.job.plan.release.params, Vec::new());
-        let rollout = Rollout::upgrade(&self.wiring.job, &definition, &params)?;
-        self.roll_out(&rollout.edit, definition).map(|()| rollout.changes)
-    }
-
-    /// Undoes the last upgrade, as `tagline job rollback` does.
-    pub fn roll_back(&mut self) -> Result<(), PlanError> {
-        self.roll_out(&Rollout::rollback(&self.wiring.job)?.edit, self.previous)
-    }
-
-    /// Ends the possibility of a rollback, as `tagline job finalize` does.
-    pub fn finalize(&mut self) -> Result<(), PlanError> {
-        self.roll_out(&Rollout::finalize(&self.wiring.job)?.edit, self.definition)
-    }
-
-    fn roll_out(&mut self, edit: &Edit, definition: Definition) -> Result<(), PlanError> {
-        let worker = Worker { codes: vec![definition.code()], ..Worker::default() };
-        self.catalog.apply(&Change::Worker(WorkerId::FIRST, worker.into()));
-        let changes = self.catalog.judge(edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
-        changes.iter().for_each(|change| self.catalog.apply(change));
-        let job = self.catalog.jobs[&self.wiring.job.id].clone();
-        if job.plan.release != self.wiring.job.plan.release {
-            self.previous = self.definition;
-        }
-        self.definition = definition;
-        self.wiring = Rc::new(Wiring::new(job).expect("the layout has not changed"));
-        self.crash();
-        Ok(())
     }
 
     /// About how many bytes of state the tasks hold now.
@@ -349,11 +278,6 @@ impl Rehearsal {
     pub fn changelog_bytes_written(&self) -> u64 {
         let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
         tails.map(|tail| tail.total_bytes).sum()
-    }
-
-    /// How many bytes of changelog the tasks have read in all, at crashes and on demand.
-    pub fn changelog_bytes_read(&self) -> u64 {
-        self.read_bytes
     }
 
     /// All that is in the log now, tag by tag: records, changelogs and shuffled events. A test can

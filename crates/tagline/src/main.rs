@@ -8,7 +8,6 @@ mod tally;
 use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tagline_log::{OLDEST_FORMAT, format};
 use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 use tagline_stream::program::parse_with_config;
@@ -22,16 +21,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Cli {
     #[command(flatten)]
     logs: LogArgs,
-    /// Behave as a build that knows no later format, so that a new cluster starts in this one
-    #[arg(
-        long,
-        global = true,
-        env = "TAGLINE_MAX_FORMAT",
-        value_name = "N",
-        hide_short_help = true
-    )]
-    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(OLDEST_FORMAT)..), display_order = 101)]
-    max_format: Option<u32>,
     #[command(subcommand)]
     command: commands::Command,
 }
@@ -54,8 +43,7 @@ fn main() -> ExitCode {
     code
 }
 
-fn run(Cli { logs, max_format, command }: Cli) -> anyhow::Result<()> {
-    max_format.into_iter().for_each(format::limit_to);
+fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {
     parent::follow()?;
     // The usual soft limit of 1,024 open files is too few for a node's connections.
     let files = getrlimit(Resource::Nofile);

@@ -206,47 +206,6 @@ fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
 }
 
 #[test]
-fn the_job_is_rescaled_up_and_down_under_load_while_a_worker_dies_and_it_is_stopped() {
-    let cluster = with_job(
-        "job start billing --tasks 6 --partitions 12 --param attribution=1s --param lateness=500ms",
-    );
-    let cli = cluster.cli();
-    let run = |line: &str| cli.run(&words(line)).map_err(|error| format!("{error:#}"));
-    let accounts = || run("job state billing").unwrap().matches("\"seq\"").count();
-
-    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 10 --audit");
-    let (report, success) = std::thread::scope(|scope| {
-        let load = scope.spawn(|| report(&mut bench(&cluster, &load)));
-        await_load(cli);
-        let before = accounts();
-        assert!(run("job rescale billing --tasks 25").unwrap_err().contains("at most 24 tasks"));
-        assert_eq!(
-            run("job rescale billing --tasks 24").unwrap(),
-            "rescaled billing from 6 to 24 tasks\n"
-        );
-        assert!(before > 0 && accounts() >= before);
-
-        run("job stop billing").unwrap();
-        assert!(run("job rescale billing --tasks 7").unwrap().contains("once it is resumed"));
-        assert!(run("job show billing").unwrap().contains("rescaled from 24 tasks to 7"));
-        assert!(run("job rescale billing --tasks 8").unwrap_err().contains("still being rescaled"));
-        assert!(accounts() >= before);
-        let resumed = scope.spawn(move || run("job start billing"));
-        let has_begun = |status: &Status| status.tasks.iter().any(|task| task.is_running());
-        let status = cli.wait_until("it has resumed", Duration::from_secs(60), has_begun).unwrap();
-        status.nodes_of(Role::Worker).next().unwrap().process().kill().unwrap();
-        assert!(!load.is_finished(), "{TOO_LATE}");
-        resumed.join().unwrap().unwrap();
-        run("job rescale billing --tasks 7").unwrap();
-        // It has to leave all but one of its shards for this.
-        run("job rescale billing --tasks 1").unwrap();
-        load.join().unwrap()
-    });
-    assert!(success, "{:#}", report["violations"]);
-    assert_eq!(cli.status().unwrap().tasks.len(), 1);
-}
-
-#[test]
 fn every_answer_is_right_with_no_memory_for_state_when_caches_are_deleted_and_damaged() {
     let mut cluster =
         LocalCluster::start(TAGLINE, &Layout { workers: 0, ..Layout::default() }).unwrap();

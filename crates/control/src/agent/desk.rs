@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::office::Office;
-use super::{Leading, SurveyRequest, offer};
+use super::{Leading, offer};
 use crate::controller::{Asker, TICK};
 use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
 use crate::{Catalog, Reply, Request, WorkerBeat};
@@ -27,7 +27,6 @@ pub(super) struct Desk {
     client: Client,
     cluster: String,
     catalog: watch::Sender<Catalog>,
-    surveys: mpsc::Sender<SurveyRequest>,
     epoch: Instant,
     office: Option<Office>,
     /// Questions that are parked, or that the controller has yet to answer.
@@ -42,17 +41,11 @@ pub(super) struct Desk {
 }
 
 impl Desk {
-    pub fn new(
-        client: Client,
-        cluster: &str,
-        catalog: watch::Sender<Catalog>,
-        surveys: mpsc::Sender<SurveyRequest>,
-    ) -> Self {
+    pub fn new(client: Client, cluster: &str, catalog: watch::Sender<Catalog>) -> Self {
         Self {
             client,
             cluster: cluster.into(),
             catalog,
-            surveys,
             epoch: Instant::now(),
             office: None,
             open: BTreeMap::new(),
@@ -120,29 +113,25 @@ impl Desk {
     }
 
     fn handle(&mut self, Question { connection, presence, body, reply }: Question) {
-        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
-        if let Some(Request::Survey(shards)) = request {
-            // If too many wait, this one is dropped, and whoever asked turns to another node.
-            return drop(self.surveys.try_send(SurveyRequest { shards, reply }));
-        }
         self.askers += 1;
         let asker = Asker(self.askers);
         if self.office.is_some() {
             self.lines.insert(connection, (asker, presence));
         }
-        match self.answer(asker, request) {
+        match self.answer(asker, &body) {
             Some(answer) => drop(reply.send(encode(&answer))),
             None => drop(self.open.insert(asker, reply)),
         }
     }
 
     /// The answer, unless the controller will give it later.
-    fn answer(&mut self, asker: Asker, request: Option<Request>) -> Option<Reply> {
+    fn answer(&mut self, asker: Asker, body: &[u8]) -> Option<Reply> {
         let now = self.epoch.elapsed();
+        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(body) };
         let controller = self.office.as_mut().map(|office| &mut office.controller);
         let is_controller = controller.is_some();
         match (request, controller) {
-            (None | Some(Request::Survey(_)), _) => return Some(Reply::Unreadable),
+            (None, _) => return Some(Reply::Unreadable),
             (Some(Request::Catalog), _) => {
                 let catalog = Box::new(self.catalog.borrow().clone());
                 return Some(Reply::Catalog { catalog, controller: is_controller });

@@ -12,13 +12,12 @@ mod retention;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tagline_log::{Client, NodeId, ReadSpec, Role, Server, ShardId};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::protocol::{Survey, decode, encode};
+use crate::protocol::decode;
 use crate::{Admin, CATALOG_TAG, Catalog, Node, NodeBeat, Reply, Request};
 
 const BEAT: Duration = NodeBeat::LEAST_INTERVAL;
@@ -28,27 +27,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// The shards that this node leads, with their terms.
 type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 
-/// How many other nodes' requests for a survey may wait to be taken up.
-const MAX_WAITING_SURVEYS: usize = 1024;
-
-/// Another node's wish for a [`Survey`], which the Kafka door makes.
-pub struct SurveyRequest {
-    /// The shards whose leaders are wanted.
-    pub shards: Vec<ShardId>,
-    reply: oneshot::Sender<Bytes>,
-}
-
-impl SurveyRequest {
-    /// Sends the answer.
-    pub fn answer(self, survey: Survey) {
-        drop(self.reply.send(encode(&Reply::Survey(survey))));
-    }
-}
-
 /// A running agent. Dropping it stops it, and its node.
 pub struct Agent {
     catalog: watch::Receiver<Catalog>,
-    survey_requests: Option<mpsc::Receiver<SurveyRequest>>,
     tasks: JoinSet<()>,
 }
 
@@ -62,25 +43,19 @@ impl Agent {
         let questions = server.take_questions().expect("the agent answers the node's questions");
         let (publisher, catalog) = watch::channel(Catalog::default());
         let (client, leading) = (server.client(), server.leading());
-        let (surveys, survey_requests) = mpsc::channel(MAX_WAITING_SURVEYS);
-        let desk = desk::Desk::new(client.clone(), cluster, publisher.clone(), surveys);
+        let desk = desk::Desk::new(client.clone(), cluster, publisher.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(desk.serve(questions, leading.clone()));
         tasks.spawn(follow_catalog(client.clone(), publisher.clone()));
         tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, publisher));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
-        Self { catalog, survey_requests: Some(survey_requests), tasks }
+        Self { catalog, tasks }
     }
 
     /// The newest catalog that this node has. Its version is zero until it has one.
     pub fn catalog(&self) -> watch::Receiver<Catalog> {
         self.catalog.clone()
-    }
-
-    /// Other nodes' requests for surveys. Only the first call gets them.
-    pub fn take_survey_requests(&mut self) -> Option<mpsc::Receiver<SurveyRequest>> {
-        self.survey_requests.take()
     }
 
     /// Waits until a part of the agent has crashed, after which the node should too.
@@ -120,13 +95,10 @@ async fn follow_catalog(client: Client, publisher: watch::Sender<Catalog>) {
 }
 
 async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<Catalog>) {
-    let (mut version, mut format) = (0, 0);
-    while let Ok(newer) =
-        catalog.wait_for(|it| it.topology_version() > version || it.format > format).await
-    {
+    let mut version = 0;
+    while let Ok(newer) = catalog.wait_for(|it| it.topology_version() > version).await {
         let topology = newer.topology();
-        (version, format) = (topology.version, newer.format);
-        server.raise_format(format);
+        version = topology.version;
         client.learn(topology.clone());
         server.set_topology(topology);
     }

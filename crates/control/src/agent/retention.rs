@@ -199,16 +199,14 @@ impl Round<'_> {
         let left = Vec::from_iter(tags.iter().filter(|it| it.moved_to.is_some()).map(|it| it.tag));
         // Another shard's trouble must not keep this one from trimming the rest.
         let wholes = self.client.with_patience(ROUND).survey(&left).await.unwrap_or_default();
-        let overtaken = wholes.iter().filter(|whole| {
-            let here = tags.binary_search_by_key(&whole.tag, |it| it.tag).map(|at| &tags[at]);
-            here.is_ok_and(|here| here.trim_point(whole.trimmed) > here.trimmed)
-        });
+        let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
+        let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
         overtaken.map(|it| (it.tag, it.trimmed)).collect()
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
-        let holders = info.holds.iter().map(|&(holder, _)| holder);
-        holders.filter(|&it| self.catalog.is_abandoned(it)).map(|it| (it, info.tag)).collect()
+        let needless = |holder| self.catalog.is_removed(JobId::of_holder(holder));
+        info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
     }
 
     async fn partition<'a>(
@@ -273,22 +271,18 @@ impl Round<'_> {
                 *floor = if found.stamp < last.stamp { found } else { *last };
             }
         }
-        // A trim to just before a visit's first slice would end what earlier homes have.
-        let end = match info.visits.iter().find(|visit| visit.first_offset == floor.offset) {
-            Some(visit) => visit.arrived,
-            None if floor.offset == 0 => Stamp::ZERO,
-            None => floor.stamp.previous(),
-        };
+        // A trim to just before the first slice here would end what earlier homes have.
+        let end =
+            if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
         Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
     }
 
     /// The trim to ask for, if it would change anything.
     fn trim(&self, Partition { stream, info, .. }: &Partition, end: Stamp) -> Option<(Tag, Stamp)> {
-        let end = info.trim_point(info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min));
+        let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
         let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
         let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
-        (end > info.trimmed && readers.all(|(job, _)| holds(job.ancestry.origin)))
-            .then_some((info.tag, end))
+        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some((info.tag, end))
     }
 }
 

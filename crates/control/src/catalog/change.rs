@@ -17,8 +17,6 @@ const SERVED_TOKENS: usize = 4096;
 /// One step from a catalog to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Raises the format that the cluster uses.
-    Format(u32),
     /// Replaces the settings.
     Settings(Settings),
     /// Adds or updates a log node.
@@ -55,8 +53,6 @@ pub enum Change {
     NodeGone(NodeId),
     /// Adds a data shard.
     NewShard(ShardId, Placement),
-    /// Says whether a data shard is retired.
-    Retired(ShardId, bool),
     /// Lists a move. Its number is the version that this change makes.
     MoveBegun(Arc<Move>),
     /// Ends the move with this number, which was made or else given up.
@@ -66,8 +62,6 @@ pub enum Change {
     SkipVersion(u64),
     /// Sets how often a task has hung.
     Hangs(TaskId, u32),
-    /// Has a task of a generation that is being replaced write its last marker.
-    Close(TaskId),
 }
 
 impl Catalog {
@@ -76,7 +70,6 @@ impl Catalog {
         self.version += 1;
         match change.clone() {
             Change::SkipVersion(version) => self.version = self.version.max(version + 1),
-            Change::Format(format) => self.format = self.format.max(format),
             Change::Settings(settings) => self.settings = settings,
             Change::Node(id, node) => {
                 let old = self.nodes.insert(id, node.clone());
@@ -98,7 +91,6 @@ impl Catalog {
                 self.shards.insert(id, placement);
                 self.topology_version += 1;
             }
-            Change::Retired(shard, is_retired) => self.set_retired(shard, is_retired),
             Change::MoveBegun(what) => self.begin_move(what),
             Change::MoveEnded(number, is_made) => self.end_move(number, is_made),
             Change::Worker(id, worker) => {
@@ -126,16 +118,16 @@ impl Catalog {
                 self.tags.insert(name, tag);
             }
             Change::Job(job) => {
-                if let Some(predecessor) = self.predecessor_in_step(&job) {
-                    self.put_job(predecessor.into());
+                self.jobs_used = self.jobs_used.max(job.id.0);
+                self.use_spaces_below(job.spaces().end);
+                if !job.running {
+                    self.unassign(&job);
                 }
-                self.put_job(job);
+                self.jobs.insert(job.id, job);
             }
-            Change::Close(task) => _ = self.closing.insert(task),
             Change::JobGone(id) => {
                 if let Some(job) = self.jobs.remove(&id) {
                     self.unassign(&job);
-                    job.tasks().for_each(|(task, _)| _ = self.closing.remove(&task));
                     self.forget_dead_trails();
                 }
             }
@@ -166,18 +158,6 @@ impl Catalog {
                     self.served.pop_front();
                 }
             }
-        }
-    }
-
-    fn put_job(&mut self, job: Arc<Job>) {
-        self.jobs_used = self.jobs_used.max(job.id.0);
-        self.use_spaces_below(job.spaces().end);
-        if !job.running {
-            self.unassign(&job);
-        }
-        let before = self.jobs.insert(job.id, job.clone());
-        if before.is_some_and(|before| before.ancestry.inherited != job.ancestry.inherited) {
-            self.forget_dead_trails();
         }
     }
 

@@ -12,13 +12,11 @@ use tagline_log::{Move, ShardId, Tag};
 
 use crate::{Catalog, Stream};
 
-/// All that has been added, retired or moved since the cluster was founded.
+/// All that has been added or moved since the cluster was founded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Growth {
     /// Each added shard, and how many jobs had been created before it.
     shards: OrdMap<ShardId, u32>,
-    /// The same count for each time that a shard was retired or reopened, in turn.
-    retirements: OrdMap<ShardId, Vec<u32>>,
     /// Each moved tag's later homes, likewise.
     trails: OrdMap<Tag, Vec<(ShardId, u32)>>,
     /// The moves that may have begun and are not known to be over, by the version that listed them.
@@ -38,6 +36,11 @@ impl Catalog {
         self.trail(tag).len()
     }
 
+    /// Whether `shard` is or was the tag's home.
+    pub fn has_been_on(&self, tag: Tag, shard: ShardId) -> bool {
+        tag.anchor() == shard || self.trail(tag).iter().any(|&(home, _)| home == shard)
+    }
+
     /// Whether any of a stream's partitions has been moved, or is being.
     pub fn has_moved(&self, stream: &Stream) -> bool {
         let mut moving = self.moves().flat_map(|(_, what)| &what.tags);
@@ -55,21 +58,6 @@ impl Catalog {
         self.growth.moves_made
     }
 
-    /// Whether the shard is to be given nothing, and to have all that can move taken off it.
-    pub fn is_retired(&self, shard: ShardId) -> bool {
-        self.was_retired(shard, |_| true)
-    }
-
-    /// The data shards that are not retired. There is always one.
-    pub fn open_shards(&self) -> Vec<ShardId> {
-        self.data_shards().into_iter().filter(|&shard| !self.is_retired(shard)).collect()
-    }
-
-    fn was_retired(&self, shard: ShardId, is_earlier: impl Fn(u32) -> bool) -> bool {
-        let turns = self.growth.retirements.get(&shard).into_iter().flatten();
-        turns.filter(|&&jobs| is_earlier(jobs)).count() % 2 == 1
-    }
-
     /// The data shards that the cluster was founded with, for what is spread by a hash.
     pub fn first_shards(&self) -> Vec<ShardId> {
         let added = &self.growth.shards;
@@ -80,8 +68,7 @@ impl Catalog {
     pub fn shards_as_planned(&self, job: &str) -> Vec<ShardId> {
         let (is_earlier, added) = (self.is_before(job), &self.growth.shards);
         let was_there = |shard: &ShardId| added.get(shard).is_none_or(|&jobs| is_earlier(jobs));
-        let was_open = |&shard: &ShardId| !self.was_retired(shard, &is_earlier);
-        self.data_shards().into_iter().filter(was_there).filter(was_open).collect()
+        self.data_shards().into_iter().filter(was_there).collect()
     }
 
     /// Where a stream's partitions were when the job of this name was planned, or are if it is new.
@@ -105,12 +92,6 @@ impl Catalog {
 
     pub(super) fn note_added(&mut self, shard: ShardId) {
         self.growth.shards.insert(shard, self.jobs_used);
-    }
-
-    pub(super) fn set_retired(&mut self, shard: ShardId, is_retired: bool) {
-        if is_retired != self.is_retired(shard) {
-            self.growth.retirements.entry(shard).or_default().push(self.jobs_used);
-        }
     }
 
     pub(super) fn begin_move(&mut self, what: Arc<Move>) {

@@ -5,12 +5,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tagline_log::{HolderId, ShardId, Tag, WriterId};
 
-use crate::{Ancestry, Release, WorkerId};
+use crate::{Release, WorkerId};
 
 /// The most tasks that one job can have.
 pub const MAX_TASKS: u32 = 20_000;
 
-/// A job, in one of its [generations](Ancestry). Counts from 1, and is never used again.
+/// A job. Counts from 1, and is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u32);
 
@@ -36,8 +36,8 @@ impl TaskId {
         WriterId(u64::from(self.job.0) << 32 | u64::from(self.index))
     }
 
-    /// The name under which the task keeps tags from being trimmed, other than its
-    /// [input partitions](Job::input_holder). Its holds are released when the job is removed.
+    /// The name under which the task keeps tags from being trimmed. Its holds are released when
+    /// the job is removed. An input partition on which the job has no hold yet is not trimmed.
     pub fn holder(self) -> HolderId {
         HolderId(self.writer().0)
     }
@@ -147,13 +147,8 @@ pub struct Job {
     pub running: bool,
     /// Counts its releases, from 1. A task that was assigned under an earlier one is outdated.
     pub revision: u32,
-    /// The release before this one, until the upgrade from it is finalized.
+    /// The release before this one.
     pub previous: Option<Release>,
-    /// How the [schemas](Release::schema) of its releases follow from each other, which is what lets old
-    /// values be read. It is empty until the first upgrade.
-    pub schema_history: Vec<u8>,
-    /// What it has from the times that it was rescaled.
-    pub ancestry: Ancestry,
 }
 
 impl Job {

@@ -21,8 +21,6 @@ pub struct Node {
     pub pid: u32,
     /// Its data folder.
     pub dir: String,
-    /// The newest format that its build reads, or zero if it has yet to say.
-    pub format: u32,
 }
 
 impl Node {
@@ -48,7 +46,7 @@ impl fmt::Display for WorkerId {
 }
 
 /// A worker, as it describes itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Worker {
     /// Unique in the cluster. A worker that restarts under its name keeps its id.
     pub name: String,
@@ -66,15 +64,4 @@ pub struct Worker {
     pub dir: String,
     /// The jobs that it can run.
     pub codes: Vec<Code>,
-    /// The newest format that its build reads.
-    pub format: u32,
-}
-
-impl Default for Worker {
-    /// A nameless worker of this build.
-    fn default() -> Self {
-        let (name, incarnation, host, address, rack, pid, dir, codes) = Default::default();
-        let format = tagline_log::format::newest();
-        Self { name, incarnation, host, address, rack, pid, dir, codes, format }
-    }
 }

@@ -4,7 +4,6 @@
 //! version can be handed to any number of readers.
 
 mod account;
-mod ancestry;
 mod change;
 mod homes;
 mod job;
@@ -13,7 +12,6 @@ mod release;
 mod settings;
 mod stream;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
@@ -21,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, Placement, ShardId, Spaces, Tag, Topology};
 
 pub use account::*;
-pub use ancestry::*;
 pub use change::Change;
 pub use job::*;
 pub use member::*;
@@ -43,8 +40,6 @@ pub struct Catalog {
     pub version: u64,
     /// The cluster's name.
     pub cluster: Arc<str>,
-    /// The [format](tagline_log::format) that the cluster uses. It only rises.
-    pub format: u32,
     /// Cluster-wide choices.
     pub settings: Settings,
     /// Log nodes.
@@ -57,12 +52,10 @@ pub struct Catalog {
     pub streams: OrdMap<String, Arc<Stream>>,
     /// The raw log's tags by name.
     pub tags: OrdMap<String, Tag>,
-    /// Jobs, running or stopped. One that is being rescaled is here [twice](Ancestry).
+    /// Jobs, running or stopped.
     pub jobs: OrdMap<JobId, Arc<Job>>,
     /// Who runs each task. A task of a running job is missing until a worker can take it.
     pub assignments: OrdMap<TaskId, Assignment>,
-    /// The tasks that are to write their last marker, so that their [children](Handoff) can start.
-    pub closing: OrdSet<TaskId>,
     /// Users by name.
     pub accounts: OrdMap<String, Arc<Account>>,
     /// The ids of the nodes and workers that are to hold nothing, so that they can be switched off.
@@ -87,42 +80,11 @@ impl Catalog {
         Self {
             version: 1,
             cluster: cluster.into(),
-            format: tagline_log::format::newest(),
             settings,
             nodes: topology.nodes.iter().map(node).collect(),
             shards: topology.shards.clone().into_iter().collect(),
             topology_version: topology.version,
             ..Self::default()
-        }
-    }
-
-    /// The first catalog of a cluster that is restored from a backup with this one in it. It has the
-    /// same shards on other nodes, and no workers yet. Versions go on, so new claims are higher than
-    /// all that the shards remember.
-    pub fn restored(self, cluster: &str, topology: &Topology) -> Self {
-        let Self {
-            cluster,
-            nodes,
-            shards,
-            topology_version,
-            workers,
-            arrivals,
-            assignments,
-            draining,
-            ..
-        } = Self::founded(cluster, topology, Settings::default());
-        let version = self.version + 1;
-        Self {
-            version,
-            cluster,
-            nodes,
-            shards,
-            topology_version,
-            workers,
-            arrivals,
-            assignments,
-            draining,
-            ..self
         }
     }
 
@@ -146,10 +108,10 @@ impl Catalog {
         self.shards.keys().copied().filter(|&shard| only || shard != ShardId::CONTROL).collect()
     }
 
-    /// A home for each of so many partitions, dealt round the open shards. Streams that get their
+    /// A home for each of so many partitions, dealt round the data shards. Streams that get their
     /// homes here have partition `i` on the same shard.
     pub fn spread(&self, partitions: u32) -> Vec<ShardId> {
-        self.open_shards().into_iter().cycle().take(partitions as usize).collect()
+        self.data_shards().into_iter().cycle().take(partitions as usize).collect()
     }
 
     /// The stream of this name.
@@ -162,14 +124,14 @@ impl Catalog {
         self.streams.get(self.stream_spaces.get(&space)?)
     }
 
-    /// The job of this name, in its newest generation.
+    /// The job of this name.
     pub fn job(&self, name: &str) -> Option<&Arc<Job>> {
-        self.jobs.values().rfind(|job| job.plan.name == name)
+        self.jobs.values().find(|job| job.plan.name == name)
     }
 
     /// The jobs, running or stopped, that use this stream, and how.
     pub fn users(&self, stream: &Stream) -> impl Iterator<Item = (&Arc<Job>, Access)> {
-        self.current_jobs().flat_map(move |job| {
+        self.jobs.values().flat_map(move |job| {
             let uses = job.plan.streams.iter().zip(&job.stream_spaces);
             uses.filter(|&(_, &space)| space == stream.space).map(move |(it, _)| (job, it.access))
         })
@@ -190,19 +152,14 @@ impl Catalog {
     pub fn is_dead_space(&self, space: u32) -> bool {
         (FIRST_SPACE..self.next_space()).contains(&space)
             && !self.stream_spaces.contains_key(&space)
-            && !self.spaces_of_jobs().any(|spaces| spaces.contains(&space))
-    }
-
-    fn spaces_of_jobs(&self) -> impl Iterator<Item = Range<u32>> {
-        self.jobs.values().flat_map(|job| {
-            job.ancestry.inherited.iter().map(|&space| space..space + 1).chain([job.spaces()])
-        })
+            && !self.jobs.values().any(|job| job.spaces().contains(&space))
     }
 
     /// Every space for which [`Catalog::is_dead_space`] holds.
     pub fn dead_spaces(&self) -> Spaces {
         let streams = self.stream_spaces.keys().map(|&space| space..space + 1);
-        let live = Spaces::from(Vec::from_iter(streams.chain(self.spaces_of_jobs())));
+        let live =
+            Spaces::from(Vec::from_iter(streams.chain(self.jobs.values().map(|it| it.spaces()))));
         let starts = [FIRST_SPACE].into_iter().chain(live.ranges().iter().map(|it| it.end));
         let ends = live.ranges().iter().map(|it| it.start).chain([self.next_space()]);
         Vec::from_iter(starts.zip(ends).map(|(start, end)| start.max(FIRST_SPACE)..end)).into()

@@ -41,17 +41,14 @@ pub struct Release {
     pub params: BTreeMap<String, String>,
     /// The values, given or not, of the parameters that its state may depend on.
     pub fixed: BTreeMap<String, String>,
-    /// What gives its cursors their meaning, such as its streams: each subject, and what is so of it.
+    /// All else that gives its cursors and state their meaning: each subject, and what is so of it.
     pub shape: BTreeMap<String, String>,
-    /// Its states, and the types that it stores. Only programs that run jobs can read this.
-    pub schema: Vec<u8>,
 }
 
 impl Release {
     /// Whether `next` can go on from what this release has committed, or else what stops it.
     ///
-    /// The rule is the same in both directions, so whatever was rolled out can be rolled back. Schemas
-    /// are judged by the program that asks for the upgrade, and again by each worker.
+    /// The rule is the same in both directions, so whatever was rolled out can be rolled back.
     pub fn check_successor(&self, next: &Self) -> Result<(), String> {
         if self.code.kind != next.code.kind {
             return Err(format!("it is a {}, not a {}", self.code.kind, next.code.kind));
@@ -72,9 +69,6 @@ impl Release {
         if reasons.len() > MAX_REASONS {
             let rest = reasons.split_off(MAX_REASONS).len();
             reasons.push(format!("and {rest} more"));
-        }
-        if self.shape != next.shape {
-            reasons.push("other streams or shuffles need a new job".into());
         }
         if reasons.is_empty() { Ok(()) } else { Err(reasons.join("; ")) }
     }

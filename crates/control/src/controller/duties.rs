@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
-use imbl::ordset;
 
 use crate::{Assignment, Catalog, Duties, Duty, JobId, TaskId, WorkerId};
 
@@ -60,13 +59,6 @@ impl DutyRoll {
             let has_part = |sheet: &Sheet| sheet.tasks.keys().any(|task| task.job == job);
             touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
         }
-        if before.format != self.saved.format {
-            touched.extend(self.sheets.keys());
-        }
-        for difference in before.closing.diff(&self.saved.closing) {
-            let ordset::DiffItem::Add(task) = difference else { continue };
-            touched.extend(self.saved.assignments.get(task).map(|assignment| assignment.worker));
-        }
         for &worker in &touched {
             self.sheets.entry(worker).or_default().version = self.saved.version;
         }
@@ -75,11 +67,6 @@ impl DutyRoll {
 
     pub fn is_idle(&self, worker: WorkerId) -> bool {
         self.sheets.get(&worker).is_none_or(|sheet| sheet.tasks.is_empty())
-    }
-
-    pub fn runs_any(&self, worker: WorkerId) -> bool {
-        let sheet = self.sheets.get(&worker);
-        sheet.is_some_and(|sheet| sheet.tasks.values().any(|duty| *duty != Duty::Standby))
     }
 
     /// The jobs of which the worker should be running a task.
@@ -114,9 +101,7 @@ impl DutyRoll {
         let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, job.revision)));
         let hangs = tasks.keys().map(|task| (*task, self.saved.assignments[task].hangs));
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
-        let closing = tasks.keys().copied().filter(|it| self.saved.closing.contains(it)).collect();
-        let jobs = jobs.map(|job| (job.id, job.clone())).collect();
-        Some(Duties { format: self.saved.format, jobs, tasks, hangs, closing })
+        Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks, hangs })
     }
 }
 

@@ -5,7 +5,6 @@
 //! an unsaved change, so one that has been replaced without knowing it can only be out of date.
 
 mod duties;
-mod evacuation;
 mod hangs;
 mod healing;
 mod liveness;
@@ -14,11 +13,9 @@ mod patience;
 mod placement;
 mod pool;
 mod replica_moves;
-mod rescaling;
 mod restore;
 mod scribe;
 mod sick_hosts;
-mod spares;
 mod weights;
 mod word;
 
@@ -27,7 +24,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duties::DutyRoll;
-use evacuation::Evacuator;
 use hangs::Hangs;
 use healing::Healer;
 use liveness::{Liveness, Standing};
@@ -35,7 +31,6 @@ use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use sick_hosts::SickHosts;
-use spares::Spares;
 use weights::Weights;
 use word::Word;
 
@@ -86,11 +81,9 @@ pub struct Controller {
     liveness: Liveness,
     placer: Placer,
     healer: Healer,
-    evacuator: Evacuator,
     hangs: Hangs,
     weights: Weights,
     sick_hosts: SickHosts,
-    spares: Spares,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
@@ -120,7 +113,6 @@ impl Controller {
             placer: Placer::default(),
             weights: Weights::default(),
             healer: Healer::new(now),
-            evacuator: Evacuator::new(now),
             sick_hosts: SickHosts::default(),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
@@ -129,7 +121,6 @@ impl Controller {
             replies: VecDeque::new(),
             prompted: now,
             busy_at: now,
-            spares: Spares::default(),
             stirred: now,
             place_at: Some(now),
         }
@@ -161,10 +152,6 @@ impl Controller {
             Ok(())
         } else {
             self.scribe.ahead().judge(edit).and_then(|changes| {
-                if let &Edit::RaiseFormat(format) = edit {
-                    let may_be_up = |id| !matches!(self.liveness.standing(id), Standing::Down(_));
-                    self.scribe.ahead().check_workers_read(format, may_be_up)?;
-                }
                 if edit.adds() && !self.scribe.fits(&changes, ROOM_FOR_EDITS) {
                     return Err(Rejection::Full);
                 }
@@ -180,15 +167,12 @@ impl Controller {
                 | Edit::Configure(_)
                 | Edit::Drain(..)
                 | Edit::UpgradeJob { .. }
-                | Edit::FinalizeJob { .. }
-                | Edit::RescaleJob(..)
         ) {
             self.place_at = Some(now);
         }
         if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
             self.drop_worker(WorkerId(id));
         }
-        self.evacuator.handle_edit(now);
         let version = self.scribe.ahead().version;
         self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
     }
@@ -201,12 +185,7 @@ impl Controller {
         if !beat.idle {
             self.busy_at = now;
         }
-        let mut interval = self.beat_interval(now);
-        if Spares::is_settled(beat) && !self.roll.runs_any(id) {
-            interval = interval.max(self.spares.interval(now, id, self.words.len()));
-        } else {
-            self.spares.remove(id);
-        }
+        let interval = self.beat_interval(now);
         if self.liveness.heard(now, id, interval) {
             self.stir(now);
         }
@@ -251,7 +230,6 @@ impl Controller {
     /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
     pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
         self.scribe.stage([Change::MoveEnded(number, is_made)]);
-        self.evacuator.handle_moved(now, is_made);
         self.stir(now);
     }
 
@@ -276,7 +254,6 @@ impl Controller {
                 }
             }
             self.words.retain(|id, _| !lost.contains(id));
-            lost.iter().for_each(|&id| _ = self.spares.remove(id));
             lost.iter().for_each(|&id| self.hangs.forget(id));
             self.stir(now);
         }
@@ -293,14 +270,10 @@ impl Controller {
         if is_due && self.weights.review(now, self.scribe.ahead(), &self.words) {
             self.place_at = Some(now);
         }
-        // Placing also lets go of the changelogs that a rescaled job has stopped needing.
-        let mut jobs = self.scribe.ahead().jobs.values();
-        let has_inherited = is_due && jobs.any(|job| !job.ancestry.inherited.is_empty());
-        if has_inherited || self.place_at.is_some_and(|at| at <= now) {
+        if self.place_at.is_some_and(|at| at <= now) {
             self.place(now, &hung);
         }
         self.scribe.stage(self.hangs.forgive(now));
-        self.scribe.stage(self.evacuator.handle_tick(now, self.scribe.ahead()));
         let steps = self.healer.handle_tick(now, self.scribe.ahead());
         if !steps.is_empty() {
             self.scribe.stage(steps);
@@ -327,12 +300,10 @@ impl Controller {
         self.replies.pop_front()
     }
 
-    /// The worker's id, unless its build is too old, another process is beating under its name, or
-    /// there is no room.
+    /// The worker's id, unless another process is beating under its name or there is no room.
     fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
         let catalog = self.scribe.ahead();
         let id = match self.names.get(&worker.name) {
-            _ if worker.format < catalog.format => return None,
             Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
             Some(&id) if self.liveness.is_beating(now, id) => return None,
             Some(&id) => id,
@@ -366,7 +337,6 @@ impl Controller {
     fn drop_worker(&mut self, id: WorkerId) {
         self.names.retain(|_, it| *it != id);
         self.words.remove(&id);
-        self.spares.remove(id);
         self.hangs.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
@@ -438,10 +408,6 @@ impl Controller {
         if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
             && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
         {
-            // It may have been given a task, and must show at once that it is there to run it.
-            if self.spares.remove(id) {
-                self.liveness.expect_by(id, self.prompted + BEAT);
-            }
             self.answer(id, Reply::Duties { version, duties });
         }
     }

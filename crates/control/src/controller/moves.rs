@@ -76,8 +76,7 @@ impl Moves {
                 continue;
             }
             let others = |&it: &WorkerId| it != from && !scene.is_draining(it);
-            // Large tasks get away soonest if many workers read their state side by side.
-            let to = near.best(seat, pool).filter(others).filter(|_| !seat.is_large);
+            let to = near.best(seat, pool).filter(others);
             match to.or_else(|| pool.lightest_first().find(others)) {
                 Some(to) => wanted.push(book(seat, from, to, pool)),
                 // With nowhere to warm up, a new revision starts cold.
@@ -85,8 +84,7 @@ impl Moves {
                 None => {}
             }
         }
-        let is_in_flux = |seat: &Seat| seat.is_outdated || seat.is_rescaling;
-        if scene.calm && wanted.is_empty() && !seats.iter().any(is_in_flux) {
+        if scene.calm && wanted.is_empty() && !seats.iter().any(|seat| seat.is_outdated) {
             wanted = self.even_out(seats, near, pool);
         }
         for (task, to) in wanted {

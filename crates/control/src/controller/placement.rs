@@ -8,9 +8,6 @@
 //! workers there may carry up to half as much again as the mean. Machines that only hold followers
 //! are left out of that mean. They are given the standbys, which can read from them over loopback
 //! and are beside a likely next leader.
-//!
-//! Large tasks that have lost their worker, and have no standby, are an exception. Events wait while
-//! their state is read, so they are spread over all workers, and move to their leader's machine later.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +18,6 @@ use tagline_log::ShardId;
 use super::liveness::{Liveness, Standing};
 use super::moves::Moves;
 use super::pool::Pool;
-use super::rescaling::{Steps, next_steps};
 use super::weights::{Weight, Weights};
 use super::word::Word;
 use crate::{Catalog, Change, Job, TaskId, WorkerId};
@@ -46,7 +42,7 @@ pub(crate) struct Scene<'a> {
 #[derive(Default)]
 pub(crate) struct Placer {
     moves: Moves,
-    /// Whether a rollout or a rescale is unfinished.
+    /// Whether a rollout is unfinished.
     is_waiting: bool,
 }
 
@@ -57,15 +53,11 @@ pub(super) struct Seat {
     /// The sum of `parts`.
     pub weight: u64,
     pub parts: Weight,
-    /// Whether it has so much state that a worker should not take over many like it at once.
-    pub is_large: bool,
     pub worker: Option<WorkerId>,
     /// Whether it needs a new claim.
     pub moved: bool,
     /// Whether it runs an earlier revision of its job.
     pub is_outdated: bool,
-    /// Whether it is in either generation of a job that is being rescaled.
-    pub is_rescaling: bool,
     /// Whether it has hung lately. Moving it for evenness would cut its backoff short.
     pub has_hung: bool,
     pub standbys: Vec<WorkerId>,
@@ -155,11 +147,6 @@ impl Scene<'_> {
         self.words.get(&worker).is_some_and(|word| word.following.contains(&(task, revision)))
     }
 
-    /// The last beat of the worker that should run the task.
-    pub fn word_of(&self, task: TaskId) -> Option<&Word> {
-        self.words.get(&self.catalog.assignments.get(&task)?.worker)
-    }
-
     /// Whether the job's present revision fails on any of these workers.
     fn is_failing(&self, job: &Job, workers: &[WorkerId]) -> bool {
         let mut words = workers.iter().filter_map(|it| self.words.get(it));
@@ -192,32 +179,28 @@ impl Scene<'_> {
         ranked.into_iter().filter(|_| gathered).map(|(_, id)| id).collect()
     }
 
-    fn seats(&self, job: &Job, weights: &Weights, held_back: &BTreeSet<TaskId>) -> Vec<Seat> {
-        let is_rescaling = job.ancestry.rescale.is_some() || self.catalog.is_superseded(job.id);
-        let seats =
-            job.tasks().filter(|(task, _)| !held_back.contains(task)).map(|(task, plan)| {
-                let now = self.catalog.assignments.get(&task);
-                let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
-                let valid = valid.filter(|_| !self.hung.contains_key(&task));
-                let standbys = now.iter().flat_map(|it| &it.standbys).copied();
-                // If one that keeps hanging counted, each attempt would displace a healthy task.
-                let keeps_hanging = now.is_some_and(|it| it.hangs > 1);
-                let parts =
-                    if keeps_hanging { Weight::default() } else { weights.of(task, plan.weight) };
-                Seat {
-                    task,
-                    home: self.catalog.home(job.changelog(task.index)),
-                    weight: parts.total(),
-                    parts,
-                    is_large: now.is_some() && weights.is_large(task),
-                    worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
-                    moved: false,
-                    is_outdated: now.is_some_and(|it| it.revision != job.revision),
-                    is_rescaling,
-                    has_hung: now.is_some_and(|it| it.hangs > 0),
-                    standbys: standbys.filter(|&it| !self.is_down(it)).collect(),
-                }
-            });
+    fn seats(&self, job: &Job, weights: &Weights) -> Vec<Seat> {
+        let seats = job.tasks().map(|(task, plan)| {
+            let now = self.catalog.assignments.get(&task);
+            let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
+            let valid = valid.filter(|_| !self.hung.contains_key(&task));
+            let standbys = now.iter().flat_map(|it| &it.standbys).copied();
+            // If one that keeps hanging counted, each attempt would displace a healthy task.
+            let keeps_hanging = now.is_some_and(|it| it.hangs > 1);
+            let parts =
+                if keeps_hanging { Weight::default() } else { weights.of(task, plan.weight) };
+            Seat {
+                task,
+                home: self.catalog.home(job.changelog(task.index)),
+                weight: parts.total(),
+                parts,
+                worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
+                moved: false,
+                is_outdated: now.is_some_and(|it| it.revision != job.revision),
+                has_hung: now.is_some_and(|it| it.hangs > 0),
+                standbys: standbys.filter(|&it| !self.is_down(it)).collect(),
+            }
+        });
         let mut seats: Vec<_> = seats.collect();
         seats.sort_by_key(|seat| Reverse(seat.weight));
         seats
@@ -234,15 +217,10 @@ impl Placer {
         self.moves.review(scene);
         self.is_waiting = false;
         let running = scene.catalog.jobs.values().filter(|job| job.running);
-        let Steps { held_back, changes } = next_steps(scene);
-        let seats_of = |job| scene.seats(job, weights, &held_back);
-        let mut jobs: Vec<_> = running.map(|job| (job, seats_of(job))).collect();
-        // Tasks that a rescale is replacing are spread among themselves, so that their children are
-        // evenly placed once they are gone.
-        let mut loads: [BTreeMap<_, Weight>; 2] = Default::default();
-        for (job, seats) in &jobs {
-            let loads = &mut loads[usize::from(scene.catalog.is_superseded(job.id))];
-            for (seat, worker) in seats.iter().filter_map(|seat| Some((seat, seat.worker?))) {
+        let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job, weights))).collect();
+        let mut loads = BTreeMap::<_, Weight>::new();
+        for seat in jobs.iter().flat_map(|(_, seats)| seats) {
+            if let Some(worker) = seat.worker {
                 let bound_for = self.moves.target(seat.task).unwrap_or(worker);
                 loads.entry(bound_for).or_default().add(seat.parts, 1);
             }
@@ -252,14 +230,13 @@ impl Placer {
             let candidates = scene.candidates(job);
             let mut near = Nearness::new(scene.catalog, &candidates, total_weight);
             near.fit_whole_tasks(seats);
-            let is_old = scene.catalog.is_superseded(job.id);
-            let mut pool = Pool::new(&candidates, &mut loads[usize::from(is_old)]);
+            let mut pool = Pool::new(&candidates, &mut loads);
             let starting = seats.iter().all(|it| !scene.catalog.assignments.contains_key(&it.task));
             self.seat_orphans(scene, seats, &near, &mut pool);
             self.moves.finish(scene, seats);
             let is_halted = scene.is_failing(job, &candidates);
             self.moves.start(scene, seats, &near, &mut pool, is_halted);
-            self.is_waiting |= seats.iter().any(|seat| seat.is_outdated || seat.is_rescaling);
+            self.is_waiting |= seats.iter().any(|seat| seat.is_outdated);
             if scene.calm || starting {
                 let wanted = job.plan.standbys as usize;
                 Self::choose_standbys(scene, seats, &near, &candidates, wanted);
@@ -267,7 +244,7 @@ impl Placer {
             seats.iter_mut().for_each(|seat| seat.warm_up(self.moves.target(seat.task)));
         }
         let seats = jobs.into_iter().flat_map(|(_, seats)| seats);
-        seats.filter_map(|seat| seat.into_change(scene.catalog)).chain(changes).collect()
+        seats.filter_map(|seat| seat.into_change(scene.catalog)).collect()
     }
 
     fn seat_orphans(
@@ -288,7 +265,7 @@ impl Placer {
                 let chosen = standbys
                     .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
                     .or_else(|| shunned.and_then(|id| pool.lightest_first().find(|&it| it != id)))
-                    .or_else(|| near.best(seat, pool).filter(|_| !seat.is_large))
+                    .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {
                     pool.add(worker, seat.parts, 1);
@@ -308,8 +285,6 @@ impl Placer {
         let mut loads = BTreeMap::<_, Weight>::new();
         for seat in &*seats {
             seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.parts, 1));
-            // A worker that runs tasks has less room for more than one that only follows as many.
-            seat.worker.iter().for_each(|&it| loads.entry(it).or_default().add(seat.parts, 2));
         }
         let mut pool = Pool::new(all, &mut loads);
         let many_racks = all.iter().any(|&it| scene.rack(it) != scene.rack(all[0]));

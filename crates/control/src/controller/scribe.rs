@@ -94,7 +94,6 @@ impl Scribe {
 
     pub fn stage(&mut self, changes: impl IntoIterator<Item = Change>) {
         for change in changes {
-            debug_assert_eq!(self.ahead.check_format_of(&change), Ok(()));
             self.ahead.apply(&change);
             self.staged_bytes += encoded_len(&change);
             self.staged.push(change);

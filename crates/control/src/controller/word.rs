@@ -1,6 +1,6 @@
 //! What placement needs of a worker's last beat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::weights::Usage;
 use crate::{JobId, Phase, TaskId, TaskReport, WorkerBeat};
@@ -14,17 +14,10 @@ pub(crate) struct Word {
     pub following: BTreeSet<(TaskId, u32)>,
     /// The revisions of jobs of which it has a task or standby that has failed lately.
     pub failing: BTreeSet<(JobId, u32)>,
-    /// Its running tasks, each with its [oldest changelog](TaskReport::oldest_changelog).
-    running: BTreeMap<TaskId, Option<u32>>,
     /// What its running tasks take.
     pub usage: Vec<(TaskId, Usage)>,
     /// Whether it waits to be rid of its tasks, so that it can stop.
     pub is_leaving: bool,
-}
-
-/// Whether the worker could run the task at once. One that has closed has nothing left to restore.
-fn is_warm(report: &TaskReport) -> bool {
-    matches!(report.phase, Phase::Following | Phase::Closed) && report.hang.is_none()
 }
 
 impl Word {
@@ -38,21 +31,11 @@ impl Word {
             let bytes = report.memory_bytes.max(report.state_bytes);
             Some((*task, [millicores.into(), bytes.min(MAX_BYTES)]))
         });
-        let running = beat.reports.iter().filter(|(_, report)| report.phase == Phase::Running);
         Self {
-            running: running.map(|(task, report)| (*task, report.oldest_changelog)).collect(),
             usage: usage.collect(),
-            following: that(is_warm).collect(),
+            following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
             failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),
             is_leaving: beat.leaving,
         }
-    }
-
-    pub fn runs(&self, task: TaskId) -> bool {
-        self.running.contains_key(&task)
-    }
-
-    pub fn oldest_changelog(&self, task: TaskId) -> Option<u32> {
-        *self.running.get(&task)?
     }
 }

@@ -7,8 +7,7 @@ use tagline_log::{ShardId, Tag};
 
 use super::{Rejection, check_name, check_partitions};
 use crate::{
-    Access, Ancestry, Catalog, Change, Job, JobId, MAX_TASKS, Plan, Release, Retention, Stream,
-    StreamUse,
+    Access, Catalog, Change, Job, JobId, MAX_TASKS, Plan, Release, Retention, Stream, StreamUse,
 };
 
 const MAX_JOB_SPACES: u32 = 4096;
@@ -56,18 +55,7 @@ impl Catalog {
             earlier.map_or((1, None), |it| (it.revision, it.previous.clone()));
         let kept = earlier.filter(|_| keeps_standbys).map(|job| job.plan.standbys);
         let plan = Plan { standbys: kept.unwrap_or(plan.standbys), ..plan.clone() };
-        let schema_history = earlier.map(|job| job.schema_history.clone()).unwrap_or_default();
-        let job = Job {
-            id,
-            plan,
-            stream_spaces,
-            first_space,
-            running: true,
-            revision,
-            previous,
-            schema_history,
-            ancestry: earlier.map_or(Ancestry::first(id), |job| job.ancestry.clone()),
-        };
+        let job = Job { id, plan, stream_spaces, first_space, running: true, revision, previous };
         changes.push(job.into());
         Ok(changes)
     }
@@ -77,49 +65,19 @@ impl Catalog {
         name: &str,
         from: (JobId, u32),
         release: &Release,
-        schema_history: &[u8],
     ) -> Result<Job, Rejection> {
         let mut job = self.known_job(name)?;
         if from != (job.id, job.revision) && job.plan.release != *release {
             return Err(Rejection::Outdated(name.into()));
         }
         job.plan.release.check_successor(release).map_err(Rejection::Misfit)?;
-        self.check_some_worker_has(&job, release)?;
-        if job.plan.release != *release {
+        if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
+            return Err(Rejection::NoWorker(release.code.to_string()));
+        } else if job.plan.release != *release {
             job.previous = Some(std::mem::replace(&mut job.plan.release, release.clone()));
-            (job.revision, job.schema_history) = (job.revision + 1, schema_history.into());
+            job.revision += 1;
         }
         Ok(job)
-    }
-
-    /// Tasks stop writing for the earlier release only once none is left that would have to read it.
-    pub(super) fn finalize_job(
-        &self,
-        name: &str,
-        from: (JobId, u32),
-        schema_history: &[u8],
-    ) -> Result<Job, Rejection> {
-        let mut job = self.known_job(name)?;
-        let is_behind =
-            |(task, _)| self.assignments.get(&task).is_some_and(|it| it.revision != job.revision);
-        let old_tasks = self.predecessor(&job).into_iter().flat_map(|old| old.tasks());
-        if job.previous.is_none() && job.schema_history == schema_history {
-            return Ok(job);
-        } else if from != (job.id, job.revision) {
-            return Err(Rejection::Outdated(name.into()));
-        } else if job.tasks().chain(old_tasks).any(is_behind) {
-            return Err(Rejection::RollingOut(name.into()));
-        } else if job.schema_history != schema_history {
-            self.check_some_worker_has(&job, &job.plan.release)?;
-            (job.revision, job.schema_history) = (job.revision + 1, schema_history.into());
-        }
-        Ok(Job { previous: None, ..job })
-    }
-
-    fn check_some_worker_has(&self, job: &Job, release: &Release) -> Result<(), Rejection> {
-        let can_go_on =
-            !job.running || self.workers.values().any(|it| it.codes.contains(&release.code));
-        can_go_on.then_some(()).ok_or_else(|| Rejection::NoWorker(release.code.to_string()))
     }
 
     pub(super) fn remove_job(&self, job: &Job) -> Vec<Change> {
@@ -128,8 +86,7 @@ impl Catalog {
             let former_owner = Some(job.plan.name.clone());
             Stream { owner: None, former_owner, ..Stream::clone(stream) }.into()
         });
-        let generations = self.predecessor(job).map(|it| it.id).into_iter().chain([job.id]);
-        freed.chain(generations.map(Change::JobGone)).collect()
+        freed.chain([Change::JobGone(job.id)]).collect()
     }
 
     /// Refuses these outputs to a new job if a removed job has written any of them.
@@ -152,7 +109,7 @@ impl Catalog {
         self.job(name).map(|job| Job::clone(job)).ok_or_else(|| Rejection::UnknownJob(name.into()))
     }
 
-    pub(super) fn check_plan(&self, plan: &Plan) -> Result<(), Rejection> {
+    fn check_plan(&self, plan: &Plan) -> Result<(), Rejection> {
         check_name(&plan.name)?;
         for used in &plan.streams {
             check_name(&used.name)?;
@@ -230,8 +187,7 @@ fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
     }
     if job.plan != comparable {
         return Err(format!(
-            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it, \
-             and change its size with `tagline job rescale`",
+            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it",
             job.plan.tasks.len()
         ));
     }

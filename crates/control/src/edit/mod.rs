@@ -6,10 +6,8 @@
 //! here, from the latest catalog. A release, which only the job's program can make, names the one
 //! that it was made from.
 
-mod format;
 mod jobs;
 mod nodes;
-mod rescale;
 mod streams;
 
 use std::sync::Arc;
@@ -23,15 +21,11 @@ use crate::{
     Stream, UserEdit,
 };
 
-pub use rescale::RescalePlan;
-
 const MAX_NAME_BYTES: usize = 249;
 
 /// A wish to change the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
-    /// Has the cluster use this [format](tagline_log::format) for good, if every process reads it.
-    RaiseFormat(u32),
     /// Creates a stream.
     CreateStream {
         /// Its name.
@@ -85,29 +79,13 @@ pub enum Edit {
         from: (JobId, u32),
         /// What it goes on with.
         release: Release,
-        /// Its [`Job::schema_history`](crate::Job::schema_history) from then on.
-        schema_history: Vec<u8>,
-    },
-    /// Ends the possibility of rolling back a job's last upgrade, which must have reached every task.
-    FinalizeJob {
-        /// The job's name.
-        name: String,
-        /// Its id and revision when this was asked for. If they have changed, it is refused.
-        from: (JobId, u32),
-        /// Its history from then on. If that is another, its tasks are replaced once more.
-        schema_history: Vec<u8>,
     },
     /// Removes the node or worker with this id, which must hold nothing.
     Forget(u32),
     /// Adds a data shard on some of these nodes. It starts only once all that it is on are up.
     AddShard(Vec<NodeId>),
-    /// Has every partition and task moved off a data shard, or lets it be used again.
-    RetireShard(ShardId, bool),
     /// Has a partition or a task moved to a shard. [`Catalog::moves`] lists it until that is over.
     Move(Movable, ShardId),
-    /// Has the job of this name go on with other tasks. Its [ancestry](crate::Ancestry) lists the
-    /// rescale until that is over.
-    RescaleJob(String, RescalePlan),
 }
 
 impl Edit {
@@ -129,7 +107,6 @@ impl Edit {
                 | Self::NameTags(_)
                 | Self::StartJob { .. }
                 | Self::UpgradeJob { .. }
-                | Self::RescaleJob(..)
                 | Self::User(_, UserEdit::Add(..) | UserEdit::Grant(_))
                 | Self::Move(..)
         )
@@ -139,28 +116,6 @@ impl Edit {
 /// Why an [`Edit`] was not made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
-    /// Some processes do not read the format that the cluster is to use.
-    #[error(
-        "format {format} is not read by {}. Restart them with a newer build, or remove them",
-        processes.join(", ")
-    )]
-    OldBuilds {
-        /// The format.
-        format: u32,
-        /// The first few of them.
-        processes: Vec<String>,
-    },
-    /// The edit uses something that a later format has added.
-    #[error(
-        "that needs format {needed}, and the cluster still uses format {in_use}. Once every node \
-         and worker runs the new build, run `tagline format raise`"
-    )]
-    NeedsFormat {
-        /// The format that it needs.
-        needed: u32,
-        /// The cluster's.
-        in_use: u32,
-    },
     /// The name is not allowed.
     #[error("{0:?} is not a valid name: use 1 to 249 letters, digits, '.', '_' or '-'")]
     InvalidName(String),
@@ -196,11 +151,6 @@ pub enum Rejection {
     /// The job no longer has the release from which the new one was made.
     #[error("job {0} was changed at the same time; see `tagline job show {0}`, and ask again")]
     Outdated(String),
-    /// An upgrade cannot be finalized while some tasks have not had it.
-    #[error(
-        "some tasks of job {0} still run an earlier release; see `tagline job show {0}`, and ask again when none do"
-    )]
-    RollingOut(String),
     /// No worker has the code to which a running job is to be upgraded.
     #[error("no worker has {0}; start some first")]
     NoWorker(String),
@@ -240,22 +190,12 @@ pub enum Rejection {
         /// The outputs.
         streams: Vec<String>,
     },
-    /// The job cannot have these tasks, or not yet.
-    #[error("the job cannot be rescaled: {0}")]
-    InvalidRescale(String),
 }
 
 impl Catalog {
     /// The changes that would make `edit`, or why it must not be made.
     pub fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
-        self.check_format_of(edit)?;
-        let changes = self.changes_for(edit)?;
-        self.check_format_of(&changes).map(|()| changes)
-    }
-
-    fn changes_for(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
         let change = match edit {
-            Edit::RaiseFormat(format) => self.raise_format(*format)?,
             Edit::CreateStream { name, partitions, limits } => {
                 self.create_stream(name, *partitions, limits)?
             }
@@ -276,16 +216,11 @@ impl Catalog {
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
-            Edit::UpgradeJob { name, from, release, schema_history } => {
-                self.upgrade_job(name, *from, release, schema_history)?.into()
+            Edit::UpgradeJob { name, from, release } => {
+                self.upgrade_job(name, *from, release)?.into()
             }
-            Edit::FinalizeJob { name, from, schema_history } => {
-                self.finalize_job(name, *from, schema_history)?.into()
-            }
-            Edit::RescaleJob(name, next) => return self.rescale_job(name, next),
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,
-            Edit::RetireShard(shard, retire) => self.retire_shard(*shard, *retire)?,
             Edit::Move(what, to) => self.start_move(what, *to)?,
         };
         Ok(vec![change])

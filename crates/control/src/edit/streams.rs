@@ -25,7 +25,7 @@ impl Catalog {
         }
         check_partitions(partitions)?;
         // Wide streams line up with each other. Narrow ones take turns, or all would share a shard.
-        let (shards, space) = (self.open_shards(), self.next_space());
+        let (shards, space) = (self.data_shards(), self.next_space());
         let turn = if (partitions as usize) < shards.len() { space as usize } else { 0 };
         let homes = (0..partitions as usize).map(|i| shards[(turn + i) % shards.len()]).collect();
         Ok(Stream::new(name, space, homes, Retention::DEFAULT).limited(limits).into())
@@ -51,7 +51,7 @@ impl Catalog {
         if self.tags.len() + new.len() > MAX_NAMED_TAGS || bytes > MAX_NAMED_BYTES {
             return Err(Rejection::TooManyNamedTags);
         }
-        let shards = self.open_shards();
+        let shards = self.data_shards();
         let tag =
             |index: usize| Tag::shared(shards[index % shards.len()], NAMED_SPACE, index as u32);
         let named = new.into_iter().zip(self.tags.len()..);

@@ -27,30 +27,22 @@ impl Catalog {
         moves
     }
 
-    /// Those of them that take something off a retired shard.
-    pub fn evacuation(&self) -> Vec<(Movable, ShardId, ShardId)> {
-        let has_retired = self.shards.keys().any(|&shard| self.is_retired(shard));
-        let moves = if has_retired { self.rebalancing() } else { Vec::new() };
-        moves.into_iter().filter(|&(_, from, _)| self.is_retired(from)).collect()
-    }
-
     fn families(&self) -> Vec<Family> {
         let (mut families, mut carried) = (Vec::new(), BTreeSet::new());
-        for job in self.current_jobs() {
+        for job in self.jobs.values() {
             let mut stages = BTreeMap::<_, Family>::new();
             for party in self.parties(job) {
-                let mut own = party.tasks.iter().filter(|task| task.job == job.id);
-                let first = own.next().expect("a job's parties have some of its tasks");
+                let first = party.tasks.first().expect("a job's parties have tasks");
                 let plan = &job.plan.tasks[first.index as usize];
                 let name = Movable::Task { job: job.plan.name.clone(), task: plan.name.clone() };
-                carried.extend(party.inputs.iter().chain(&party.tags).copied());
+                carried.extend(party.inputs.iter().copied());
                 stages.entry(&plan.streams).or_default().push((name, party));
             }
             families.extend(stages.into_values());
         }
-        let (mut narrow, shards) = (Family::new(), self.open_shards().len());
+        let (mut narrow, shards) = (Family::new(), self.data_shards().len());
         for stream in self.streams.values() {
-            let alone = stream.tags().filter(|&tag| !carried.contains(&tag));
+            let alone = stream.tags().filter(|&tag| self.is_free(tag) && !carried.contains(&tag));
             let members = alone.map(|tag| {
                 let name =
                     Movable::Partition { stream: stream.name.clone(), partition: tag.index() };
@@ -65,28 +57,18 @@ impl Catalog {
         families
     }
 
-    /// Moves members off retired shards, and then from the fullest shards to the emptiest, for as long
-    /// as that narrows the gap.
+    /// Moves members from the fullest shards to the emptiest, for as long as that narrows the gap.
     fn even_out(
         &self,
         family: Family,
         totals: &mut BTreeMap<ShardId, usize>,
         moves: &mut Vec<(Movable, ShardId, ShardId)>,
     ) {
-        let mut loads: BTreeMap<_, _> = self.open_shards().into_iter().map(|it| (it, 0)).collect();
+        let mut loads: BTreeMap<_, _> = self.data_shards().into_iter().map(|it| (it, 0)).collect();
         let mut residents = BTreeMap::<ShardId, Family>::new();
-        let (evicted, staying): (Family, Family) =
-            family.into_iter().partition(|(_, party)| self.is_retired(party.home));
-        for member in staying {
+        for member in family {
             *loads.entry(member.1.home).or_default() += weight(&member.1);
             residents.entry(member.1.home).or_default().push(member);
-        }
-        for (name, party) in evicted {
-            let emptiest = loads.keys().min_by_key(|it| (loads[it], totals.get(it).copied()));
-            let to = *emptiest.expect("some shard is open");
-            *loads.entry(to).or_default() += weight(&party);
-            *totals.entry(to).or_default() += weight(&party);
-            moves.push((name, party.home, to));
         }
         loop {
             let mut shards: Vec<_> = loads.keys().copied().collect();
@@ -95,7 +77,9 @@ impl Catalog {
                 shards.iter().flat_map(|&to| shards.iter().rev().map(move |&from| (from, to)));
             let step =
                 pairs.filter(|(from, to)| loads[from] > loads[to] + 1).find_map(|(from, to)| {
-                    let helps = |(_, party): &(_, Party)| loads[&to] + weight(party) < loads[&from];
+                    let helps = |(_, party): &(_, Party)| {
+                        loads[&to] + weight(party) < loads[&from] && !party.has_been_on(self, to)
+                    };
                     Some((from, to, residents.get(&from)?.iter().rposition(helps)?))
                 });
             let Some((from, to, at)) = step else { return };

@@ -1,4 +1,4 @@
-//! Growing a cluster: the rules for adding and retiring a shard, and for moving partitions and tasks.
+//! Growing a cluster: the rules for adding a shard, and for moving partitions and tasks.
 //!
 //! All of it is pure. A move that is accepted is listed in the catalog, and whoever is the
 //! controller sees it through.
@@ -16,8 +16,6 @@ use crate::{Access, Catalog, Change, Plan, Rejection};
 
 /// How many moves may be under way at once.
 const MAX_MOVES: usize = 64;
-/// How often one partition can be moved. Kafka's leader epochs have room for no more.
-const MAX_TIMES_MOVED: usize = 2000;
 
 /// What can be asked to move. Whatever must share a shard with it goes along.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,17 +86,6 @@ impl Catalog {
         Ok(Change::NewShard(shard, Placement::new(chosen)))
     }
 
-    pub(crate) fn retire_shard(&self, shard: ShardId, retire: bool) -> Result<Change, Rejection> {
-        let reason = if !self.data_shards().contains(&shard) {
-            format!("there is no data shard {shard}")
-        } else if retire && self.open_shards() == [shard] {
-            format!("shard {shard} is the last that is open; `tagline shard add` makes another")
-        } else {
-            return Ok(Change::Retired(shard, retire));
-        };
-        Err(Rejection::InvalidMove(reason))
-    }
-
     /// The shard that a partition or a task is on.
     pub fn home_of(&self, what: &Movable) -> Result<ShardId, Rejection> {
         Ok(self.party_of(what)?.home)
@@ -106,18 +93,16 @@ impl Catalog {
 
     pub(crate) fn start_move(&self, what: &Movable, to: ShardId) -> Result<Change, Rejection> {
         let party = self.party_of(what)?;
-        let from = party.home;
+        let (from, is_barred) = (party.home, party.has_been_on(self, to));
         let moving = party.into_move(self, to);
         let reason = if !self.data_shards().contains(&to) {
             format!("there is no data shard {to}; `tagline shard add` makes one")
-        } else if self.is_retired(to) {
-            format!("shard {to} is retired; `tagline shard retire {to} --undo` opens it again")
         } else if moving.tags.iter().any(|&tag| self.is_moving(tag)) {
             format!("{what} is being moved; wait for that to end")
         } else if from == to {
             format!("{what} is on shard {to} already")
-        } else if moving.tags.iter().any(|&tag| self.times_moved(tag) >= MAX_TIMES_MOVED) {
-            format!("{what} has been moved {MAX_TIMES_MOVED} times, which is as often as it can be")
+        } else if is_barred {
+            format!("{what} has been on shard {to}, and nothing can return to a shard that it left")
         } else if self.moves().count() >= MAX_MOVES {
             format!("{MAX_MOVES} moves are under way; wait for them to end")
         } else {
@@ -141,7 +126,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn is_moving(&self, tag: Tag) -> bool {
+    fn is_moving(&self, tag: Tag) -> bool {
         self.moves().any(|(_, what)| what.tags.contains(&tag))
     }
 }

@@ -15,7 +15,7 @@ pub(super) struct Party {
     pub tasks: BTreeSet<TaskId>,
     /// The tasks' changelogs and outputs, or one partition that no task writes.
     pub tags: BTreeSet<Tag>,
-    /// What the tasks read on the same shard. It goes along, which saves them a hop.
+    /// What the tasks read on the same shard. It goes along if it can, which saves them a hop.
     pub inputs: BTreeSet<Tag>,
 }
 
@@ -24,9 +24,14 @@ impl Party {
         Self { home: catalog.home(tag), tags: [tag].into(), ..Self::default() }
     }
 
+    pub fn has_been_on(&self, catalog: &Catalog, shard: ShardId) -> bool {
+        self.tags.iter().any(|&tag| catalog.has_been_on(tag, shard))
+    }
+
     pub fn into_move(self, catalog: &Catalog, to: ShardId) -> Move {
+        let inputs = self.inputs.into_iter().filter(|&tag| !catalog.has_been_on(tag, to));
         let writers: Vec<WriterId> = self.tasks.into_iter().map(TaskId::writer).collect();
-        let tags = self.tags.into_iter().chain(self.inputs).collect();
+        let tags = self.tags.into_iter().chain(inputs).collect();
         Move { number: catalog.version + 1, from: self.home, to, writers, tags }
     }
 }
@@ -52,18 +57,12 @@ impl Catalog {
         party.ok_or_else(|| Rejection::InvalidMove(format!("there is no {what}")))
     }
 
-    /// A job's tasks, in the smallest parties that can move. During a rescale, parents go with their
-    /// children.
+    /// A job's tasks, in the smallest parties that can move.
     pub(super) fn parties(&self, job: &Job) -> Vec<Party> {
         let mut writers = BTreeMap::<Tag, Vec<TaskId>>::new();
         for (task, _) in job.tasks() {
             job.partitions(task, Access::Write)
                 .for_each(|it| writers.entry(it).or_default().push(task));
-        }
-        let mut relatives = BTreeMap::new();
-        for (_, parents, children) in job.handoffs() {
-            relatives.extend(children.iter().map(|&child| (child, vec![children[0]])));
-            relatives.insert(children[0], [parents, children].concat());
         }
         let (mut parties, mut placed) = (Vec::new(), BTreeSet::new());
         for (first, _) in job.tasks() {
@@ -73,8 +72,6 @@ impl Catalog {
                 if !placed.insert(task) {
                     continue;
                 }
-                let job = self.predecessor(job).filter(|it| it.id == task.job).map_or(job, |it| it);
-                found.extend(relatives.remove(&task).into_iter().flatten());
                 party.tasks.insert(task);
                 party.tags.insert(job.changelog(task.index));
                 for output in job.partitions(task, Access::Write) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all, try_join, try_join_all};
-use tagline_log::{Answer, Client, Failure, HolderId, Mark, Query, Seek, ShardId, Tag, TagInfo};
+use tagline_log::{Answer, Client, Failure, Mark, Query, Seek, ShardId, Tag, TagInfo};
 
 use super::{Input, Lag, Progress};
 use crate::{Access, Catalog, TaskId};
@@ -94,8 +94,7 @@ impl Ends {
         let now_ms = *self.times_ms.get(&catalog.home(changelog)).ok_or(Failure::Unknown)?;
         let mut lasts = Vec::new();
         for tag in job.partitions(task, Access::Read) {
-            let last = last_to_read(trail(tag)?, job.input_holder());
-            lasts.extend(last.map(|last| (tag.anchor(), tag, last)));
+            lasts.extend(last_to_read(trail(tag)?, task).map(|last| (tag.anchor(), tag, last)));
         }
         for tag in job.shuffles(task) {
             for shard in catalog.data_shards() {
@@ -117,10 +116,10 @@ impl Ends {
 }
 
 /// A partition's last slice, unless all of it was trimmed before the task read any.
-fn last_to_read(trail: &Trail, holder: HolderId) -> Option<Mark> {
+fn last_to_read(trail: &Trail, task: TaskId) -> Option<Mark> {
     let infos = || trail.iter().map(|(_, info)| info);
     let last = infos().rev().find_map(|info| info.last)?;
-    let is_held = infos().flat_map(|info| &info.holds).any(|hold| hold.0 == holder);
+    let is_held = infos().flat_map(|info| &info.holds).any(|hold| hold.0 == task.holder());
     (is_held || infos().all(|info| info.trimmed < last.stamp)).then_some(last)
 }
 
@@ -130,7 +129,7 @@ async fn last_marker(client: &Client, trail: &Trail) -> Result<Option<(Mark, Pro
     let Answer::Last(Some(slice)) = client.call(*home, Query::Last(info.tag)).await? else {
         return Err(Failure::Unknown);
     };
-    let progress = tagline_log::format::decode(&slice.data).or(Err(Failure::Unknown))?;
+    let (progress, _) = postcard::take_from_bytes(&slice.data).or(Err(Failure::Unknown))?;
     Ok(Some((slice.mark, progress)))
 }
 

@@ -38,8 +38,6 @@ pub struct Lag {
     pub paced: u64,
     /// For how long any of the others have been waiting without a commit.
     pub waiting: Duration,
-    /// Whether the task has ever committed.
-    pub has_marker: bool,
 }
 
 impl Lag {
@@ -58,7 +56,7 @@ impl Lag {
             _ => new().map(|(_, first)| first.logged_ms).min(),
         };
         let waiting = Duration::from_millis(now_ms.saturating_sub(since_ms.unwrap_or(now_ms)));
-        Self { records: left + new_records, paced, waiting, has_marker: marker.is_some() }
+        Self { records: left + new_records, paced, waiting }
     }
 }
 

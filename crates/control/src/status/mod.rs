@@ -18,8 +18,6 @@ pub struct Status {
     pub cluster: String,
     /// The id that it was given when it was created.
     pub cluster_id: String,
-    /// The format that it uses, or zero if no node had the catalog.
-    pub format: u32,
     /// The node that acts as the controller.
     pub controller: Option<NodeId>,
     /// Whether it may yet move tasks or replicas, although nothing more happens.
@@ -65,11 +63,6 @@ pub struct NodeStatus {
     pub dir: String,
     /// Whether it answered just now or, for a worker, was heard within the last second.
     pub up: bool,
-    /// False for a moment after a restart, while the catalog still describes the earlier process.
-    #[serde(skip)]
-    pub is_listed: bool,
-    /// The newest format that its build reads, or zero if it never said.
-    pub format: u32,
     /// Whether it is to hold nothing.
     pub draining: bool,
     /// The jobs that a worker can run.
@@ -95,8 +88,6 @@ pub struct ShardStatus {
     pub in_sync: Vec<NodeId>,
     /// The nodes that it should be on, its preferred leader first.
     pub wanted: Vec<NodeId>,
-    /// The format that all of its replicas that answered have been switched to.
-    pub format: u32,
     /// The highest Raft term that a replica reported.
     pub term: u64,
     /// The records that it has saved in its life.
@@ -136,8 +127,6 @@ pub struct JobStatus {
     pub tasks_running: usize,
     /// How many of those run its present revision.
     pub tasks_current: usize,
-    /// Set while it is being rescaled to that many tasks.
-    pub rescale: Option<RescaleStatus>,
     /// How many standbys each should have.
     pub standbys: u32,
     /// The sum of its tasks' lags, also while it is stopped.
@@ -152,17 +141,6 @@ pub struct JobStatus {
     pub watermark_ms: Option<i64>,
     /// What its windows wait for: that partition, or a task that is not running.
     pub held_by: Option<String>,
-}
-
-/// How far a rescale has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct RescaleStatus {
-    /// How many tasks the job had before.
-    pub from_tasks: usize,
-    /// How many of those have yet to close. They are listed as `old-` and their names.
-    pub old_tasks_left: usize,
-    /// How many new tasks no longer depend on old ones. It is over once all are so.
-    pub tasks_settled: usize,
 }
 
 /// One task.

@@ -1,6 +1,6 @@
 //! Correcting what tasks say of their lag by what the log has, and pointing out jobs that are stuck.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tagline_log::Client;
@@ -29,17 +29,14 @@ impl Status {
         let tasks = Vec::from_iter(tasks.filter(has_leader));
         let quiet = quiet_tasks(client, catalog, &tasks, BELIEVED_FOR).await;
         let doubted = BTreeSet::from_iter(failed.filter(has_leader).chain(quiet));
-        let mut lags = measure(client, catalog, &Vec::from_iter(doubted)).await;
-        keep_those_in_charge(&mut lags, catalog);
+        let lags = measure(client, catalog, &Vec::from_iter(doubted)).await;
 
         for row in &mut self.tasks {
             lags.get(&row.id).into_iter().for_each(|lag| row.take_lag(lag));
         }
-        for (row, job) in self.jobs.iter_mut().zip(catalog.current_jobs()) {
-            let tasks = Vec::from_iter(self.tasks.iter().filter(|task| task.job == row.name));
-            let generations = catalog.predecessor(job).into_iter().chain([job]);
-            let stopped = generations.filter(|job| !job.running).flat_map(|job| job.tasks());
-            let of_stopped = stopped.filter_map(|(task, _)| lags.get(&task));
+        for (row, job) in self.jobs.iter_mut().zip(catalog.jobs.values()) {
+            let tasks = Vec::from_iter(self.tasks.iter().filter(|task| task.id.job == job.id));
+            let of_stopped = job.tasks().filter(|_| !job.running).filter_map(|it| lags.get(&it.0));
             let each = tasks.iter().map(|task| task.report.lag);
             row.lag = each.chain(of_stopped.map(|lag| lag.records)).fold(0, u64::saturating_add);
             row.paced = tasks.iter().map(|task| task.report.paced).sum();
@@ -49,16 +46,6 @@ impl Status {
                 tasks.into_iter().filter(|task| task.stalled).max_by_key(|it| it.waiting_ms);
             self.warnings.extend(worst.map(|task| warning(row, task)));
         }
-    }
-}
-
-/// In a rescale, input counts against the parents until all of their children have committed, and
-/// against a child from its first commit. One that was not measured is committing.
-fn keep_those_in_charge(lags: &mut BTreeMap<TaskId, Lag>, catalog: &Catalog) {
-    for (_, parents, mut children) in catalog.jobs.values().flat_map(|job| job.handoffs()) {
-        children.retain(|child| lags.get(child).is_some_and(|lag| !lag.has_marker));
-        let excused = if children.is_empty() { parents } else { children };
-        excused.iter().for_each(|task| _ = lags.remove(task));
     }
 }
 

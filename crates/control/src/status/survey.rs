@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use super::{JobStatus, NodeStatus, RescaleStatus, Role, ShardStatus, Status, TaskStatus, halts};
+use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, halts};
 use crate::protocol::Sightings;
 use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
@@ -43,7 +43,7 @@ impl Admin {
     pub async fn status(&self) -> Status {
         let deadline = Instant::now() + STATUS_LIMIT;
         let (mut status, catalog) = self.survey().await;
-        let client = self.client().with_patience(LOG_PATIENCE).peeking();
+        let client = self.client().with_patience(LOG_PATIENCE);
         // If the time runs out, the tasks' own word stands.
         let _ = timeout_at(deadline, status.judge_by_log(&client, &catalog)).await;
         status
@@ -114,19 +114,9 @@ impl Survey {
 
     fn into_status(self, cluster: &log::ClusterIdentity, has_catalog: bool) -> Status {
         let (mut jobs, mut tasks) = (Vec::new(), Vec::new());
-        for job in self.catalog.current_jobs() {
-            let (own, predecessor) = (self.tasks(job), self.catalog.predecessor(job));
-            let mut old = predecessor.map(|it| self.tasks(it)).unwrap_or_default();
-            old.retain(|task| task.report.phase != Phase::Closed);
-            old.iter_mut().for_each(|task| task.name.insert_str(0, "old-"));
-            let rescale = predecessor.map(|predecessor| RescaleStatus {
-                from_tasks: predecessor.plan.tasks.len(),
-                old_tasks_left: old.len(),
-                tasks_settled: own.iter().filter_map(|it| it.report.oldest_changelog).count(),
-            });
-            let has_begun = |task: &&TaskStatus| old.is_empty() || task.report.markers > 0;
-            let in_charge = Vec::from_iter(own.iter().filter(has_begun).chain(&old));
-            let (watermark_ms, held_by) = event_time(&in_charge);
+        for job in self.catalog.jobs.values() {
+            let own = self.tasks(job);
+            let (watermark_ms, held_by) = event_time(&own);
             let running = own.iter().filter(|it| it.report.phase == Phase::Running);
             jobs.push(JobStatus {
                 name: job.plan.name.clone(),
@@ -140,16 +130,15 @@ impl Survey {
                 tasks: job.plan.tasks.len(),
                 tasks_running: running.clone().count(),
                 tasks_current: running.filter(|it| it.report.revision == job.revision).count(),
-                rescale,
                 standbys: job.plan.standbys,
-                lag: in_charge.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
+                lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
                 paced: 0,
                 tasks_stalled: 0,
                 waiting_ms: 0,
                 watermark_ms,
                 held_by,
             });
-            tasks.extend(own.into_iter().chain(old));
+            tasks.extend(own);
         }
         let shards: Vec<_> =
             self.catalog.shards.iter().map(|(&id, it)| self.shard(id, it)).collect();
@@ -161,7 +150,6 @@ impl Survey {
             has_catalog,
             cluster: cluster.name.clone(),
             cluster_id: cluster.id.to_string(),
-            format: if has_catalog { self.catalog.format } else { 0 },
             controller: self.controller,
             is_placing: self.is_placing,
             nodes: self.processes(),
@@ -182,8 +170,6 @@ impl Survey {
             rack: node.rack.clone(),
             dir: node.dir.clone(),
             up: self.nodes.contains_key(id),
-            is_listed: self.pids.get(id).is_none_or(|&pid| pid == node.pid),
-            format: node.format,
             draining: self.catalog.draining.contains(&id.0),
             codes: Vec::new(),
             disk_bytes: self.nodes.get(id).map_or(0, |it| it.disk_bytes),
@@ -198,8 +184,6 @@ impl Survey {
             rack: worker.rack.clone(),
             dir: worker.dir.clone(),
             up: self.beats.contains_key(&worker.name),
-            is_listed: true,
-            format: worker.format,
             draining: self.catalog.draining.contains(&id.0),
             codes: worker.codes.iter().map(Code::to_string).collect(),
             disk_bytes: 0,
@@ -231,7 +215,6 @@ impl Survey {
             in_sync: in_sync.map(|(node, _)| node).collect(),
             replicas,
             wanted: place.replicas.clone(),
-            format: self.replicas(id).map(|(_, replica)| replica.format).min().unwrap_or(0),
             term: highest(|it| it.term).unwrap_or(0),
             records: highest(|it| it.counters.records).unwrap_or(0),
             bytes: highest(|it| it.counters.bytes).unwrap_or(0),
@@ -359,7 +342,7 @@ impl Survey {
                 ));
             }
         }
-        for job in self.catalog.current_jobs().filter(|job| job.running) {
+        for job in self.catalog.jobs.values().filter(|job| job.running) {
             let (name, code) = (&job.plan.name, &job.plan.release.code);
             if !self.beats.values().any(|beat| beat.worker.codes.contains(code)) {
                 warnings.push(format!("job {name} waits for a worker that can run {code}"));
@@ -373,7 +356,7 @@ impl Survey {
 }
 
 /// A job's watermark, and what holds it back.
-fn event_time(tasks: &[&TaskStatus]) -> (Option<i64>, Option<String>) {
+fn event_time(tasks: &[TaskStatus]) -> (Option<i64>, Option<String>) {
     if let Some(task) = tasks.iter().find(|it| it.report.phase != Phase::Running) {
         return (None, Some(format!("task {}, which is not running", task.name)));
     }

@@ -4,8 +4,6 @@ mod attending;
 mod edits;
 mod hangs;
 mod large;
-mod large_tasks;
-mod rescales;
 mod restores;
 mod rollouts;
 mod shards;

@@ -7,7 +7,7 @@ use crate::world::{World, millis, release};
 
 fn upgrade(world: &mut World, release: Release) -> Result<u64, Rejection> {
     let from = world.catalog.job("count").map(|job| (job.id, job.revision)).unwrap();
-    world.edit(Edit::UpgradeJob { name: "count".into(), from, release, schema_history: Vec::new() })
+    world.edit(Edit::UpgradeJob { name: "count".into(), from, release })
 }
 
 #[test]
@@ -16,7 +16,7 @@ fn a_release_that_was_made_from_an_earlier_one_is_refused_unless_it_changes_noth
     let from = (world.catalog.job("count").unwrap().id, 1);
     let set = |param: &str| {
         let release = Release { params: [(param.into(), "1".into())].into(), ..release(1) };
-        Edit::UpgradeJob { name: "count".into(), from, release, schema_history: Vec::new() }
+        Edit::UpgradeJob { name: "count".into(), from, release }
     };
     world.edit(set("a")).unwrap();
     world.replace_controller();
@@ -42,27 +42,6 @@ fn run_gently(world: &mut World, time_ms: u64) {
             assert!(now.claim == before[task].claim || before[task].standbys.contains(&now.worker));
         }
     }
-}
-
-#[test]
-fn an_upgrade_is_finalized_only_once_it_has_reached_every_task() {
-    let mut world = World::with_job(2, 40, 0);
-    add_workers(&mut world, 2, 2);
-    upgrade(&mut world, release(2)).unwrap();
-    let finalize = |world: &mut World, revision| {
-        let (name, from) = ("count".into(), (world.catalog.job("count").unwrap().id, revision));
-        world.edit(Edit::FinalizeJob { name, from, schema_history: vec![1] })
-    };
-    assert_eq!(finalize(&mut world, 2), Err(Rejection::RollingOut("count".into())));
-    run_gently(&mut world, 3000);
-    assert_eq!(finalize(&mut world, 1), Err(Rejection::Outdated("count".into())));
-    // Asking twice is harmless, and the new history reaches every task.
-    for _ in 0..2 {
-        finalize(&mut world, 2).unwrap();
-    }
-    run_gently(&mut world, 3000);
-    assert_eq!(world.catalog.job("count").unwrap().previous, None);
-    assert_eq!(count_at(&world, 3), world.catalog.assignments.len());
 }
 
 fn count_at(world: &World, revision: u32) -> usize {

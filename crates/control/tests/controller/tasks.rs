@@ -95,26 +95,6 @@ fn idle_workers_beat_less_and_keep_their_tasks_and_a_frozen_one_is_replaced_with
 }
 
 #[test]
-fn spare_workers_beat_slowly_and_one_that_froze_keeps_a_task_no_longer_than_another_would() {
-    for phase in (0..500).step_by(50) {
-        let mut world = World::with_job(100, 10, 0);
-        world.run(millis(5000));
-        let beats = world.beats;
-        world.run(millis(1000));
-        assert!(world.beats - beats <= 10 * 10 + 90 * 2 + 20, "{}", world.beats - beats);
-
-        world.run(millis(phase));
-        let (spares, runners): (Vec<_>, Vec<_>) = (0..100).partition(|&at| world.loads()[at] == 0);
-        // The next in line for a task is the first spare.
-        world.workers[spares[0]].frozen = true;
-        world.kill(runners[0]);
-        world.run(millis(550));
-        let running = (0..100).filter(|&at| at != spares[0]).map(|at| world.running(at).len());
-        assert_eq!(running.sum::<usize>(), 10, "at phase {phase}");
-    }
-}
-
-#[test]
 fn a_worker_that_keeps_stalling_is_soon_left_alone_and_later_watched_closely_again() {
     let mut world = World::with_job(4, 12, 0);
     let stall = |world: &mut World| {

@@ -1,6 +1,6 @@
 //! A controller among scripted workers and nodes, on a clock that the test turns.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,12 +45,6 @@ pub struct World {
     pub is_idle: bool,
     /// Whether replicas are still being copied, so that no move ends.
     pub is_copying: bool,
-    /// The tasks whose worker has heard that they are to close.
-    pub closed: BTreeSet<TaskId>,
-    /// Whether the new tasks of a rescale never catch up with their parents.
-    pub is_warming_slowly: bool,
-    /// What every running task says of its needs.
-    pub oldest_changelog: Option<u32>,
     pub log: Vec<Draft>,
     pub beats: u64,
     pub usage: Option<Usage>,
@@ -121,9 +115,6 @@ impl World {
             log_is_up: true,
             is_idle: false,
             is_copying: false,
-            closed: BTreeSet::new(),
-            is_warming_slowly: false,
-            oldest_changelog: None,
             log: Vec::new(),
             beats: 0,
             usage: None,
@@ -250,18 +241,8 @@ impl World {
         }
         let asker = self.asker();
         let process = &mut self.workers[at];
-        self.closed.extend(&process.duties.closing);
         let report = |(&task, duty): (&TaskId, &Duty)| {
-            let mut handoffs = process.duties.jobs[&task.job].handoffs();
-            let parents =
-                handoffs.find(|it| it.2.contains(&task)).map(|it| it.1).unwrap_or_default();
-            let is_waiting = !parents.iter().all(|parent| self.closed.contains(parent));
-            let phase = match duty {
-                Duty::Run { .. } if self.closed.contains(&task) => Phase::Closed,
-                _ if is_waiting && self.is_warming_slowly => Phase::Restoring,
-                Duty::Run { .. } if !is_waiting => Phase::Running,
-                _ => Phase::Following,
-            };
+            let phase = if *duty == Duty::Standby { Phase::Following } else { Phase::Running };
             let mut job = &process.duties.jobs[&task.job];
             if let Duty::Run { claim } = *duty {
                 job = process.started.entry((task, claim)).or_insert_with(|| job.clone());
@@ -278,7 +259,6 @@ impl World {
                     revision: job.revision,
                     error,
                     higher_claim,
-                    oldest_changelog: self.oldest_changelog.filter(|_| phase == Phase::Running),
                     millicores: usage.map(|usage| usage.0),
                     state_bytes: usage.map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),

@@ -6,13 +6,12 @@
 //! partition are [merged](merge) into one, and a stream that nobody is waiting for is
 //! [throttled](throttle) when commits become slow.
 //!
-//! A connection's batches for a partition are logged in the order in which they were submitted. Those of
-//! different streams are not: an urgent stream overtakes the others.
+//! A partition's batches are logged in the order in which they were submitted. Those of different
+//! streams are not: an urgent stream overtakes the others.
 
 mod merge;
 mod queue;
 mod throttle;
-mod waiting;
 
 #[cfg(test)]
 mod tests;

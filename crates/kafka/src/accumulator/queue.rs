@@ -19,7 +19,6 @@ use tagline_log::{Failure, Item, Published, Refusal};
 
 use super::merge::{Merger, ProducedBatch, SMALL_BYTES, mergeable};
 use super::throttle::Throttle;
-use super::waiting::{Waiting, WaitingLines};
 
 /// A command takes no batch that would make it larger than this, except as its first.
 const COMMAND_BYTES: usize = 2 << 20;
@@ -35,8 +34,8 @@ const BULK_LINGER: Duration = Duration::from_millis(10);
 const BUSY_PERIOD: Duration = Duration::from_millis(10);
 const BUSY_BATCHES: usize = 24;
 const BUSY_BULK_BYTES: usize = 4 << 10;
-/// Merging makes the next command wait, so an urgent stream does it only if so many came in a period.
-const SWAMPING_BATCHES: usize = 500;
+/// Merging makes the next command wait, so an urgent stream does it only for at least this many.
+const URGENT_MERGE_BATCHES: usize = 4;
 
 /// A batch's first offset, or why it has none.
 pub type Fate = Result<u64, Failure>;
@@ -52,8 +51,6 @@ pub struct Submission {
     pub is_blocking: bool,
     /// Whether the producer also sends what is not bulk. That would be held up with the bulk.
     pub is_mixed: bool,
-    /// Tells its connection from all others.
-    pub connection: u64,
 }
 
 /// A submission of which some fates are open.
@@ -61,6 +58,14 @@ struct Open<R> {
     reply: R,
     fates: Vec<Fate>,
     undecided: usize,
+    is_mixed: bool,
+}
+
+struct Waiting {
+    batch: ProducedBatch,
+    /// Its submission's number, and its place in that.
+    origin: (u64, usize),
+    expires: Duration,
 }
 
 struct InFlight {
@@ -78,7 +83,6 @@ struct Load {
     batches: usize,
     bytes: usize,
     busy_until: Duration,
-    swamped_until: Duration,
 }
 
 /// `R` is handed back with each submission's fates.
@@ -87,7 +91,9 @@ pub struct Queue<R> {
     max_batch_bytes: usize,
     open: FxHashMap<u64, Open<R>>,
     last_submission: u64,
-    waiting: WaitingLines,
+    /// How many of the open submissions are of mixed producers.
+    mixed: usize,
+    waiting: VecDeque<Waiting>,
     in_flight: VecDeque<InFlight>,
     finished: VecDeque<(R, Vec<Fate>)>,
     load: Load,
@@ -105,6 +111,7 @@ impl<R> Default for Queue<R> {
             max_batch_bytes: 0,
             open,
             last_submission: 0,
+            mixed: 0,
             waiting,
             in_flight,
             finished,
@@ -123,30 +130,23 @@ impl<R> Queue<R> {
     }
 
     pub fn push(&mut self, now: Duration, submission: Submission, reply: R) {
-        let Submission {
-            batches,
-            priority,
-            max_batch_bytes,
-            patience,
-            is_blocking,
-            is_mixed,
-            connection,
-        } = submission;
+        let Submission { batches, priority, max_batch_bytes, patience, is_blocking, is_mixed } =
+            submission;
         (self.priority, self.max_batch_bytes) = (priority, max_batch_bytes);
         self.load.note(now, priority, &batches);
         if is_blocking {
             self.lingers_until = Duration::ZERO;
         }
         self.last_submission += 1;
+        self.mixed += usize::from(is_mixed);
         let (number, undecided) = (self.last_submission, batches.len());
         let fates = vec![Err(Failure::Unknown); undecided];
-        self.open.insert(number, Open { reply, fates, undecided });
+        self.open.insert(number, Open { reply, fates, undecided, is_mixed });
         let expires =
             patience.map_or(Duration::MAX, |patience| now + patience.mul_f64(WAITING_SHARE));
         for (place, batch) in batches.into_iter().enumerate() {
             self.merger.note_compression(batch.compression);
-            let waiting = Waiting { batch, origin: (number, place), connection, expires };
-            self.waiting.push(waiting, priority == Priority::Bulk && !is_mixed);
+            self.waiting.push_back(Waiting { batch, origin: (number, place), expires });
         }
     }
 
@@ -166,12 +166,11 @@ impl<R> Queue<R> {
             .then(|| self.lingers_until.max(throttled_until))
     }
 
-    /// Whether the next batch is subject to the throttle.
     fn is_throttled(&self) -> bool {
-        self.priority == Priority::Bulk && self.waiting.may_all_be_held()
+        self.priority == Priority::Bulk && self.mixed == 0
     }
 
-    /// How much more may be on its way, as far as the next batch is concerned.
+    /// How much more may be on its way.
     fn room_bytes(&self) -> usize {
         let in_flight = self.in_flight.iter().map(|command| command.bytes).sum();
         match self.is_throttled() {
@@ -184,11 +183,9 @@ impl<R> Queue<R> {
     pub fn poll_command(&mut self, now: Duration) -> Option<Vec<Item>> {
         self.refuse_expired(now);
         self.due().filter(|&due| due <= now)?;
-        let (was_throttled, room) = (self.is_throttled(), self.room_bytes());
-        let (mut bytes, mut unpacked_bytes) = (0, 0);
+        let (room, mut bytes, mut unpacked_bytes) = (self.room_bytes(), 0, 0);
         let mut batches = Vec::new();
         while unpacked_bytes + SMALL_BYTES <= COMMAND_UNPACKED_BYTES
-            && self.is_throttled() == was_throttled
             && let Some(next) = (self.waiting).pop_front_if(|next| {
                 bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
             })
@@ -206,8 +203,7 @@ impl<R> Queue<R> {
             self.throttled_until = now + BULK_LINGER.mul_f64(periods);
         }
         batches.sort_by_key(|waiting| waiting.batch.tag);
-        let may_merge = self.priority != Priority::Urgent || now < self.load.swamped_until;
-        let (items, item_lens) = self.make_items(&batches, may_merge);
+        let (items, item_lens) = self.make_items(&batches);
         self.in_flight.push_back(InFlight { sent: now, bytes, batches, item_lens });
         Some(items)
     }
@@ -228,12 +224,13 @@ impl<R> Queue<R> {
     }
 
     /// The items for batches that are in order of tag, and how many of them each stands for.
-    fn make_items(&mut self, mut batches: &[Waiting], may_merge: bool) -> (Vec<Item>, Vec<usize>) {
+    fn make_items(&mut self, mut batches: &[Waiting]) -> (Vec<Item>, Vec<usize>) {
+        let least = if self.priority == Priority::Urgent { URGENT_MERGE_BATCHES } else { 2 };
         let (mut items, mut lens) = (Vec::new(), Vec::new());
         while let [first, ..] = batches {
             let rest = batches.iter().map(|waiting| &waiting.batch);
             let (item, len) = match mergeable(rest.clone(), self.max_batch_bytes) {
-                len @ 2.. if may_merge => (self.merger.merge(rest.take(len)), len),
+                len if len >= least => (self.merger.merge(rest.take(len)), len),
                 _ => (first.batch.to_item(), 1),
             };
             items.push(item);
@@ -277,7 +274,9 @@ impl<R> Queue<R> {
         open.fates[place] = fate;
         open.undecided -= 1;
         if open.undecided == 0 {
-            let Open { reply, fates, .. } = self.open.remove(&number).expect("found above");
+            let Open { reply, fates, is_mixed, .. } =
+                self.open.remove(&number).expect("found above");
+            self.mixed -= usize::from(is_mixed);
             self.finished.push_back((reply, fates));
         }
     }
@@ -299,9 +298,6 @@ impl Load {
             || priority == Priority::Bulk && self.bytes >= BUSY_BULK_BYTES
         {
             self.busy_until = self.period_end + BUSY_PERIOD;
-        }
-        if self.batches >= SWAMPING_BATCHES {
-            self.swamped_until = self.period_end + BUSY_PERIOD;
         }
     }
 }

@@ -36,15 +36,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
 fn submission(priority: Priority, batches: impl IntoIterator<Item = ProducedBatch>) -> Submission {
     let batches = batches.into_iter().collect();
     let (max_batch_bytes, patience) = (1 << 20, None);
-    Submission {
-        batches,
-        priority,
-        max_batch_bytes,
-        patience,
-        is_blocking: false,
-        is_mixed: false,
-        connection: 0,
-    }
+    Submission { batches, priority, max_batch_bytes, patience, is_blocking: false, is_mixed: false }
 }
 
 /// A queue in which producers 0 to `count` each have a batch for partition 0.
@@ -182,46 +174,6 @@ fn bulk_is_held_back_while_commits_are_slow_unless_its_producer_sends_more_than_
         );
         assert!(recovered > 100 << 20, "{recovered}");
     }
-}
-
-/// The queue once slow commits have throttled it, with a backlog from connection 0.
-fn throttled_backlog() -> (Queue<u64>, Duration) {
-    let (mut queue, mut now) = (Queue::default(), ms(0));
-    [2, 60, 60]
-        .into_iter()
-        .for_each(|latency_ms| _ = throughput(&mut queue, &mut now, latency_ms, false));
-    queue.push(now, submission(Bulk, vec![batch(0, 0, 8000); 100]), 0);
-    (queue, now)
-}
-
-#[test]
-fn a_heartbeat_from_a_mixed_producer_passes_the_bulk_that_is_held_back_and_does_not_release_it() {
-    let (mut queue, now) = throttled_backlog();
-    let heartbeat =
-        Submission { is_mixed: true, connection: 1, ..submission(Bulk, [batch(0, 1, 9)]) };
-    queue.push(now, heartbeat, 1);
-    let later = now + ms(20);
-    let commands = Vec::from_iter(std::iter::from_fn(|| queue.poll_command(later)));
-    assert_eq!(commands[0][0].parts[0].serial.source, 1);
-    assert!(commands.concat().len() <= 2);
-}
-
-#[test]
-fn a_producer_that_becomes_mixed_does_not_overtake_its_own_batches() {
-    let (mut queue, now) = throttled_backlog();
-    queue.push(now, Submission { is_mixed: true, ..submission(Bulk, [batch(0, 1, 9)]) }, 1);
-    let items = Vec::from_iter(std::iter::from_fn(|| queue.poll_command(now + ms(20))).flatten());
-    assert!(items.len() > 100);
-    assert_eq!(
-        items.iter().position(|item| item.parts[0].serial.source == 1),
-        Some(items.len() - 1)
-    );
-}
-
-#[test]
-fn an_urgent_stream_is_merged_only_if_its_batches_swamp_the_log() {
-    let items = |producers| fleet(Urgent, producers).poll_command(ms(0)).unwrap().len();
-    assert_eq!([items(100), items(500)], [100, 2]);
 }
 
 /// Producers each keep one large batch open, and send it again if it fails or takes 30 s. The log

@@ -13,15 +13,15 @@ const MIN_WINDOW_BYTES: usize = 8 << 10;
 const FIRST_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// After each quick commit, the window grows by one part in this many.
-const GROWTH_DIVISOR: usize = 32;
+const GROWTH_DIVISOR: usize = 16;
 /// A commit is slow if it takes this much more than twice the mean. Going by the mean keeps the
 /// jitter of a noisy machine, which is not bulk's doing, from starving it.
-const SLACK: Duration = Duration::from_millis(5);
+const SLACK: Duration = Duration::from_millis(10);
 /// The mean is over about so many commits: most of a minute, on a busy stream.
 const MEAN_COMMITS: u32 = 4096;
 /// A long overload raises the mean, so a commit is also slow if it takes this much more than the
 /// quickest.
-const MAX_QUEUEING: Duration = Duration::from_millis(30);
+const MAX_QUEUEING: Duration = Duration::from_millis(45);
 /// The quickest commit is remembered for one to two of these.
 const MEMORY: Duration = Duration::from_secs(60);
 

@@ -37,7 +37,6 @@ pub fn are_wanted_in(call: &Call<'_>, response: &ProduceResponse) -> bool {
 }
 
 pub async fn add_to_produce(call: &Call<'_>, response: &mut ProduceResponse) {
-    call.door.host.redirects.note();
     let mut refused = Vec::new();
     for topic in &mut response.responses {
         for answer in &mut topic.partition_responses {

@@ -23,7 +23,6 @@ use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
-use tagline_control::protocol::Survey;
 use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
 
@@ -31,7 +30,7 @@ use super::{Call, Caller, Complaint, Library, code_of, topics};
 use crate::connection::Hangup;
 use crate::door::Found;
 use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch};
-use crate::survey;
+use crate::scout;
 
 pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
     let Call { door, caller, .. } = *call;
@@ -74,11 +73,22 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     shards.extend(is_any_unknown.then_some(ShardId::CONTROL));
     let shards = Vec::from_iter(shards);
 
-    let Survey { leaders, alive } = tokio::select! {
+    let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
+    let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
+    let leaders = tokio::select! {
         biased;
-        survey = survey::obtain(door, &shards) => survey,
+        leaders = door.scout.leaders(&shards, scout::WAIT) => leaders,
         () = door.scout.cut_off() => return Err(Hangup::CutOff),
     };
+    // A node that should lead and does not may have frozen just now. Clients give up the requests
+    // that they have there as soon as it is left out, and otherwise only when those time out.
+    let displaced = leaders.iter().filter_map(|(shard, leader)| {
+        let preferred = *catalog.shards.get(shard)?.replicas.first()?;
+        (![leader.node, door.host.node].contains(&preferred)).then_some(preferred)
+    });
+    let silent = door.scout.silent(displaced.filter(|node| alive.contains(node)).collect()).await;
+    alive.retain(|node| !silent.contains(node));
+    alive.extend(leaders.values().map(|leader| leader.node));
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
@@ -91,9 +101,9 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
     let stand_in = (is_librdkafka && !is_at_work).then_some(&door.host.node);
-    let holders = BTreeSet::from_iter(catalog.shards.values().flat_map(|place| place.holders()));
+    let holds_a_shard = |id| catalog.shards.values().any(|it| it.holders().any(|it| it == id));
     let brokers = catalog.nodes.iter().filter(|&(&id, _)| {
-        is_outnumbered || alive.contains(&id) || is_librdkafka && holders.contains(&id)
+        is_outnumbered || alive.contains(&id) || is_librdkafka && holds_a_shard(id)
     });
 
     let leader_of = |shard| leaders.get(&shard).map(|leader| &leader.node).or(stand_in);

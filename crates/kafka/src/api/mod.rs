@@ -35,7 +35,7 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -54,7 +54,6 @@ pub use self::hints::watch_leads;
 pub use self::produce::MAX_BATCH_BYTES;
 pub use self::sasl::log_in;
 use crate::Door;
-use crate::answer_pacer::Pace;
 use crate::connection::Hangup;
 
 pub const PRODUCE: i16 = ProduceRequest::KEY;
@@ -65,8 +64,6 @@ const MAX_WIDTH: usize = 200_000;
 /// The client at the other end of a connection.
 pub struct Caller<'a> {
     door: &'a Door,
-    /// No other connection of this door has the same.
-    number: u64,
     address: IpAddr,
     /// None only if the door is not secured.
     login: Option<Login>,
@@ -87,7 +84,7 @@ pub struct Caller<'a> {
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
-    setbacks: Mutex<Option<oneshot::Receiver<(setbacks::Setbacks, Pace)>>>,
+    setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
 }
 
 impl<'a> Caller<'a> {
@@ -96,7 +93,6 @@ impl<'a> Caller<'a> {
             Default::default();
         Self {
             door,
-            number: door.connections_served.fetch_add(1, Ordering::Relaxed),
             address,
             login,
             library: library.into(),

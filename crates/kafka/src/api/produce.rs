@@ -18,17 +18,20 @@ use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_control::{Priority, Right};
 use tagline_log::{Capacity, Failure, Refusal, Serial, ShardId, Tag};
 use tokio::sync::oneshot;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::timeout_at;
 
+use super::setbacks::Setbacks;
 use super::{Caller, Complaint, Library, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
-use crate::answer_pacer::CLIENT_WINDOW;
 use crate::connection::Hangup;
 use crate::door::{Door, Found, tag_of};
 
 /// The most that one batch may take, as it is sent.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
+
+/// An idempotent producer sends nothing more on a connection while this many requests are open.
+const CLIENT_WINDOW: usize = 5;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
@@ -70,9 +73,6 @@ pub async fn start(
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
     let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
-    let batches = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
-    let bytes = batches.filter_map(|partition| partition.records.as_ref()).map(Bytes::len).sum();
-    let pacer = (wants_answer && !is_librdkafka).then(|| Arc::clone(&door.answer_pacer));
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 
@@ -89,19 +89,13 @@ pub async fn start(
                 report(&mut response.responses[topic].partition_responses[partition], result);
             }
         }
-        let (mut setbacks, mut pace) = match from_last {
+        drop(producing);
+        let mut setbacks = match from_last {
             Some(from_last) => from_last.await.unwrap_or_default(),
-            None => Default::default(),
+            None => Setbacks::default(),
         };
         setbacks.amend(&mut response, &leading.borrow(), moves, is_librdkafka);
-        // The connection has a clone of its own.
-        let open_requests = Arc::strong_count(&producing) - 1;
-        if let Some(due) = pacer.and_then(|pacer| pacer.hold_until(&mut pace, bytes, open_requests))
-        {
-            sleep_until(due).await;
-        }
-        drop(producing);
-        _ = to_next.send((setbacks, pace));
+        _ = to_next.send(setbacks);
         if wants_answer {
             return Ok(Some(response));
         }
@@ -144,7 +138,6 @@ async fn pack(
                             patience: None,
                             is_blocking,
                             is_mixed,
-                            connection: caller.number,
                         };
                         Parcel { submission, places }
                     });
@@ -282,7 +275,7 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,
         Failure::Refused(Refusal::DiskFull) => KafkaStorageError,
         Failure::Refused(Refusal::Retired(_)) => UnknownTopicOrPartition,
-        Failure::Refused(Refusal::Invalid(_) | Refusal::BackupLapsed) => InvalidRequest,
+        Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,
         Failure::Refused(Refusal::Replaced | Refusal::StaleClaim(_)) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
         Failure::Refused(

@@ -2,7 +2,7 @@
 
 use tagline_log::{
     Client, Failure, Order, Position, ReadError, ReadSpec, Record, RecordError, ShardId, Tag,
-    Writer, WriterId, WriterSpec, format,
+    Writer, WriterId, WriterSpec,
 };
 
 use super::{Change, Ledger};
@@ -26,8 +26,8 @@ pub enum JournalError {
     Read(#[from] ReadError),
     #[error(transparent)]
     Record(#[from] RecordError),
-    #[error("a change to a group cannot be decoded: {0}")]
-    Format(#[from] format::DecodeError),
+    #[error("a change to a group cannot be encoded or decoded: {0}")]
+    Format(#[from] postcard::Error),
 }
 
 pub struct Journal {
@@ -58,7 +58,7 @@ impl Journal {
                     let mut rest = &slice.data[..];
                     while !rest.is_empty() {
                         let change;
-                        (change, rest) = format::take(rest)?;
+                        (change, rest) = postcard::take_from_bytes(rest)?;
                         ledger.apply(change);
                     }
                 }
@@ -76,9 +76,8 @@ impl Journal {
     pub async fn save(&mut self, changes: &[Change]) -> Result<Position, JournalError> {
         let mut records = vec![Vec::new()];
         for change in changes {
-            let mut open = records.pop_if(|record| record.len() < RECORD_BYTES).unwrap_or_default();
-            format::append(change, &mut open);
-            records.push(open);
+            let open = records.pop_if(|record| record.len() < RECORD_BYTES).unwrap_or_default();
+            records.push(postcard::to_extend(change, open)?);
         }
         let mut appends = Vec::new();
         for data in records {

@@ -6,7 +6,7 @@ use super::session::Work;
 use super::vigil::Debt;
 use super::{CallId, Event, Session, WriterKey};
 use crate::protocol::{Inquiry, Request};
-use crate::{Answer, Command, Failure, Move, NodeId, Operation, Query, Refusal, ShardId, Tag};
+use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
 
 pub(super) struct Call {
     pub shard: ShardId,
@@ -161,13 +161,6 @@ impl Session {
             && let Some((shard, next, purpose)) = next_step(done, &result)
         {
             (call.shard, call.operation, call.purpose) = (shard, Some(next.into()), purpose);
-            return self.retry(Work::Call(id), true);
-        }
-        if let (Ok(Answer::Beyond(moved)), Some(Operation::Query(query) | Operation::Peek(query))) =
-            (&result, &mut call.operation)
-            && let Query::Seek(_, seek) | Query::SeekFrom(_, seek) = *query
-        {
-            (call.shard, *query) = (moved.to, Query::SeekFrom(*moved, seek));
             return self.retry(Work::Call(id), true);
         }
         if let Some(operation) = &call.operation {

@@ -1,6 +1,5 @@
 //! The async face of the client: cheap handles to one background task.
 
-use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -50,7 +49,6 @@ pub struct Client {
     errands: mpsc::UnboundedSender<Errand>,
     patience: Duration,
     is_lingering: bool,
-    is_peeking: bool,
     cluster: Arc<ClusterIdentity>,
 }
 
@@ -66,8 +64,7 @@ impl Client {
         let (errands, inbox) = mpsc::unbounded_channel();
         let cluster = Arc::new(transport.cluster().clone());
         tokio::spawn(Task::run(transport, session, inbox));
-        let patience = Duration::from_secs(10);
-        Self { errands, patience, is_lingering: false, is_peeking: false, cluster }
+        Self { errands, patience: Duration::from_secs(10), is_lingering: false, cluster }
     }
 
     /// The cluster that it first reached. It talks to no other.
@@ -86,12 +83,6 @@ impl Client {
         Self { is_lingering: true, ..self.clone() }
     }
 
-    /// The same connection, whose queries are [peeks](Operation::Peek): they wake no idle shard, and
-    /// their answers may be stale.
-    pub fn peeking(&self) -> Self {
-        Self { is_peeking: true, ..self.clone() }
-    }
-
     /// Has the connection to `node` closed, with all that lingers on it, unless it answers soon.
     pub fn probe(&self, node: NodeId) {
         self.run(move |task| _ = task.session.inquire(node, Inquiry::Status));
@@ -103,10 +94,7 @@ impl Client {
         shard: ShardId,
         operation: O,
     ) -> impl Future<Output = Result<Answer, Failure>> + use<O> {
-        let operation = match operation.into() {
-            Operation::Query(query) if self.is_peeking => Operation::Peek(query),
-            other => other,
-        };
+        let operation = operation.into();
         let answer = self.request(move |task, caller| {
             task.calls.insert(task.session.call(shard, operation), caller);
         });
@@ -169,9 +157,7 @@ impl Client {
     /// The shards that may have slices of `tag`, its anchor first.
     pub async fn shards_of(&self, tag: Tag) -> Result<Vec<ShardId>, Failure> {
         let homes = self.trace(&[tag]).await?.into_iter().flatten();
-        let shards = homes.flat_map(|(shard, info)| [shard].into_iter().chain(info.guests));
-        let mut seen = BTreeSet::new();
-        Ok(shards.filter(|&shard| seen.insert(shard)).collect())
+        Ok(homes.flat_map(|(shard, info)| [shard].into_iter().chain(info.guests)).collect())
     }
 
     /// The first retained slice of `tag` that meets a condition, on `shard` or where it went next.

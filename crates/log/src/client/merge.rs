@@ -5,7 +5,6 @@
 //! stamp per shard is a complete cursor.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use super::trails::Trails;
@@ -33,12 +32,6 @@ pub struct ReadSpec {
     /// A node that has slices for the read more often than this gathers them into fewer packets.
     /// It adds at most this delay, up to 100 ms, and a tick. With zero, all are sent at once.
     pub push_interval: Duration,
-    /// If there are any, only these bytes of the tag are wanted. They are counted as in
-    /// [`Mark::bytes_before`](crate::Mark::bytes_before), and must be in order and not overlap.
-    ///
-    /// Every slice still comes, but the node may cut off what precedes its first wanted byte and
-    /// what follows its last. Its `bytes_before` then says where its data starts.
-    pub byte_ranges: Vec<Range<u64>>,
 }
 
 impl ReadSpec {
@@ -52,7 +45,6 @@ impl ReadSpec {
             source: Source::Leader,
             window_bytes: 1 << 20,
             push_interval: Duration::ZERO,
-            byte_ranges: Vec::new(),
         }
     }
 }
@@ -74,8 +66,6 @@ pub enum Start {
     Earliest,
     /// Just after a cursor. If slices after it were trimmed, the read fails.
     After(Cursor),
-    /// The same with a cursor for each tag. One that has none is read from its beginning.
-    AfterEach(BTreeMap<Tag, Cursor>),
 }
 
 /// Which replica of each shard serves a read.
@@ -86,8 +76,6 @@ pub enum Source {
     /// Some tens of milliseconds behind and rate-limited, but out of the leader's way, and on a
     /// connection apart from the session's other traffic.
     Follower,
-    /// As with a follower, but the leader takes its share of the reads. For much history in a hurry.
-    AnyReplica,
 }
 
 /// The next slices of a read. A record's slices are never split between batches.
@@ -167,15 +155,12 @@ impl Merge {
     fn add_inlet(&mut self, shard: ShardId) {
         let Self { spec, inlets, .. } = self;
         inlets.entry(shard).or_insert_with(|| {
-            let after = |tag| match &spec.from {
+            let after = match &spec.from {
                 Start::Earliest => None,
                 Start::After(cursor) => Some(cursor.on(shard)),
-                Start::AfterEach(cursors) => {
-                    Some(cursors.get(&tag).map_or(Stamp::ZERO, |cursor| cursor.on(shard)))
-                }
             };
             Inlet {
-                tags: spec.tags.iter().map(|&tag| (tag, after(tag))).collect(),
+                tags: spec.tags.iter().map(|&tag| (tag, after)).collect(),
                 queue: VecDeque::new(),
                 // Not `after`: an anchor's frontier counts only once it has named its guests.
                 frontier: Stamp::ZERO,
@@ -207,7 +192,6 @@ impl Merge {
             leader_only: self.spec.source == Source::Leader,
             window_bytes: window_bytes as u32,
             push_interval_us: self.spec.push_interval.as_micros().try_into().unwrap_or(u32::MAX),
-            byte_ranges: self.spec.byte_ranges.clone(),
         })
     }
 
@@ -218,11 +202,6 @@ impl Merge {
         mut delivery: Delivery,
         slices: Vec<Slice>,
     ) -> Vec<ShardId> {
-        for moved in delivery.moves.drain(..).filter(|_| self.failure.is_none()) {
-            self.trails.follow(shard, moved);
-            self.barrier = self.barrier.max(moved.stamp);
-            delivery.guests.push(moved.to);
-        }
         for &(tag, start) in &delivery.starts {
             if !self.trails.start(tag, shard, start) {
                 self.failure = Some(ReadError::Trimmed(tag));
@@ -233,6 +212,11 @@ impl Merge {
             return Vec::new();
         }
         self.barrier = self.barrier.max(delivery.barrier);
+        for moved in delivery.moves {
+            self.trails.follow(shard, moved);
+            self.barrier = self.barrier.max(moved.stamp);
+            delivery.guests.push(moved.to);
+        }
         let inlet = self.inlets.get_mut(&shard).expect("deliveries come to inlets");
         for (tag, start) in delivery.starts {
             if let Ok(at) = inlet.tags.binary_search_by_key(&tag, |&(tag, _)| tag) {

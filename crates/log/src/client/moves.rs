@@ -16,10 +16,9 @@ impl Client {
         answer.await?.map(drop)
     }
 
-    /// For each tag, every home that it has had, oldest first, with its state as of the end of that
-    /// [visit](crate::Visit). A home that it has returned to comes once for each.
+    /// For each tag, every home that it has had, oldest first, with its state there.
     pub async fn trace(&self, tags: &[Tag]) -> Result<Vec<Vec<(ShardId, TagInfo)>>, Failure> {
-        let mut trails = vec![Vec::<(ShardId, TagInfo)>::new(); tags.len()];
+        let mut trails = vec![Vec::new(); tags.len()];
         let mut leads: Vec<_> = tags.iter().map(|tag| tag.anchor()).zip(0..).collect();
         while !leads.is_empty() {
             let mut by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
@@ -34,8 +33,6 @@ impl Client {
             for (shard, places, call) in calls {
                 let Answer::Tags(infos) = call.await? else { return Err(Failure::Unknown) };
                 for (&at, info) in places.iter().zip(infos) {
-                    let earlier = trails[at].iter().filter(|(home, _)| *home == shard).count();
-                    let info = as_of_visit(info, earlier);
                     leads.extend(info.moved_to.map(|to| (to, at)));
                     trails[at].push((shard, info));
                 }
@@ -60,21 +57,5 @@ impl Client {
         };
         let whole = |trail: Vec<(ShardId, TagInfo)>| trail.into_iter().map(|it| it.1).reduce(join);
         self.trace(tags).await?.into_iter().map(|it| whole(it).ok_or(Failure::Unknown)).collect()
-    }
-}
-
-/// A tag's state on a shard at the end of its `nth` visit there, counting from zero.
-fn as_of_visit(mut info: TagInfo, nth: usize) -> TagInfo {
-    match std::mem::take(&mut info.visits).get(nth) {
-        Some(visit) => TagInfo {
-            last: Some(visit.last).filter(|last| last.count > 0),
-            total_bytes: visit.total_bytes,
-            arrival_offset: visit.first_offset,
-            moved_to: visit.left.map(|moved| moved.to),
-            ..info
-        },
-        None if nth == 0 => info,
-        // It is on its way back.
-        None => TagInfo { last: None, total_bytes: 0, arrival_offset: 0, moved_to: None, ..info },
     }
 }

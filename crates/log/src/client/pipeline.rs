@@ -208,7 +208,6 @@ impl Pipeline {
             | Refusal::AlreadyStored
             | Refusal::ClockSkew(_)
             | Refusal::StaleClaim(_)
-            | Refusal::BackupLapsed
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

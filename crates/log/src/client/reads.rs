@@ -55,11 +55,9 @@ impl Session {
     pub(super) fn subscribe(&mut self, read: ReadKey, shard: ShardId) {
         let work = Work::Read(read, shard);
         let Some(merge) = self.reads.get_mut(&read) else { return };
-        let failures = merge.inlets[&shard].failures;
         let node = match merge.spec.source {
             Source::Leader => self.router.leader(shard),
-            Source::Follower => self.router.follower(shard, read.0, failures),
-            Source::AnyReplica => self.router.follower(shard, 0, read.0.wrapping_add(failures)),
+            Source::Follower => self.router.follower(shard, read.0, merge.inlets[&shard].failures),
         };
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };
@@ -85,7 +83,7 @@ impl Session {
         };
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
         // A follower's slices have a connection of their own, so its live one would seem idle.
-        if merge.spec.source != Source::Leader {
+        if merge.spec.source == Source::Follower {
             self.router.expect_news(node);
         }
         let guests = merge.accept(shard, delivery, slices);
@@ -100,7 +98,7 @@ impl Session {
             false
         };
         let at_once = match end {
-            End::Moved(_) if merge.spec.source != Source::Leader => false,
+            End::Moved(_) if merge.spec.source == Source::Follower => false,
             End::Moved(hint) => self.router.redirect(shard, node, hint),
             End::Trimmed(tag) => fail(ReadError::Trimmed(tag)),
             End::Forbidden => fail(ReadError::Forbidden),
@@ -144,7 +142,7 @@ impl Session {
             self.router.send(node, Request::Nudge(id, stamp));
             self.router.expect_news(node);
             // A follower knows only the frontier that is in the log.
-            if source != Source::Leader {
+            if source == Source::Follower {
                 self.start_call(shard, Command::Advance(stamp).into(), Purpose::Nudge);
             }
         }

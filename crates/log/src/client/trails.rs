@@ -16,8 +16,8 @@ pub(super) struct Trails {
     /// Any shard may write these, at any time.
     has_shared_tags: bool,
     homes: BTreeMap<ShardId, Home>,
-    /// The moves that are counted in `homes`, by their seals.
-    known: BTreeSet<(Tag, Stamp)>,
+    /// The moves that are counted in `homes`, by the shard that was left.
+    known: BTreeSet<(Tag, ShardId)>,
     /// For a read from the oldest slices: the tags of which it has had any.
     begun: Option<FxHashSet<Tag>>,
     /// A later home has trimmed the tag through this stamp.
@@ -42,7 +42,7 @@ impl Trails {
     }
 
     pub fn follow(&mut self, from: ShardId, moved: Moved) {
-        if self.known.insert((moved.tag, moved.stamp)) {
+        if self.known.insert((moved.tag, from)) {
             self.homes.entry(moved.to).or_default().tags += 1;
             let left = self.homes.entry(from).or_default();
             (left.tags, left.last_seal) = (left.tags - 1, left.last_seal.max(Some(moved.stamp)));
@@ -62,10 +62,7 @@ impl Trails {
 
     /// Notes where a tag's retained slices start on a shard. False if the reader would skip some.
     pub fn start(&mut self, tag: Tag, shard: ShardId, after: Stamp) -> bool {
-        // An anchor's start can lie beyond another home's slices only if the tag has returned to it.
-        let has_moved =
-            || self.known.range((tag, Stamp::ZERO)..=(tag, Stamp::MAX)).next().is_some();
-        if tag.is_shared() || after == Stamp::ZERO || tag.anchor() == shard && !has_moved() {
+        if tag.is_shared() || tag.anchor() == shard || after == Stamp::ZERO {
             return true;
         }
         let floor = self.floors.entry(tag).or_default();

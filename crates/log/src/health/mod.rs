@@ -19,9 +19,9 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
+use self::packet_loss::PacketLoss;
 use self::sync_time::SyncTime;
-use crate::{NodeId, Symptom};
+use crate::Symptom;
 
 /// A node takes its vitals, and judges them, this often.
 pub(crate) const PERIOD_TICKS: u64 = 10;
@@ -33,9 +33,7 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
-/// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
-/// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
-const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
+const LOSSY_PER_MILLE: u16 = 5;
 /// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
 const SICK_SCORE: u8 = 6;
 /// How long each setback in a row is held against the node. The last is repeated.
@@ -73,11 +71,7 @@ pub(crate) struct Vitals {
     sync_ms: u16,
     /// It falls slowly, lest a lull by chance make a peer look worse than this node.
     loss_per_mille: u16,
-    /// The most that the loss may be, given how few packets were seen. None if no link is busy.
-    most_loss_per_mille: Option<u16>,
     clients: ClientContact,
-    /// Whether its machine is short of CPU.
-    pub is_cpu_bound: bool,
     pub fitness: Fitness,
 }
 
@@ -87,8 +81,6 @@ pub(crate) struct Health {
     pub packet_loss: PacketLoss,
     pub clients: ClientContact,
     pub vitals: Vitals,
-    /// The peer whose link loses packets, while it is not known which end is to blame.
-    pub suspect: Option<NodeId>,
     last_sync_ms: u16,
     /// One for each kind of symptom.
     scores: [u8; 3],
@@ -122,18 +114,13 @@ impl Health {
         }
         let faded = self.vitals.loss_per_mille - self.vitals.loss_per_mille.div_ceil(20);
         self.vitals.loss_per_mille = loss.per_mille.max(faded);
-        (self.vitals.most_loss_per_mille, self.suspect) = (loss.most_per_mille, loss.suspect);
         self.vitals.clients = self.clients;
 
         let is_worse = |own: u16, floor: u16, vital: fn(&Vitals) -> u16| {
             is_far_worse(own, median(peers, vital), floor)
         };
-        let is_busier =
-            self.vitals.is_cpu_bound && median(peers, |peer| peer.is_cpu_bound.into()) == 0;
-        let is_slow = sync_ms.is_some_and(|own_ms| {
-            is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms)
-                && (!is_busier || own_ms >= CPU_BOUND_SLOW_SYNC_MS)
-        });
+        let is_slow =
+            sync_ms.is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms));
         // A few losses may be chance, but they are enough to show that known loss goes on.
         let is_lossy = (loss.is_certain || was_lossy)
             && is_worse(loss.per_mille, LOSSY_PER_MILLE, |peer| peer.loss_per_mille);
@@ -146,18 +133,12 @@ impl Health {
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
         ];
-        // Peers that seem to lose less may have been lucky, or may have nothing to go by.
-        let peers_most = median_of(peers.iter().filter_map(|peer| peer.most_loss_per_mille));
-        let are_peers_sound =
-            was_lossy || u32::from(loss.per_mille) >= TIMES_WORSE * u32::from(peers_most);
         // Without a majority of peers that are well, commits need this node whoever leads.
         let can_be_spared = median(peers, |peer| (peer.fitness == Fitness::Sick).into()) == 0;
         let mut found = None;
         for (score, (symptom, is_bad, weight)) in self.scores.iter_mut().zip(findings) {
             *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
-            let is_proven = symptom != Symptom::LossyLinks || are_peers_sound;
-            found =
-                found.or((*score == SICK_SCORE && is_proven && can_be_spared).then_some(symptom));
+            found = found.or((*score == SICK_SCORE && can_be_spared).then_some(symptom));
         }
         let is_better = |floor: u16, vital: fn(&Vitals) -> u16| {
             !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
@@ -217,11 +198,7 @@ fn is_far_worse(vital: u16, usual: u16, floor: u16) -> bool {
 
 /// The value that over half of the peers are at or below. Of two peers, that is the worse one's.
 fn median(peers: &[Vitals], vital: fn(&Vitals) -> u16) -> u16 {
-    median_of(peers.iter().map(vital))
-}
-
-fn median_of(values: impl Iterator<Item = u16>) -> u16 {
-    let mut values = Vec::from_iter(values);
+    let mut values = Vec::from_iter(peers.iter().map(vital));
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or(u16::MAX)
 }

@@ -1,9 +1,7 @@
 //! The judgement alone. The simulator's `sick.rs` has whole clusters.
 
-use std::time::Duration;
-
 use super::*;
-use crate::store::WriteMark;
+use crate::NodeId;
 
 fn peer(clients: ClientContact) -> Vitals {
     Vitals { clients, ..Vitals::default() }
@@ -26,30 +24,12 @@ fn loss_is_blamed_on_the_node_that_has_it_on_every_link() {
             (0..).zip(lost).for_each(|(id, lost)| health.packet_loss.count(NodeId(id), 100, lost));
         })
     };
-    let at_most = |per_mille| Vitals { most_loss_per_mille: per_mille, ..Vitals::default() };
-    let (well, lossy) = (at_most(Some(3)), Vitals { loss_per_mille: 20, ..at_most(Some(25)) });
-    assert_eq!(with_losses([2, 2], [at_most(Some(10)); 2]), None, "they have seen too few packets");
-    assert_eq!(with_losses([2, 2], [at_most(None); 2]), None, "they have seen none");
+    let (well, lossy) = (Vitals::default(), Vitals { loss_per_mille: 20, ..Vitals::default() });
     assert_eq!(with_losses([2, 2], [well, well]), Some(Symptom::LossyLinks));
     assert_eq!(with_losses([20, 0], [well, well]), None, "it is the other end");
     assert_eq!(with_losses([2, 2], [lossy, lossy]), None, "it is the whole network");
     let sick = Vitals { fitness: Fitness::Sick, ..well };
     assert_eq!(with_losses([2, 2], [well, sick]), None, "a majority needs this node");
-}
-
-#[test]
-fn slow_syncs_on_the_one_machine_that_is_short_of_cpu_are_no_sickness_unless_they_stall() {
-    let with = |sync_ms: u64, is_cpu_bound: bool, are_peers_cpu_bound: bool| {
-        let peer = Vitals { sync_ms: 2, is_cpu_bound: are_peers_cpu_bound, ..Vitals::default() };
-        symptom_after(&[peer; 2], |health| {
-            health.vitals.is_cpu_bound = is_cpu_bound;
-            health.sync_time.observe(Duration::ZERO, WriteMark(1), WriteMark(0));
-            health.sync_time.observe(Duration::from_millis(sync_ms), WriteMark(1), WriteMark(1));
-        })
-    };
-    assert_eq!(with(30, true, false), None);
-    let others = [with(30, false, false), with(30, true, true), with(150, true, false)];
-    assert_eq!(others, [Some(Symptom::SlowDisk); 3]);
 }
 
 #[test]

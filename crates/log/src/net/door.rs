@@ -10,7 +10,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 
 use super::connections::Connections;
-use super::directory::Directory;
 use super::driver::Arrival;
 use super::frame::MAGIC;
 use super::guard::{ADMISSION_TIME, Guard};
@@ -30,9 +29,6 @@ const SILENCE_TIME: Duration = Duration::from_secs(600);
 pub(super) struct Door {
     pub identity: Identity,
     pub topology: watch::Receiver<Topology>,
-    /// The format that the cluster uses.
-    pub format: watch::Receiver<u32>,
-    pub directory: Directory,
     pub foreign: mpsc::Sender<Foreign>,
     pub guard: Option<Guard>,
     pub arrivals: mpsc::Sender<Arrival>,
@@ -95,20 +91,12 @@ impl Door {
             }
             other => other?,
         };
-        if let Some((cluster, node, address)) = &hello.moved
-            && is_member
-            && *cluster == self.identity.cluster.id
-            && *node != self.identity.node
-        {
-            self.directory.learn(&self.topology.borrow());
-            self.directory.hint(*node, address);
-        }
         let vetted = match &self.guard {
             Some(guard) if !is_member => guard.vet(&hello, from).await.map(Some),
             _ => Ok(None),
         };
         let (greeting, pass) = match vetted {
-            Ok(pass) => (self.greeting(&hello, stream.input.their_format), pass),
+            Ok(pass) => (self.greeting(&hello), pass),
             Err(reason) => (Greeting::Refused(reason), None),
         };
         stream.greet(&greeting).await?;
@@ -127,30 +115,18 @@ impl Door {
                 drop(self.arrivals.send(Arrival::Client(stream, from.to_string(), pass)).await)
             }
             (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
-            (Greeting::TooOld(_, format), _) => {
-                tracing::warn!(%from, format, "refused a build that does not read the cluster's format")
-            }
             (Greeting::Introduction(_), _) => {}
         }
         Ok(())
     }
 
-    fn greeting(&self, hello: &Hello, their_format: u32) -> Greeting {
+    fn greeting(&self, hello: &Hello) -> Greeting {
         let Identity { cluster, node } = &self.identity;
-        let format = *self.format.borrow();
-        let is_for_us = hello.to.as_ref().is_none_or(|(wanted, _)| wanted == cluster);
         match &hello.to {
-            _ if is_for_us && their_format < format => Greeting::TooOld(cluster.id, format),
             None => {
                 let folder =
                     FolderState::Used(self.identity.clone(), self.topology.borrow().clone());
-                let moved = self.directory.hints();
-                Greeting::Introduction(Introduction {
-                    node: *node,
-                    folder,
-                    is_running: true,
-                    moved,
-                })
+                Greeting::Introduction(Introduction { node: *node, folder, is_running: true })
             }
             Some((wanted, id)) if (wanted, id) == (cluster, node) => Greeting::Welcome,
             Some((wanted, id)) => Greeting::Refused(format!(

@@ -1,5 +1,4 @@
-//! The loop that runs a [`Node`]: take in all that has arrived, replicate it, and apply what has
-//! committed. What each step has to send goes out before the next one starts.
+//! The loop that runs a [`Node`]: take in all that has arrived, flush once, send all that results.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,11 +8,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::connections::Connections;
-use super::directory::{AddressWatch, Directory};
 use super::door::{Door, report};
 use super::guard::Guard;
 use super::lanes::Lanes;
@@ -24,8 +22,8 @@ use super::tcp_info::Endpoints;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
-    Applier, ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass,
-    Presence, Question, Route, ShardId, TICK, Topology,
+    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Presence,
+    Question, Route, ShardId, TICK, Topology,
 };
 
 /// Frames that may wait for the loop.
@@ -43,13 +41,10 @@ pub(super) struct Wiring {
     pub started: Instant,
     pub offers: watch::Receiver<Topology>,
     pub topology: watch::Sender<Topology>,
-    pub offered_format: watch::Receiver<u32>,
-    pub format: watch::Sender<u32>,
     pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
     pub foreign: mpsc::Sender<Foreign>,
     pub guard: Option<Guard>,
     pub credentials: Credentials,
-    pub directory: Directory,
     pub questions: mpsc::Sender<Question>,
 }
 
@@ -67,8 +62,6 @@ pub(super) enum Arrival {
     /// A peer's frame is slow to arrive, but is arriving.
     Trickle(NodeId, Route),
     PeerLost(NodeId),
-    /// A peer says that the cluster uses this format.
-    Format(u32),
     /// A huge frame is about to be read or handled.
     Strain,
 }
@@ -82,7 +75,6 @@ pub(super) struct Driver {
     lanes: Lanes,
     peers: Peers,
     link_monitor: LinkMonitor,
-    address_watch: AddressWatch,
     clients: FxHashMap<ConnectionId, Guest>,
     last_connection: u64,
     /// Clients with responses that are not flushed yet.
@@ -93,8 +85,6 @@ pub(super) struct Driver {
 struct Guest {
     link: Link,
     from: String,
-    /// The newest that it reads.
-    format: u32,
     /// Tasks that wait for the owner's replies. They end with the connection.
     questions: JoinSet<()>,
     /// What each question's [`Presence`] watches.
@@ -118,8 +108,6 @@ impl Driver {
         let door = Arc::new(Door {
             identity: wiring.identity.clone(),
             topology: wiring.topology.subscribe(),
-            format: wiring.format.subscribe(),
-            directory: wiring.directory.clone(),
             foreign: wiring.foreign.clone(),
             guard: wiring.guard.clone(),
             arrivals: arrivals_in.clone(),
@@ -132,12 +120,10 @@ impl Driver {
             }
         });
         Ok(Self {
-            address_watch: AddressWatch::new(node.topology()),
             node,
             peers: Peers::new(
                 wiring.identity.clone(),
                 wiring.credentials.clone(),
-                wiring.directory.clone(),
                 door.arrivals.clone(),
             ),
             link_monitor: LinkMonitor::new(connections),
@@ -168,10 +154,6 @@ impl Driver {
                 Ok(()) = self.wiring.offers.changed() => {
                     self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
                 }
-                Ok(()) = self.wiring.offered_format.changed() => {
-                    self.node.raise_format(*self.wiring.offered_format.borrow_and_update());
-                }
-                () = std::future::ready(()), if self.node.next_to_apply().is_some() => {}
             }
             self.node.set_time(now(self.wiring.started));
             for job in done.into_iter().chain(std::iter::from_fn(|| self.done.try_recv().ok())) {
@@ -183,25 +165,11 @@ impl Driver {
                 self.handle_tick();
             }
             self.relieve_congested();
-            if let Err(failure) = self.flush().await {
+            self.node.flush();
+            if let Err(failure) = self.carry_out() {
                 return failure;
             }
         }
-    }
-
-    async fn flush(&mut self) -> Result<(), String> {
-        self.node.replicate();
-        self.carry_out()?;
-        for applier in [Applier::Leader, Applier::Follower] {
-            if self.node.next_to_apply() == Some(applier) {
-                // The connections' tasks write what they were given.
-                yield_now().await;
-                self.node.apply();
-                self.carry_out()?;
-            }
-        }
-        yield_now().await;
-        Ok(())
     }
 
     fn handle(&mut self, arrival: Arrival) {
@@ -237,7 +205,6 @@ impl Driver {
                 self.node.handle_trickle(peer, route);
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
-            Arrival::Format(format) => self.node.raise_format(format),
             Arrival::Strain => self.node.handle_strain(),
         }
     }
@@ -252,23 +219,12 @@ impl Driver {
 
     fn handle_tick(&mut self) {
         assert!(!self.lanes.is_broken(), "a disk thread has died");
-        self.follow_format();
-        if self.address_watch.has_news(self.node.topology()) {
-            let news = self.topology_news();
-            for connection in Vec::from_iter(self.clients.keys().copied()) {
-                self.respond(connection, &news);
-            }
-        }
         self.link_monitor.handle_tick(&mut self.node);
         self.node.handle_tick();
         self.peers.handle_tick(self.node.patience_ticks());
     }
 
     fn welcome(&mut self, Stream { input, output, .. }: Stream, from: String, pass: Option<Pass>) {
-        let format = input.their_format;
-        if format < self.node.format() {
-            return;
-        }
         self.last_connection += 1;
         let (connection, door, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
@@ -282,33 +238,13 @@ impl Driver {
             drop(door.arrivals.send(Arrival::Disconnected(connection)).await);
         });
         let (questions, presence) = Default::default();
-        self.clients.insert(connection, Guest { link, from, format, questions, presence });
-        if self.address_watch.has_had_news() {
-            self.respond(connection, &self.topology_news());
-        }
-    }
-
-    fn topology_news(&self) -> Response {
-        Response::Reply(RequestId::UNASKED, Reply::Topology(self.node.topology().clone()))
+        self.clients.insert(connection, Guest { link, from, questions, presence });
     }
 
     fn disconnect(&mut self, connection: ConnectionId) {
         self.clients.remove(&connection);
         self.congested.remove(&connection);
         self.node.handle_disconnect(connection);
-    }
-
-    /// Cuts off the clients that do not read a format that has just come into use. They are told
-    /// why when they connect again.
-    fn follow_format(&mut self) {
-        let format = self.node.format();
-        if *self.wiring.format.borrow() < format {
-            self.wiring.format.send_replace(format);
-            let outdated = self.clients.iter().filter(|(_, client)| client.format < format);
-            for connection in Vec::from_iter(outdated.map(|(&connection, _)| connection)) {
-                self.disconnect(connection);
-            }
-        }
     }
 
     fn relieve_congested(&mut self) {

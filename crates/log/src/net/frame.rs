@@ -5,8 +5,6 @@
 //! frame      = length: u32, crc32c: u32, message+
 //! ```
 //!
-//! `format` is the newest that the sender reads. Each message [says its own](crate::format).
-//!
 //! A reader treats anything unexpected as the end of the connection. A node reads its clients'
 //! frames within its [budget](super::receive_budget). Any other reader allocates only for bytes that
 //! have arrived.
@@ -21,8 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::traffic::{RECEIVED, SENT};
 use super::{RequestReader, Slot};
-use crate::OLDEST_FORMAT;
-use crate::format::{self, DecodeError};
+use crate::FORMAT;
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
@@ -49,11 +46,9 @@ pub enum WireError {
     /// It does not begin with our preamble.
     #[error("the other side does not speak Tagline's protocol")]
     Magic,
-    /// It reads none of the formats that this build does, or has sent one that this build does not.
+    /// It has another [`FORMAT`].
     #[error(
-        "the other side is a build of Tagline with format {0}, and this one reads formats \
-         {OLDEST_FORMAT} to {newest}",
-        newest = format::newest()
+        "the other side is a build of Tagline with format {0}, and this one has format {FORMAT}"
     )]
     Version(u32),
     /// A frame is over the limit.
@@ -83,7 +78,7 @@ pub enum WireError {
 }
 
 pub(super) fn preamble() -> Vec<u8> {
-    [MAGIC, format::newest().to_le_bytes()].concat()
+    [MAGIC, FORMAT.to_le_bytes()].concat()
 }
 
 /// Packs messages into frames.
@@ -103,7 +98,8 @@ impl Encoder {
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
-        format::append(message, &mut self.bytes);
+        postcard::serialize_with_flavor(message, crate::Appender(&mut self.bytes))
+            .expect("our messages can be serialized");
         self.open = Some((start, messages + 1));
         if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
             self.seal();
@@ -134,8 +130,6 @@ impl Encoder {
 pub(super) struct Decoder<R> {
     stream: R,
     buffer: BytesMut,
-    /// The newest format that the other side reads.
-    pub their_format: u32,
     /// Set on a connection that a node has accepted, unless it is from a peer.
     limited: Option<RequestReader>,
     on_progress: Box<dyn FnMut() + Send>,
@@ -145,8 +139,7 @@ pub(super) struct Decoder<R> {
 impl<R: AsyncRead + Unpin> Decoder<R> {
     pub fn new(stream: R) -> Self {
         let (on_progress, on_huge_frame) = (Box::new(|| {}), Box::new(|| {}));
-        let (buffer, their_format) = (BytesMut::new(), format::newest());
-        Self { stream, buffer, their_format, limited: None, on_progress, on_huge_frame }
+        Self { stream, buffer: BytesMut::new(), limited: None, on_progress, on_huge_frame }
     }
 
     /// From now on it reads within the node's budget, and fails once the slot is evicted.
@@ -171,9 +164,8 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
             return Err(WireError::Magic);
         }
         self.fill(4, &mut None).await?;
-        self.their_format = self.buffer.get_u32_le();
-        match self.their_format {
-            OLDEST_FORMAT.. => Ok(()),
+        match self.buffer.get_u32_le() {
+            FORMAT => Ok(()),
             other => Err(WireError::Version(other)),
         }
     }
@@ -240,10 +232,7 @@ fn decode<M: DeserializeOwned>(mut body: &[u8], crc: u32) -> Result<Vec<M>, Wire
     }
     let mut messages = Vec::new();
     while messages.len() < MAX_MESSAGES {
-        let (message, rest) = format::take(body).map_err(|error| match error {
-            DecodeError::TooNew(format) => WireError::Version(format),
-            DecodeError::Malformed => WireError::Malformed,
-        })?;
+        let (message, rest) = postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)?;
         messages.push(message);
         body = rest;
         if body.is_empty() {

@@ -3,7 +3,6 @@
 //! A node that is starting uses its port for nothing else. It takes no part in replication, and
 //! writes nothing, until its owner has decided from the answers that it is in the right place.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
@@ -31,22 +30,12 @@ pub struct Introduction {
     pub folder: FolderState,
     /// Whether it has opened its store, and serves peers and clients.
     pub is_running: bool,
-    /// The nodes that it knows to be elsewhere than its topology says. It may be one of them.
-    pub moved: BTreeMap<NodeId, String>,
 }
 
 impl Introduction {
     /// Asks the node at `address`, whether it is running or only starting.
     pub async fn ask(address: String, credentials: Credentials) -> Result<Self, ConnectError> {
-        Self::exchange(address, Hello::default(), credentials).await
-    }
-
-    pub(super) async fn exchange(
-        address: String,
-        hello: Hello,
-        credentials: Credentials,
-    ) -> Result<Self, ConnectError> {
-        match Stream::dial(&address, &hello, &credentials).await?.1 {
+        match Stream::dial(&address, &Hello::default(), &credentials).await?.1 {
             Greeting::Introduction(introduction) => Ok(introduction),
             _ => Err(ConnectError::Unreachable(address, WireError::Malformed)),
         }

@@ -5,7 +5,6 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 
-use super::ask_for_short_time_slice;
 use crate::store::{Done, Job, Lane};
 
 const VALUE_THREADS: usize = 2;
@@ -33,12 +32,7 @@ impl Lanes {
             for _ in 0..threads {
                 let (jobs, done) = (Arc::clone(&jobs), done.clone());
                 let next = move || jobs.lock().recv().ok();
-                let work = move || {
-                    if matches!(lane, Lane::Log | Lane::Values) {
-                        ask_for_short_time_slice();
-                    }
-                    while next().is_some_and(|job| done.send(job.run()).is_ok()) {}
-                };
+                let work = move || while next().is_some_and(|job| done.send(job.run()).is_ok()) {};
                 lanes.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
             }
         }

@@ -17,7 +17,6 @@ use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
 use super::tcp_info::Endpoints;
 use super::traffic::CONNECTIONS;
-use crate::format::TooOld;
 use crate::{ClusterId, ClusterIdentity, Credentials, Introduction, NodeId, Route};
 
 /// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
@@ -38,8 +37,6 @@ pub(super) struct Hello {
     pub from: Option<(NodeId, Route)>,
     /// Set if it is a visitor to a secured cluster.
     pub login: Option<Bytes>,
-    /// Set if it is a node that is not where its cluster's topology lists it, to where it is.
-    pub moved: Option<(ClusterId, NodeId, String)>,
 }
 
 /// A node's answer to a [`Hello`].
@@ -49,8 +46,6 @@ pub(super) enum Greeting {
     /// For a client that is finding its way in.
     Introduction(Introduction),
     Refused(String),
-    /// This cluster uses this format, which whoever connected does not read.
-    TooOld(ClusterId, u32),
 }
 
 /// Why a cluster could not be reached.
@@ -62,9 +57,6 @@ pub enum ConnectError {
     /// A node answered, but is not the one that was expected.
     #[error("the node at {0} refuses: {1}")]
     Refused(String, String),
-    /// A node of this cluster answered, and uses a format that this process does not read.
-    #[error("the node at {0} refuses: {2}")]
-    TooOld(String, ClusterId, TooOld),
     /// A node answered, but serves nobody yet.
     #[error("the node at {0} has not started yet; its log says what it is waiting for")]
     Starting(String),
@@ -137,9 +129,6 @@ impl Stream {
         };
         match tokio::time::timeout(GREETING_TIME, dial).await.unwrap_or(Err(WireError::Stalled)) {
             Ok((_, Greeting::Refused(why))) => Err(ConnectError::Refused(address.into(), why)),
-            Ok((_, Greeting::TooOld(cluster, format))) => {
-                Err(ConnectError::TooOld(address.into(), cluster, TooOld(format)))
-            }
             Ok(greeted) => Ok(greeted),
             Err(error) => Err(ConnectError::Unreachable(address.into(), error)),
         }

@@ -1,4 +1,4 @@
-//! Asks the kernel how the node's connections and its CPU fare, for its [health](crate::health).
+//! Asks the kernel how the node's connections fare, for its [health](crate::health).
 //!
 //! TCP hides loss from the program as an occasional delay, and a dead path as silence. Its own
 //! counters show both within a second. Only busy connections are asked about, and only a few.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::connections::Connections;
 use super::tcp_info::{Endpoints, SockDiag, TcpInfo};
 use crate::health::PERIOD_TICKS;
-use crate::{ClientContact, CpuTime, Node, NodeId};
+use crate::{ClientContact, Node, NodeId};
 
 /// A peer's link is asked about once so many frames have come over it.
 const LEAST_FRAMES: u32 = 8;
@@ -20,11 +20,6 @@ const MAX_LOOKUPS: usize = 16;
 const SILENT_ROUNDS_TO_LOOK: [u64; 6] = [3, 4, 6, 10, 20, 60];
 /// Clients count as served for this long after a request.
 const SERVING_ROUNDS: u64 = 60;
-/// The CPU is looked at this often, which is sooner than a node can be found sick.
-const CPU_TICKS: u64 = 4 * PERIOD_TICKS;
-/// The machine is short of CPU for so long after less than this share of it was to spare.
-const CPU_BOUND_TICKS: u64 = 200;
-const LEAST_SPARE_CPU_SHARE: f64 = 0.3;
 
 pub(super) struct LinkMonitor {
     /// None where the kernel does not tell. Links then count as well.
@@ -32,8 +27,6 @@ pub(super) struct LinkMonitor {
     peers: BTreeMap<NodeId, PeerLink>,
     connections: Arc<Connections>,
     clients: ClientContact,
-    cpu_time: Option<CpuTime>,
-    cpu_bound_until_tick: u64,
     ticks: u64,
 }
 
@@ -50,15 +43,7 @@ impl LinkMonitor {
             tracing::warn!(%error, "cannot read TCP's counters, so packet loss will go unnoticed");
         });
         let (peers, clients) = Default::default();
-        Self {
-            kernel: kernel.ok(),
-            peers,
-            connections,
-            clients,
-            cpu_time: None,
-            cpu_bound_until_tick: 0,
-            ticks: 0,
-        }
+        Self { kernel: kernel.ok(), peers, connections, clients, ticks: 0 }
     }
 
     /// Notes which connection is now the live one to `peer`.
@@ -76,19 +61,6 @@ impl LinkMonitor {
             self.look_at_peers(node);
             self.look_at_clients();
             node.handle_client_contact(self.clients);
-        }
-        if self.ticks.is_multiple_of(CPU_TICKS) {
-            self.look_at_cpu();
-            node.handle_cpu_load(self.ticks < self.cpu_bound_until_tick);
-        }
-    }
-
-    fn look_at_cpu(&mut self) {
-        let before = std::mem::replace(&mut self.cpu_time, CpuTime::read());
-        if let Some((after, before)) = self.cpu_time.zip(before)
-            && after.spare_share_since(before) < LEAST_SPARE_CPU_SHARE
-        {
-            self.cpu_bound_until_tick = self.ticks + CPU_BOUND_TICKS;
         }
     }
 

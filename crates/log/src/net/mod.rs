@@ -1,11 +1,7 @@
 //! The thin layer that gives the cores sockets, threads and a clock.
 
-mod announcer;
 mod connections;
-mod cpu_time;
 mod delayed_ack;
-mod directory;
-mod discovery;
 mod door;
 mod driver;
 mod frame;
@@ -20,16 +16,12 @@ mod receive_budget;
 mod server;
 mod socket;
 mod tcp_info;
-mod time_slice;
 mod tls;
 mod traffic;
 mod transport;
 mod visitor;
 
-pub use announcer::DuplicateNode;
 pub use connections::{MAX_STRANGERS_PER_HOST, Slot};
-pub use cpu_time::CpuTime;
-pub use discovery::discover;
 pub use door::MAX_REQUEST_BYTES;
 pub use frame::WireError;
 pub use guard::ADMISSION_TIME;
@@ -38,8 +30,7 @@ pub use link::ConnectError;
 pub use receive_budget::RequestReader;
 pub use server::{Presence, Question, Server, ServerConfig};
 pub use socket::Socket;
-pub use time_slice::ask_for_short_time_slice;
 pub use tls::*;
 pub use traffic::{Traffic, Volume};
-pub use transport::Transport;
+pub use transport::{Transport, discover};
 pub use visitor::*;

@@ -14,11 +14,9 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 
-use super::directory::Directory;
 use super::door::report;
 use super::driver::Arrival;
 use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
-use crate::format::TooOld;
 use crate::store::Identity;
 use crate::{Credentials, Envelope, NodeId, Route, Topology, WireError};
 
@@ -41,7 +39,6 @@ const FRESH_TICKS: u64 = 500;
 pub(super) struct Peers {
     identity: Identity,
     credentials: Credentials,
-    directory: Directory,
     arrivals: mpsc::Sender<Arrival>,
     lines: BTreeMap<(NodeId, Route), Line>,
     /// When we first wrote on each route that has been silent since.
@@ -73,13 +70,11 @@ impl Peers {
     pub fn new(
         identity: Identity,
         credentials: Credentials,
-        directory: Directory,
         arrivals: mpsc::Sender<Arrival>,
     ) -> Self {
         Self {
             identity,
             credentials,
-            directory,
             arrivals,
             lines: BTreeMap::new(),
             unanswered: BTreeMap::new(),
@@ -89,7 +84,7 @@ impl Peers {
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
         if self.lines.get(&(to, route)).is_none_or(|line| line.link.is_closed()) {
-            let Some(address) = self.directory.address(to, topology) else { return };
+            let Some(address) = topology.nodes.get(&to).cloned() else { return };
             self.lines.insert((to, route), self.dial(to, route, address));
         }
         let Line { link, .. } = self.lines.get_mut(&(to, route)).expect("just dialled");
@@ -139,8 +134,7 @@ impl Peers {
 
     fn dial(&self, peer: NodeId, route: Route, address: String) -> Line {
         let (Identity { cluster, node }, arrivals) = (self.identity.clone(), self.arrivals.clone());
-        let hello =
-            Hello { to: Some((cluster, peer)), from: Some((node, route)), ..Hello::default() };
+        let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)), login: None };
         let credentials = self.credentials.clone();
         let has_reached = Arc::new(AtomicBool::new(false));
         let reach = Arc::clone(&has_reached);
@@ -148,9 +142,6 @@ impl Peers {
         let link = Link::spawn(|backlog| async move {
             match Stream::dial_with(&address, &hello, &credentials, on_reach).await {
                 Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
-                Err(ConnectError::TooOld(_, _, TooOld(format))) => {
-                    drop(arrivals.send(Arrival::Format(format)).await)
-                }
                 Err(
                     error @ (ConnectError::Refused(..)
                     | ConnectError::Unreachable(

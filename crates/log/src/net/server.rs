@@ -9,12 +9,10 @@ use std::thread::JoinHandle;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::announcer::{Announcer, DuplicateNode};
-use super::directory::Directory;
 use super::driver::{Driver, Wiring, now};
 use super::guard::Guard;
 use super::transport::Shortcut;
-use crate::store::{FileDisk, Identity};
+use crate::store::FileDisk;
 use crate::{
     Client, ClusterIdentity, ConnectionId, Credentials, Foreign, Membership, Node, NodeConfig,
     NodeId, Session, ShardId, StartError, Topology, Transport, Visitor,
@@ -72,11 +70,9 @@ pub struct Server {
     shortcut: Shortcut,
     offered: watch::Sender<Topology>,
     topology: watch::Receiver<Topology>,
-    offered_format: watch::Sender<u32>,
     leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     failure: watch::Receiver<Option<String>>,
     credentials: Credentials,
-    directory: Directory,
     foreign: Option<mpsc::Receiver<Foreign>>,
     visitors: Option<mpsc::Receiver<Visitor>>,
     questions: Option<mpsc::Receiver<Question>>,
@@ -96,7 +92,6 @@ impl Server {
         let (door, local) = mpsc::unbounded_channel();
         let (offered, offers) = watch::channel(Topology::default());
         let (topology_in, topology) = watch::channel(node.topology().clone());
-        let offered_format = watch::Sender::new(node.format());
         let (leading_in, leading) = watch::channel(BTreeMap::new());
         let (failure_in, failure) = watch::channel(None);
         let (foreign_in, foreign) = mpsc::channel(OWNER_QUEUE);
@@ -105,19 +100,15 @@ impl Server {
         let (visitors_in, visitors) = mpsc::channel(OWNER_QUEUE);
         let credentials = membership.as_ref().map(Membership::credentials).unwrap_or_default();
         let guard = membership.map(|it| Guard::start(it, visitors_in)).transpose()?;
-        let directory = Directory::default();
         let wiring = Wiring {
             identity: identity.clone(),
             started,
             offers,
             topology: topology_in,
-            offered_format: offered_format.subscribe(),
-            format: watch::Sender::new(node.format()),
             leading: leading_in,
             foreign: foreign_in,
             guard,
             credentials: credentials.clone(),
-            directory: directory.clone(),
             questions: questions_in,
         };
 
@@ -128,7 +119,6 @@ impl Server {
             Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
         };
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
-            super::ask_for_short_time_slice();
             // As a task, so that it takes turns with the connections instead of the I/O poll.
             let mut running = runtime.spawn(driver.run());
             runtime.block_on(async {
@@ -143,11 +133,9 @@ impl Server {
             shortcut: Shortcut { node: identity.node, door },
             offered,
             topology,
-            offered_format,
             leading,
             failure,
             credentials,
-            directory,
             foreign: Some(foreign),
             visitors: Some(visitors),
             questions: Some(questions),
@@ -165,7 +153,6 @@ impl Server {
         let (mut transport, session) =
             Transport::new(self.cluster.clone(), self.topology.borrow().clone());
         transport.credentials = self.credentials.clone();
-        transport.directory = self.directory.clone();
         transport.set_shortcut(self.shortcut.clone());
         (transport, session)
     }
@@ -179,11 +166,6 @@ impl Server {
     /// Gives the node a topology to work towards, if it is newer than the one it has.
     pub fn set_topology(&self, topology: Topology) {
         self.offered.send_replace(topology);
-    }
-
-    /// Does [`Node::raise_format`].
-    pub fn raise_format(&self, format: u32) {
-        self.offered_format.send_modify(|offered| *offered = format.max(*offered));
     }
 
     /// The topology that the node works towards, from its disk, its owner or its peers.
@@ -209,20 +191,6 @@ impl Server {
     /// What clients [`ask`](Client::ask). Given once.
     pub fn take_questions(&mut self) -> Option<mpsc::Receiver<Question>> {
         self.questions.take()
-    }
-
-    /// Has the other nodes look for this one at `address` for as long as the topology lists it
-    /// elsewhere. `seeds` are where some of them may be, if they have moved too. It ends only if
-    /// another process turns out to be running as this node.
-    pub fn announce(
-        &self,
-        address: String,
-        seeds: Vec<String>,
-    ) -> impl Future<Output = DuplicateNode> + use<> {
-        let identity = Identity { cluster: self.cluster.clone(), node: self.id() };
-        let (credentials, directory) = (self.credentials.clone(), self.directory.clone());
-        Announcer { identity, address, seeds, credentials, directory, topology: self.topology() }
-            .run()
     }
 
     /// Waits until the node has stopped by itself, and says why.

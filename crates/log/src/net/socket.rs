@@ -59,22 +59,12 @@ impl Socket {
         Ok((Self(Layers::Tls(Box::new(stream))).let_loose()?, first, is_member))
     }
 
-    /// Says whether closing it, or the end of the process, resets the connection. The peer's next
-    /// write then fails. After an orderly close that write succeeds, and only the answer is missing.
-    pub fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
-        Ok(sockopt::set_socket_linger(&*self.wire().bind()?, resets.then_some(Duration::ZERO))?)
-    }
-
-    fn wire(&mut self) -> &mut Wire {
-        match &mut self.0 {
-            Layers::Plain(wire) => wire,
-            Layers::Tls(stream) => stream.get_mut().0,
-        }
-    }
-
     /// Takes it out of the current runtime.
     pub(super) fn let_loose(mut self) -> io::Result<Self> {
-        let wire = self.wire();
+        let wire = match &mut self.0 {
+            Layers::Plain(wire) => wire,
+            Layers::Tls(stream) => stream.get_mut().0,
+        };
         if let Some(bound) = wire.bound.take() {
             wire.loose = Some(bound.into_std()?);
         }

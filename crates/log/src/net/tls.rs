@@ -17,7 +17,6 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use super::directory::Directory;
 use crate::ClusterId;
 
 /// The DNS name that marks a certificate as a member's. No public authority can issue it.
@@ -137,25 +136,17 @@ pub struct Contact {
     pub credentials: Credentials,
     /// The only cluster that it leads to. Clones share this, and the first to connect sets it.
     pub(super) cluster_id: Arc<OnceLock<ClusterId>>,
-    /// Shared too, so that an idle session profits from what a busy one has heard.
-    pub(super) directory: Directory,
 }
 
 impl Contact {
     /// For whichever cluster first answers at these addresses.
     pub fn new(addresses: &str, credentials: Credentials) -> Self {
-        let (cluster_id, directory) = Default::default();
-        Self { addresses: addresses.into(), credentials, cluster_id, directory }
+        Self { addresses: addresses.into(), credentials, cluster_id: Arc::default() }
     }
 
     /// The same, but if an id is given, for that cluster alone.
     pub fn expecting(self, id: Option<ClusterId>) -> Self {
         Self { cluster_id: id.map_or(self.cluster_id, |id| Arc::new(id.into())), ..self }
-    }
-
-    /// Whether it could lead to the cluster with this id.
-    pub fn may_be_of(&self, id: ClusterId) -> bool {
-        self.cluster_id.get().is_none_or(|&ours| ours == id)
     }
 
     /// For a member of a secured cluster or, with no membership, anyone in an unsecured one.

@@ -6,21 +6,20 @@
 //! falls silent.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
-use super::directory::Directory;
-use super::discover;
 use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use super::metronome::Metronome;
-use crate::format::TooOld;
 use crate::protocol::{End, Request, RequestId, Response};
+use crate::store::FolderState;
 use crate::{
-    ClusterIdentity, Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError,
+    ClusterIdentity, Contact, Credentials, Introduction, NodeId, Route, Session, Topology,
+    Transmit, WireError,
 };
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
@@ -39,19 +38,12 @@ const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Transport {
     cluster: ClusterIdentity,
     pub(super) credentials: Credentials,
-    pub(super) directory: Directory,
-    /// The version of the last topology that the session has given the directory.
-    shared_version: u64,
-    /// Where the cluster was first found, and is looked for again if no node can be reached.
-    contact: Option<Contact>,
-    has_lost_a_line: bool,
     shortcut: Option<Shortcut>,
     lines: BTreeMap<(NodeId, Route), Line>,
     last_serial: u64,
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
     metronome: Metronome,
     refusals: RefusalLog,
-    too_old: Arc<OnceLock<TooOld>>,
 }
 
 /// When a refusal was last logged. A session dials again and again, since its cluster may return.
@@ -108,8 +100,7 @@ impl Transport {
         let contact = contact.into();
         let (cluster, topology) = discover(contact.clone()).await?;
         let (transport, session) = Self::new(cluster, topology);
-        let (credentials, directory) = (contact.credentials.clone(), contact.directory.clone());
-        Ok((Self { credentials, directory, contact: Some(contact), ..transport }, session))
+        Ok((Self { credentials: contact.credentials, ..transport }, session))
     }
 
     /// For an unsecured cluster whose identity and shape are known already. Needs a tokio runtime.
@@ -118,17 +109,12 @@ impl Transport {
         let transport = Self {
             cluster,
             credentials: Credentials::default(),
-            directory: Directory::default(),
-            shared_version: 0,
-            contact: None,
-            has_lost_a_line: false,
             shortcut: None,
             lines,
             last_serial: 0,
             inbox,
             metronome: Metronome::new(),
             refusals: RefusalLog::default(),
-            too_old: Arc::default(),
         };
         (transport, Session::new(topology, rand::random()))
     }
@@ -136,11 +122,6 @@ impl Transport {
     /// The only cluster that it talks to.
     pub fn cluster(&self) -> &ClusterIdentity {
         &self.cluster
-    }
-
-    /// Set once a node has refused this process for its format. No later connection will do better.
-    pub fn too_old(&self) -> Option<TooOld> {
-        self.too_old.get().copied()
     }
 
     pub(super) fn set_shortcut(&mut self, shortcut: Shortcut) {
@@ -230,7 +211,6 @@ impl Transport {
     }
 
     fn hang_up(&mut self, node: NodeId) {
-        self.has_lost_a_line = true;
         self.lines.retain(|&(to, _), _| to != node);
     }
 
@@ -259,10 +239,6 @@ impl Transport {
     }
 
     fn flush(&mut self, session: &mut Session) {
-        if session.topology().version > self.shared_version {
-            self.shared_version = session.topology().version;
-            self.directory.learn(session.topology());
-        }
         while let Some(transmit) = session.poll_transmit() {
             match transmit {
                 Transmit::HangUp(node) => self.hang_up(node),
@@ -275,7 +251,7 @@ impl Transport {
     fn send(&mut self, node: NodeId, request: &Request, topology: &Topology) {
         let route = self.route_of(node, request);
         if !self.lines.contains_key(&(node, route)) {
-            self.open(node, route, self.directory.address(node, topology));
+            self.open(node, route, topology.nodes.get(&node).cloned());
         }
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
         line.link.push(request);
@@ -304,19 +280,12 @@ impl Transport {
     }
 
     fn open(&mut self, node: NodeId, route: Route, address: Option<String>) {
-        // The first dials go by what has only just been discovered.
-        if let Some(contact) = self.contact.as_ref().filter(|_| self.has_lost_a_line)
-            && self.directory.should_search()
-        {
-            tokio::spawn(discover(contact.clone()));
-        }
         self.last_serial += 1;
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
         let origin = Origin { node, route, serial };
         let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
         let (credentials, refusals) = (self.credentials.clone(), self.refusals.clone());
         let shortcut = self.shortcut.clone().filter(|shortcut| shortcut.node == node);
-        let (too_old, directory) = (Arc::clone(&self.too_old), self.directory.clone());
         let link = Link::spawn(|backlog| async move {
             let stream = match (shortcut, address) {
                 (Some(shortcut), _) => {
@@ -325,25 +294,18 @@ impl Transport {
                 }
                 (None, Some(address)) => match Stream::dial(&address, &hello, &credentials).await {
                     Ok((stream, _)) => Some(stream),
-                    Err(error @ ConnectError::TooOld(_, _, verdict)) => {
-                        too_old.get_or_init(|| verdict);
-                        refusals.report(&error);
-                        None
-                    }
                     Err(error @ ConnectError::Refused(..)) => {
                         refusals.report(&error);
                         None
                     }
                     Err(error) => {
                         tracing::debug!(%node, %error, "cannot connect");
-                        directory.refute(node, &address);
                         None
                     }
                 },
                 (None, None) => None,
             };
             if let Some(stream) = stream {
-                let _counted = directory.count_connection();
                 let error = carry(stream, backlog, origin, &inbox).await;
                 tracing::debug!(%node, %error, "connection lost");
             }
@@ -377,5 +339,36 @@ async fn carry(
         biased;
         error = backlog.drain_into(output) => error,
         error = receive => error,
+    }
+}
+
+/// The identity and shape of the cluster, from the first to answer of some `HOST:PORT`s with commas
+/// between. From then on `contact` and its clones lead to no other cluster.
+pub async fn discover(
+    contact: impl Into<Contact>,
+) -> Result<(ClusterIdentity, Topology), ConnectError> {
+    let Contact { addresses, credentials, cluster_id } = contact.into();
+    let mut attempts = tokio::task::JoinSet::new();
+    for address in addresses.split(',').map(|address| address.trim().to_owned()) {
+        let (credentials, cluster_id) = (credentials.clone(), Arc::clone(&cluster_id));
+        attempts.spawn(async move {
+            let Introduction {
+                folder: FolderState::Used(owner, topology), is_running: true, ..
+            } = Introduction::ask(address.clone(), credentials).await?
+            else {
+                return Err(ConnectError::Starting(address));
+            };
+            match *cluster_id.get_or_init(|| owner.cluster.id) {
+                id if id == owner.cluster.id => Ok((owner.cluster, topology)),
+                id => Err(ConnectError::OtherCluster(address, owner.cluster, id)),
+            }
+        });
+    }
+    loop {
+        let outcome = attempts.join_next().await.expect("a split is never empty");
+        let outcome = outcome.expect("dialling does not panic");
+        if outcome.is_ok() || attempts.is_empty() {
+            return outcome;
+        }
     }
 }

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 
 use super::copy_pacer::CopyPacer;
 use super::envelope::{Contents, Envelope};
 use super::push_limit::PushLimiter;
 use super::{ConnectionId, Now, Output, Route, Tuning};
-use crate::format::{self, FORMAT, TooOld};
 use crate::health::{FRESH_TICKS, Fitness, Health, Vitals};
 use crate::protocol::{End, RequestId, Response};
 use crate::replica::{Errand, Letter};
@@ -146,52 +144,19 @@ impl Context {
         spaces.get(spaces.len() / 2).map_or(own, |&median| own.max(median))
     }
 
-    /// Notes that the cluster uses this format, or a later one. If this build cannot, the node is
-    /// stopped, and the result is false.
-    #[inline]
-    pub fn raise_format(&mut self, format: u32) -> bool {
-        if format > self.store.newest_format() {
-            self.outputs.push_front(Output::Failed(TooOld(format).to_string()));
-            return false;
-        } else if format > self.store.format_in_use() {
-            tracing::info!(format, "the cluster uses a new format, which older builds cannot join");
-            self.store.raise_format(format);
-        }
-        true
-    }
-
-    fn can_express(&self, message: &impl Serialize) -> bool {
-        let format = self.store.format_in_use();
-        format >= FORMAT || format::needed(message) <= format
-    }
-
     pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: Letter) {
         self.send_contents(to, route, Contents::Letter(shard, letter));
     }
 
     pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
-        let (space, mut vitals) = (self.store.space(), self.health.vitals);
-        if self.ticks < self.shuns_lead_until {
-            // Otherwise a node that lingers before it stops would be handed the lead again.
-            vitals.fitness = vitals.fitness.max(Fitness::OnProbation);
-        }
+        let (space, vitals) = (self.store.space(), self.health.vitals);
         let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
-        let format = self.store.format_in_use();
-        let envelope =
-            Envelope { wall_ns, space, vitals, losses, topology_version, format, contents };
-        debug_assert!(
-            self.can_express(&envelope),
-            "{envelope:?} needs a format that is not in use"
-        );
+        let envelope = Envelope { wall_ns, space, vitals, losses, topology_version, contents };
         self.outputs.push_back(Output::Send { to, route, envelope });
     }
 
     pub fn respond(&mut self, connection: ConnectionId, response: Response) {
-        debug_assert!(
-            self.can_express(&response),
-            "{response:?} needs a format that is not in use"
-        );
         if let Some(response) = self.push_limiter.hold(connection, response) {
             self.outputs.push_back(Output::Respond(connection, response));
         }

@@ -24,9 +24,8 @@ const SMOOTHING: u32 = 16;
 /// What the shards have grown by is allowed over about so many ticks.
 const GROWTH_TICKS: u64 = 32;
 
-/// Sets the pace of copying, for a node that catches up or for a backup.
 #[derive(Default)]
-pub struct CopyPacer {
+pub(crate) struct CopyPacer {
     /// The longest latency in this period, and what that usually is.
     worst: Option<Duration>,
     usual: Option<Duration>,
@@ -55,7 +54,6 @@ impl CopyPacer {
         self.is_strained
     }
 
-    /// Whether another page may be asked for now.
     pub fn may_ask(&self) -> bool {
         self.allowance_bytes >= 0
     }
@@ -68,7 +66,6 @@ impl CopyPacer {
         self.is_source_strained |= is_strained;
     }
 
-    /// Lets one tick pass. `ticks` counts them.
     pub fn handle_tick(&mut self, ticks: u64, most_per_second: u64) {
         let least = most_per_second / STEPS;
         if ticks >= self.copying_until && self.may_ask() {

@@ -21,8 +21,6 @@ pub struct Envelope {
     /// How many segments the sender has had to send to the receiver again since it last said.
     pub(super) losses: u8,
     pub(super) topology_version: u64,
-    /// The format that the sender uses. Nothing that it holds or sends is of a later one.
-    pub(super) format: u32,
     pub(super) contents: Contents,
 }
 
@@ -33,10 +31,6 @@ pub(super) enum Contents {
     Topology(Topology),
     /// Says only that the bulk connection carries what is written to it.
     Receipt,
-    /// Only a packet to count. The receiver sends one back, unless no echoes are left.
-    Probe {
-        echoes: u8,
-    },
 }
 
 impl Envelope {
@@ -50,7 +44,6 @@ impl Envelope {
             Contents::Letter(_, letter) => !letter.may_go_unanswered(),
             Contents::Topology(_) => true,
             Contents::Receipt => false,
-            Contents::Probe { echoes } => *echoes > 0,
         }
     }
 }
@@ -68,7 +61,7 @@ impl Node {
     /// Takes in a message from another node.
     pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
         let cx = &mut self.context;
-        if from == cx.me || !cx.raise_format(envelope.format) {
+        if from == cx.me {
             return;
         }
         let epoch_ns = envelope.wall_ns.saturating_sub(cx.now.monotonic.as_nanos() as u64);
@@ -92,7 +85,6 @@ impl Node {
         match envelope.contents {
             Contents::Topology(topology) => self.set_topology(topology),
             Contents::Receipt => {}
-            Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);
@@ -134,11 +126,6 @@ impl Node {
     /// Notes how the clients of the node's owner fare. Only a hint, of the same kind.
     pub fn handle_client_contact(&mut self, contact: ClientContact) {
         self.context.health.clients = contact;
-    }
-
-    /// Notes whether the node's machine is short of CPU. Only a hint, of the same kind.
-    pub fn handle_cpu_load(&mut self, is_cpu_bound: bool) {
-        self.context.health.vitals.is_cpu_bound = is_cpu_bound;
     }
 
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.

@@ -7,7 +7,6 @@
 mod context;
 mod copy_pacer;
 mod envelope;
-mod probes;
 mod push_limit;
 mod requests;
 mod tuning;
@@ -21,20 +20,16 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub(crate) use context::{Asker, Context};
-pub use copy_pacer::CopyPacer;
 pub use envelope::{Envelope, Route};
 pub use tuning::Tuning;
 
 use crate::health::{self, Health};
 use crate::protocol::{RequestId, Response};
-use crate::replica::{Errand, Replica, backup_reads};
+use crate::replica::{Errand, Replica};
 use crate::store::{
     Disk, Done, Event, Identity, Job, LogEnd, OpenError, Space, Store, StoreConfig,
 };
-use crate::{BackupPart, NodeId, NodeStatus, Refusal, ShardId, TICK, Topology, format};
-
-/// A follower applies one part in this many of its queue at a time.
-const FOLLOWER_APPLY_STEPS: usize = 8;
+use crate::{NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
 
 /// What a node needs besides its disk.
 #[derive(Clone, Debug)]
@@ -80,23 +75,8 @@ pub enum Output {
     /// Put this to the node's owner, and send the client a
     /// [`Reply::Owner`](crate::protocol::Reply).
     Question(ConnectionId, RequestId, Bytes),
-    /// The disk can no longer be trusted, or this build is too old for the cluster. Stop the node.
+    /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
     Failed(String),
-}
-
-/// The replicas of a node that have entries to apply, the more urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Applier {
-    /// Those that lead.
-    Leader,
-    /// The others.
-    Follower,
-}
-
-impl Applier {
-    fn of(replica: &Replica) -> Self {
-        if replica.leading_term().is_some() { Self::Leader } else { Self::Follower }
-    }
 }
 
 /// Why a node cannot start.
@@ -143,7 +123,7 @@ impl Node {
             opened => opened,
         }?;
         // To go on with an older one would delete the replicas that only the stored one names.
-        let stored = recovered.topology.map(|bytes| format::decode(&bytes)).transpose();
+        let stored = recovered.topology.map(|bytes| postcard::from_bytes(&bytes)).transpose();
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
         let known = config.topology.into_iter().chain(stored);
         let topology =
@@ -191,21 +171,10 @@ impl Node {
         }
     }
 
-    /// The format that the cluster uses, as far as the node knows.
-    pub fn format(&self) -> u32 {
-        self.context.store.format_in_use()
-    }
-
-    /// Has the cluster use this format from now on, for good. The node marks its folder, tells its
-    /// peers, and switches the shards that it leads. Any node that cannot read it stops.
-    pub fn raise_format(&mut self, format: u32) {
-        self.context.raise_format(format);
-    }
-
     fn follow_topology(&mut self) {
         let cx = &mut self.context;
         let topology = cx.topology.clone();
-        cx.store.set_topology(format::encode(&topology).into());
+        cx.store.set_topology(postcard::to_stdvec(&topology).expect("it can be serialized").into());
         cx.peers.retain(|peer, _| topology.nodes.contains_key(peer));
         for (shard, placement) in topology.shards {
             if placement.holders().any(|holder| holder == cx.me) {
@@ -234,7 +203,6 @@ impl Node {
         if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
             cx.judge_health();
         }
-        cx.send_probes();
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {
@@ -264,39 +232,9 @@ impl Node {
         self.context.store.handle_done(done);
     }
 
-    /// Does all that the input so far has made possible. A driver that is short of time calls
-    /// [`Node::replicate`] and [`Node::apply`] instead, and carries out the outputs of each at once.
+    /// Does all that the input so far has made possible. The more was handed in since the last
+    /// flush, the more shares each entry, message and fsync.
     pub fn flush(&mut self) {
-        self.replicate();
-        while self.next_to_apply().is_some() {
-            self.apply();
-        }
-    }
-
-    /// Whose committed entries [`Node::apply`] would take, if any are waiting.
-    pub fn next_to_apply(&self) -> Option<Applier> {
-        let waiting = self.replicas.values().filter(|replica| replica.queued_entries() > 0);
-        waiting.map(Applier::of).min()
-    }
-
-    /// Applies all that has committed on the shards that the node leads, since clients wait for that.
-    /// If there is nothing, it applies a little on the shards that it follows. That share grows with
-    /// their queues, so those stay short if it is called once for each [`Node::replicate`].
-    pub fn apply(&mut self) {
-        let Some(next) = self.next_to_apply() else { return };
-        for replica in self.replicas.values_mut().filter(|replica| Applier::of(replica) == next) {
-            let count = match next {
-                Applier::Leader => replica.queued_entries(),
-                Applier::Follower => replica.queued_entries().div_ceil(FOLLOWER_APPLY_STEPS),
-            };
-            replica.apply_queued(count, &mut self.context);
-        }
-        self.replicate();
-    }
-
-    /// Does all that the input so far has made possible, except to apply entries. The more was handed
-    /// in since the last call, the more shares each entry, message and fsync.
-    pub fn replicate(&mut self) {
         self.handle_store_events();
         loop {
             self.replicas.values_mut().for_each(|replica| replica.flush(&mut self.context));
@@ -379,8 +317,6 @@ fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
     for (_, (_, errand)) in orphans {
         if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
             cx.answer(asker, Err(Refusal::NotLeader(None).into()));
-        } else if let Errand::Backup(asker) = errand {
-            backup_reads::reply(asker, BackupPart::Unavailable, cx);
         }
     }
     cx.store.remove_shard(shard);

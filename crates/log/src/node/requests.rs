@@ -7,7 +7,7 @@ use crate::protocol::{
     End, Inquiry, MAX_SUBSCRIBED_TAGS, Reply, Request, RequestId, Response, Subscription,
 };
 use crate::vetting::Vetted;
-use crate::{BackupPart, Refusal, ShardId, Stamp, Violation};
+use crate::{Refusal, ShardId, Stamp, Violation};
 
 const STEP_DOWN_TICKS: u64 = 100;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.
@@ -116,13 +116,6 @@ impl Node {
                 }
                 Reply::Status(self.status())
             }
-            Inquiry::Backup(shard, backup, read) => match self.replicas.get_mut(&shard) {
-                Some(replica) => {
-                    let asker = Asker { connection, id };
-                    return replica.serve_backup(asker, backup, read, &mut self.context);
-                }
-                None => Reply::Backup(BackupPart::Unavailable),
-            },
             Inquiry::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

@@ -1,22 +1,19 @@
 //! What a Raft entry holds, and how it is encoded.
 //!
 //! ```text
-//! data = payload in postcard, [packed items], CRC-32C of those bytes: u32
+//! data = payload in postcard, CRC-32C of those bytes: u32
 //! ```
 //!
 //! The wire and the disk have checksums of their own, but an entry also passes through the memory
 //! of several processes. This one is made by the leader and checked just before the entry is
 //! applied, so no replica applies other bytes than the leader proposed.
 
-use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use super::packed_items;
-use crate::format::VariantSince;
+use crate::Appender;
 use crate::shard::Proposal;
-use crate::{Item, OLDEST_FORMAT, format};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Payload<B> {
@@ -27,12 +24,6 @@ pub(super) enum Payload<B> {
     Skip(u64),
     /// A proposal that only publishes to this space, and is large enough for a value log.
     Values(u32, Proposal<B>),
-    /// The shard uses this format from here on: see [`format_switch`](super::format_switch).
-    Format(u32),
-    /// A proposal whose publishes have their items [after it](packed_items), and the space for
-    /// whose value log it is, if any.
-    #[serde(with = "VariantSince::<17>")]
-    Packed((Option<u32>, Proposal<B>)),
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -42,16 +33,12 @@ enum Prefix {
     Compare,
     Skip,
     Values(u32),
-    Format,
-    Packed(Option<u32>),
 }
 
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.
 pub(super) fn value_log_key(entry: &Entry) -> Option<u32> {
-    match (entry.entry_type, format::decode(&entry.data)) {
-        (EntryType::EntryNormal, Ok(Prefix::Values(space) | Prefix::Packed(Some(space)))) => {
-            Some(space)
-        }
+    match (entry.entry_type, postcard::from_bytes(&entry.data)) {
+        (EntryType::EntryNormal, Ok(Prefix::Values(space))) => Some(space),
         _ => None,
     }
 }
@@ -65,40 +52,16 @@ pub(super) enum Decoded<'a> {
 }
 
 /// `size_hint` is about how many bytes the payload takes.
-pub(super) fn encode(payload: &Payload<Bytes>, size_hint: usize) -> Vec<u8> {
-    encode_with(payload, &[], size_hint)
-}
-
-/// The same for a proposal, as tightly as a shard with this format allows.
-pub(super) fn encode_proposal(
-    mut proposal: Proposal<Bytes>,
-    value_log_key: Option<u32>,
-    shard_format: u32,
-    size_hint: usize,
-) -> Vec<u8> {
-    let items = match shard_format >= packed_items::SINCE_FORMAT {
-        true => packed_items::take_out(&mut proposal.commands),
-        false => Vec::new(),
-    };
-    let payload = match value_log_key {
-        _ if !items.is_empty() => Payload::Packed((value_log_key, proposal)),
-        Some(space) => Payload::Values(space, proposal),
-        None => Payload::Proposal(proposal),
-    };
-    encode_with(&payload, &items, size_hint)
-}
-
-fn encode_with(payload: &Payload<Bytes>, items: &[Vec<Item>], size_hint: usize) -> Vec<u8> {
+pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
     let mut data = Vec::with_capacity(size_hint + 80);
-    format::append(payload, &mut data);
-    packed_items::pack(items, &mut data);
+    postcard::serialize_with_flavor(payload, Appender(&mut data)).expect("it can be serialized");
     let checksum = crc_fast::crc32_iscsi(&data);
     data.extend_from_slice(&checksum.to_le_bytes());
     data
 }
 
-/// None if no leader of a shard with this format wrote these bytes.
-pub(super) fn decode(entry: &Entry, shard_format: u32) -> Option<Decoded<'_>> {
+/// None if no leader wrote these bytes.
+pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     if entry.entry_type == EntryType::EntryConfChange {
         return decode_change(entry).map(Decoded::Change);
     } else if entry.data.is_empty() {
@@ -108,12 +71,8 @@ pub(super) fn decode(entry: &Entry, shard_format: u32) -> Option<Decoded<'_>> {
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
         return None;
     }
-    let (mut payload, rest) = format::take_up_to(shard_format, body).ok()?;
-    match &mut payload {
-        Payload::Packed((_, proposal)) => packed_items::unpack(rest, &mut proposal.commands)?,
-        _ => rest.is_empty().then_some(())?,
-    }
-    Some(Decoded::Payload(payload))
+    let (payload, rest) = postcard::take_from_bytes(body).ok()?;
+    rest.is_empty().then_some(Decoded::Payload(payload))
 }
 
 /// Raft encodes a change of members itself, so its checksum travels in the context field.
@@ -136,5 +95,5 @@ pub(super) fn skips(entry: &Entry, index: u64) -> bool {
     // Spares the checksums of all that is too long to be one.
     const LONGEST_SKIP_BYTES: usize = 16;
     entry.data.len() <= LONGEST_SKIP_BYTES
-        && matches!(decode(entry, OLDEST_FORMAT), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
+        && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
 }

@@ -5,7 +5,6 @@
 //! from the store when it has credit again. A tag that gets no slices costs nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -39,8 +38,6 @@ struct Subscriber {
     tags: Vec<(Tag, Stamp)>,
     through: Stamp,
     leader_only: bool,
-    /// Only what is read from the store is cut down to these.
-    byte_ranges: Box<[Range<u64>]>,
     /// Slices that have been sent or gathered are already taken off.
     credit_bytes: i64,
     /// Everything at or below this has been sent, or is in `news`.
@@ -95,7 +92,7 @@ impl Feed {
                 state.tags.trimmed(tag)
             });
             news.guests.extend(state.tags.guests(tag));
-            news.moves.extend(state.tags.departures(tag));
+            news.moves.extend(state.tags.moved(tag));
             self.listeners.entry(tag).or_default().add(asker, after);
             tags.push((tag, after));
         }
@@ -106,7 +103,6 @@ impl Feed {
             tags,
             through: wish.through,
             leader_only: wish.leader_only,
-            byte_ranges: wish.byte_ranges.into(),
             credit_bytes: 0,
             pace: Pace::Behind,
             live: PackedSlices::default(),
@@ -284,8 +280,7 @@ impl Feed {
         if it.pace == Pace::Behind && !cx.is_congested(asker.connection) {
             let goal = state.last_stamp.min(it.through);
             let max_bytes = (it.credit_bytes.max(1) as usize).min(cx.tuning.page_bytes);
-            let tags = it.unread(state).collect();
-            let ticket = cx.store.read_ranges(self.shard, tags, goal, max_bytes, &it.byte_ranges);
+            let ticket = cx.store.read(self.shard, it.unread(state).collect(), goal, max_bytes);
             cx.await_store(ticket, self.shard, Errand::Page(asker));
             it.pace = Pace::Reading(ticket, goal);
             self.reads += 1;

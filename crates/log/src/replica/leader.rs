@@ -11,14 +11,13 @@ use raft::StateRole;
 
 use super::Replica;
 use super::clock_reader::ClockReader;
-use super::entry;
+use super::entry::{self, Payload};
 use super::steering::Steering;
 use crate::node::{Asker, Context};
-use crate::shard::{Proposal, ShardState};
+use crate::shard::Proposal;
 use crate::store::Space;
 use crate::{
-    Answer, BackupStep, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning,
-    WriterId,
+    Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
 };
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -37,8 +36,6 @@ pub(super) struct Leadership {
     /// The ceiling that readers need, and the highest that has been proposed.
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
-    /// The last format that it has proposed to switch to.
-    pub proposed_format: u32,
     pub steering: Steering,
     pub clock_reader: ClockReader,
 }
@@ -65,7 +62,6 @@ impl Leadership {
             promised: Stamp::ZERO,
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
-            proposed_format: 0,
             steering: Steering::default(),
             clock_reader: ClockReader::default(),
         }
@@ -73,10 +69,6 @@ impl Leadership {
 
     pub fn is_quiet(&self) -> bool {
         self.in_flight.is_empty()
-    }
-
-    fn is_idle(&self) -> bool {
-        self.is_quiet() && self.queue.is_empty()
     }
 
     /// Entries for value logs have a limit of their own, so that markers never wait for their room.
@@ -115,27 +107,13 @@ impl Replica {
         run_bytes: usize,
         cx: &mut Context,
     ) {
-        let idle =
-            self.leadership.as_ref().filter(|it| it.term == self.applied.term && it.is_idle());
-        let operation = match (operation, idle) {
-            (Operation::Peek(Query::Time), Some(idle)) => {
-                let Stamp(now_ns) = idle.clock_reader.stamp(self.shard, &self.state.clock, cx);
-                let now_ms = self.state.clock.logged_ms().max(now_ns / 1_000_000);
-                return cx.answer(asker, Ok(Answer::Time(now_ms)));
-            }
-            // A list can be megabytes, and only the queue limits how many are made at once.
-            (Operation::Peek(query), Some(_)) if query != Query::List => {
-                return self.answer_query(asker, query, cx);
-            }
-            (operation, _) => operation,
-        };
         let leader = self.leader().filter(|&leader| leader != cx.me);
-        let is_early = self.is_ahead_of_format(&operation);
         let refusal = match &mut self.leadership {
             None => Refusal::NotLeader(leader),
-            Some(_) if is_early => Refusal::Busy,
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
-            Some(_) if !fits(&operation, self.shard, &self.state, cx) => Refusal::DiskFull,
+            Some(_) if !fits(&operation, self.shard, cx.space(&self.state.members.voters)) => {
+                Refusal::DiskFull
+            }
             Some(leadership) => {
                 let weight = weight(&operation, run_bytes, &cx.tuning);
                 leadership.queued_bytes += weight;
@@ -163,9 +141,7 @@ impl Replica {
             {
                 bytes += weight;
                 match operation {
-                    Operation::Query(query) | Operation::Peek(query) => {
-                        queries.push((asker, query))
-                    }
+                    Operation::Query(query) => queries.push((asker, query)),
                     Operation::Command(command) => {
                         askers.push(asker);
                         commands.push(command);
@@ -187,8 +163,11 @@ impl Replica {
                 }
             }
             let proposal = Proposal { floor, ceiling, clock, commands };
-            let data = entry::encode_proposal(proposal, key, self.state.format, bytes);
-            let is_in_value_log = key.is_some();
+            let payload = match key {
+                Some(space) => Payload::Values(space, proposal),
+                None => Payload::Proposal(proposal),
+            };
+            let (data, is_in_value_log) = (entry::encode(&payload, bytes), key.is_some());
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
             leadership.in_flight.push_back(InFlight {
@@ -284,18 +263,13 @@ impl Replica {
 }
 
 /// Producers are refused first and markers next, so that there is room for what leads to trimming.
-/// A backup that keeps trims from freeing room gives way too.
-fn fits(operation: &Operation, shard: ShardId, state: &ShardState, cx: &Context) -> bool {
-    let space = cx.space(&state.members.voters);
+fn fits(operation: &Operation, shard: ShardId, space: Space) -> bool {
     match operation {
         Operation::Command(Command::Append(append)) if append.reserved => {
             space < Space::Critical
                 || (shard, append.writer) == (ShardId::CONTROL, WriterId::CONTROL)
         }
         Operation::Command(Command::Append(_) | Command::Publish(_)) => space < Space::Low,
-        Operation::Command(Command::Backup(_, BackupStep::Renew { .. })) => {
-            space < Space::Low || !state.backups.are_deferring_trims()
-        }
         _ => true,
     }
 }
@@ -317,14 +291,11 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             Command::Adopt(handover) => 200 * handover.len(),
             Command::Retire(spaces) | Command::RetireWriters(spaces) => 10 * spaces.ranges().len(),
             Command::Fence { .. } | Command::Advance(_) | Command::Withdraw(_) => 0,
-            Command::Backup(_, BackupStep::Renew { copied, .. }) => 20 * copied.len(),
-            Command::AcceptClocks(_) | Command::Backup(..) => 0,
+            Command::AcceptClocks(_) => 0,
         },
-        Operation::Query(query) | Operation::Peek(query) => match query {
-            Query::Describe(tags) => 10 * tags.len(),
-            // Its answer can be megabytes, and a proposal's answers are all in memory at once.
-            Query::List => tuning.proposal_bytes / 4,
-            _ => 0,
-        },
+        Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
+        // Its answer can be megabytes, and a proposal's answers are all in memory at once.
+        Operation::Query(Query::List) => tuning.proposal_bytes / 4,
+        Operation::Query(_) => 0,
     }
 }

@@ -6,7 +6,6 @@
 //! deal with things going wrong, and [`quiescence`] with nothing going on.
 
 mod audience;
-pub(crate) mod backup_reads;
 mod clean_stop;
 mod clock_reader;
 mod comparison;
@@ -14,12 +13,10 @@ mod copier;
 mod election;
 mod entry;
 mod feed;
-mod format_switch;
 mod halt;
 mod leader;
 mod mail;
 mod message;
-mod packed_items;
 mod patience;
 mod quiescence;
 mod reading;
@@ -32,7 +29,6 @@ mod thrift;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use raft::eraftpb::Entry;
 use raft::{RawNode, StateRole};
 use rand::RngExt;
 
@@ -55,7 +51,7 @@ use thrift::Thrift;
 use crate::node::Context;
 use crate::shard::ShardState;
 use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard, WriteMark};
-use crate::{Halt, NodeId, ReplicaStatus, Role, ShardId, format};
+use crate::{Halt, NodeId, ReplicaStatus, Role, ShardId};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -76,8 +72,6 @@ pub(crate) struct Replica {
     thrift: Thrift,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (Ballot, WriteMark),
-    /// Committed entries that follow `applied`.
-    apply_queue: VecDeque<Entry>,
     state: ShardState,
     applied: LogEnd,
     leadership: Option<Leadership>,
@@ -89,8 +83,6 @@ pub(crate) struct Replica {
     mends: u64,
     /// The last entry with a command that it has applied since the node started.
     changed_index: u64,
-    /// How many reads of the store it has running for backups.
-    backup_reads: usize,
 }
 
 impl Replica {
@@ -134,7 +126,6 @@ impl Replica {
             unsynced_bytes: 0,
             thrift: Thrift::default(),
             ballot: (ballot, WriteMark::default()),
-            apply_queue: VecDeque::new(),
             state,
             applied,
             leadership: None,
@@ -144,7 +135,6 @@ impl Replica {
             halted: None,
             mends: 0,
             changed_index: 0,
-            backup_reads: 0,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
@@ -173,7 +163,6 @@ impl Replica {
             }
             self.tick_halt(cx);
             self.tick_comparison(cx);
-            self.tick_format(cx);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.clock_reader.handle_tick(self.shard, &self.state.clock, cx);
@@ -183,9 +172,8 @@ impl Replica {
         self.ask_for_trims(cx);
     }
 
-    /// Does all that the input so far has made possible, but may leave committed entries queued.
+    /// Does all that the input so far has made possible.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.apply_unless_steady(cx);
         self.release_synced(cx);
         self.accept_offer(cx);
         loop {
@@ -221,9 +209,7 @@ impl Replica {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let mut state = Vec::new();
-        let format = format::append(&self.state, &mut state);
-        assert!(format <= self.state.format, "a shard's state is within its format");
+        let state = postcard::to_stdvec(&self.state).expect("the state can be serialized");
         Checkpoint { end: self.applied, state: state.into() }
     }
 
@@ -254,7 +240,6 @@ impl Replica {
             leader: self.leader(),
             voters: members.voters.clone(),
             learners: members.learners.clone(),
-            format: self.state.format,
             applied: self.applied.index,
             changed_index: self.changed_index,
             waiting_for: match &self.stopping {

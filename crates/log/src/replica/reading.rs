@@ -7,18 +7,14 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
-use crate::{
-    Answer, Leader, Mark, Moved, NodeId, Query, Refusal, Seek, Slice, Stamp, Tag, Visit, visit,
-};
+use crate::{Answer, Leader, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
     Page(Asker),
-    /// With the end of the visit that is searched, if the tag has left since.
-    Seek(Asker, Option<Moved>),
+    Seek(Asker, Tag),
     Last(Asker),
     Copy(NodeId, u64),
-    Backup(Asker),
 }
 
 impl Replica {
@@ -67,6 +63,12 @@ impl Replica {
 
     pub(super) fn answer_query(&mut self, asker: Asker, query: Query, cx: &mut Context) {
         let tags = &self.state.tags;
+        if let Query::Seek(tag, seek) = query
+            && let Some(moved) = tags.moved(tag)
+            && !tags.could_meet(tag, seek)
+        {
+            return cx.answer(asker, Err(Refusal::Moved(moved.to).into()));
+        }
         let answer = match query {
             Query::Describe(wanted) => match tags.describe_all(&wanted) {
                 Ok(infos) => Answer::Tags(infos),
@@ -76,10 +78,11 @@ impl Replica {
             Query::Time => Answer::Time(self.state.clock.logged_ms()),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
             Query::List => Answer::Tags(tags.list()),
+            Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
-            Query::Seek(tag, seek) => return self.seek(asker, tag, Stamp::ZERO, seek, cx),
-            Query::SeekFrom(moved, seek) => {
-                return self.seek(asker, moved.tag, moved.stamp, seek, cx);
+            Query::Seek(tag, seek) => {
+                let ticket = cx.store.seek(self.shard, tag, seek);
+                return cx.await_store(ticket, self.shard, Errand::Seek(asker, tag));
             }
             Query::Last(tag) => {
                 let last = tags.last_stamp(tag);
@@ -88,25 +91,6 @@ impl Replica {
             }
         };
         cx.answer(asker, Ok(answer));
-    }
-
-    /// Searches the tag's first visit that ended after `after`, or says where it went from there.
-    fn seek(&self, asker: Asker, tag: Tag, after: Stamp, seek: Seek, cx: &mut Context) {
-        let tags = &self.state.tags;
-        let visit = tags.visits(tag).find(|visit| visit.left.is_none_or(|left| left.stamp > after));
-        let has_it = |visit: &Visit| {
-            visit.has_slices()
-                && visit.last.stamp > tags.trimmed(tag)
-                && seek.is_met_by(&visit.last)
-        };
-        match visit {
-            Some(visit) if has_it(&visit) => {
-                let ticket = cx.store.seek(self.shard, tag, seek);
-                cx.await_store(ticket, self.shard, Errand::Seek(asker, visit.left));
-            }
-            Some(Visit { left: Some(moved), .. }) => cx.answer(asker, Ok(Answer::Beyond(moved))),
-            _ => cx.answer(asker, Ok(Answer::Found(None))),
-        }
     }
 
     pub(super) fn serve_copy(
@@ -132,14 +116,12 @@ impl Replica {
     }
 
     /// The last defence against a store that has lost slices without knowing: a tag's offsets are
-    /// dense within a visit. Only a replica that has yet to apply a trim that its peers made may lack some.
+    /// dense. Only a replica that has yet to apply a trim that its peers made may lack some.
     fn refuse_holes(&self, page: Page, cx: &mut Context) -> Result<Page, ReadFailure> {
         let (mut lasts, mut is_whole) = (FxHashMap::<Tag, Mark>::default(), true);
         for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
-            if let Some(last) = lasts.insert(tag, mark).filter(|last| {
-                last.end_offset() != mark.offset
-                    && !visit::may_follow(self.state.tags.visits(tag), last, &mark)
-            }) {
+            if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
+            {
                 tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
                 // With both neighbours, so that a peer with the same hole finds it too.
                 cx.store.condemn(self.shard, tag, last.stamp.previous(), mark.stamp);
@@ -173,29 +155,23 @@ impl Replica {
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }
-            (Errand::Backup(asker), Event::Read { result, .. }) => {
-                let result = result.and_then(|page| self.refuse_holes(page, cx));
-                self.finish_backup_read(asker, result, cx);
-            }
             (Errand::Last(asker), Event::Read { result: Ok(mut page), .. }) => {
                 cx.answer(asker, Ok(Answer::Last(page.slices.pop())));
             }
             // A trim has overtaken it. Asked again, this replica will point to the next home.
-            (Errand::Seek(asker, Some(left)), Event::Found { result: Ok(found), .. })
-                if found.is_none_or(|mark| mark.stamp > left.stamp) =>
+            (Errand::Seek(asker, tag), Event::Found { result: Ok(None), .. })
+                if self.state.tags.moved(tag).is_some() =>
             {
                 cx.answer(asker, Err(Refusal::Busy.into()));
             }
-            (Errand::Seek(asker, _), Event::Found { result: Ok(mark @ Some(_)), .. }) => {
+            (Errand::Seek(asker, _), Event::Found { result: Ok(mark), .. }) => {
                 cx.answer(asker, Ok(Answer::Found(mark)));
             }
             // Trimmed meanwhile, or being mended: asking again will do.
             (Errand::Last(asker) | Errand::Seek(asker, _), _) => {
                 cx.answer(asker, Err(Refusal::Busy.into()))
             }
-            (Errand::Page(_) | Errand::Copy(..) | Errand::Backup(_), _) => {
-                unreachable!("a read ends as a read")
-            }
+            (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),
         }
     }
 }

@@ -1,13 +1,10 @@
 //! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
 //! wait for the disk, and committed entries are applied.
-//!
-//! Applying takes longer than all the rest. So in the steady state, committed entries are queued,
-//! and the node [applies](crate::Node::apply) them once its writes and messages are on their way.
 
 use std::time::Duration;
 
 use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, MessageType};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, MessageType};
 
 use super::entry::{self, Decoded, Payload};
 use super::message::{Letter, to_stored};
@@ -37,7 +34,6 @@ impl Replica {
             self.ballot = (ballot, cx.store.written());
         }
         if !ready.snapshot().is_empty() {
-            self.apply_queued(self.queued_entries(), cx);
             self.install_snapshot(cx);
         }
         let entries = ready.take_entries();
@@ -82,35 +78,11 @@ impl Replica {
         });
         self.unsynced_bytes += bytes;
 
-        self.apply_queue.extend(ready.take_committed_entries());
+        let committed = ready.take_committed_entries();
         self.raft.advance_append_async(ready);
-        self.apply_unless_steady(cx);
+        self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
-    }
-
-    /// How many committed entries wait to be applied.
-    pub fn queued_entries(&self) -> usize {
-        self.apply_queue.len()
-    }
-
-    /// Entries wait only while nothing depends on them but readers and the answers to clients.
-    pub(super) fn apply_unless_steady(&mut self, cx: &mut Context) {
-        let is_steady = self.is_caught_up()
-            && self.raft.raft.term == self.applied.term
-            && self.apply_queue.iter().all(|entry| entry.entry_type == EntryType::EntryNormal);
-        if !is_steady {
-            self.apply_queued(self.queued_entries(), cx);
-        }
-    }
-
-    /// Applies the first `count` entries of the queue. If it halts, it takes the rest along.
-    pub fn apply_queued(&mut self, count: usize, cx: &mut Context) {
-        let entries = self.apply_queue.drain(..count).collect();
-        self.apply_committed(entries, cx);
-        if self.halted.is_some() && !self.apply_queue.is_empty() {
-            self.apply_queued(self.queued_entries(), cx);
-        }
     }
 
     pub(super) fn release_synced(&mut self, cx: &mut Context) {
@@ -131,12 +103,9 @@ impl Replica {
 
     /// Applies the next entry. If it makes no sense, nothing is changed and the result is false.
     pub(super) fn apply(&mut self, entry: &Entry, cx: &mut Context) -> bool {
-        let Some(decoded) = entry::decode(entry, self.state.format) else { return false };
+        let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
             Decoded::Empty if entry.term == self.applied.term => return false,
-            Decoded::Payload(Payload::Format(to)) if *to > cx.store.format_in_use() => {
-                return false;
-            }
             // Raft refuses a change that would leave no voter.
             Decoded::Change(step) if self.raft.apply_conf_change(step).is_err() => return false,
             _ => self.advance_to(entry),
@@ -144,12 +113,9 @@ impl Replica {
         match decoded {
             Decoded::Empty => {}
             Decoded::Change(step) => self.apply_change(&step),
-            Decoded::Payload(
-                Payload::Proposal(proposal)
-                | Payload::Values(_, proposal)
-                | Payload::Packed((_, proposal)),
-            ) => self.apply_proposal(proposal, entry, cx),
-            Decoded::Payload(Payload::Format(format)) => self.switch_format(format),
+            Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
+                self.apply_proposal(proposal, entry, cx)
+            }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
             Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
             Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),

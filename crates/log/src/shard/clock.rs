@@ -24,8 +24,6 @@ const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
 /// jump. Producers often share the nodes' time server, and their events would carry watermarks
 /// along for good, which expires what a job holds.
 const MAX_JUMP_NS: u64 = MINUTE_NS;
-/// Clocks that have gone back by more than this since an operator saw them are not what was confirmed.
-const MAX_UNCONFIRMED_STEP_BACK_NS: u64 = 5000 * MILLISECOND_NS;
 /// The longest time without a leader that is believed on the word of the wall clocks alone.
 const MAX_OUTAGE_NS: u64 = 24 * 60 * MINUTE_NS;
 /// While the logged time is ahead of the wall clocks, it runs slower by one part in this many.
@@ -71,8 +69,6 @@ pub(crate) struct Clock {
     doubted_ns: Option<u64>,
     /// Whether time may have passed unmeasured since the wall clocks were last believed.
     has_gap: bool,
-    /// Whether that time may be of any length, because the shard was restored from a backup.
-    is_restored: bool,
 }
 
 impl Clock {
@@ -134,9 +130,7 @@ impl Clock {
     /// Believes the wall clocks, if they still show about the time that an operator has confirmed.
     pub fn accept(&mut self, confirmed_ms: u64) {
         let confirmed_ns = confirmed_ms.saturating_mul(MILLISECOND_NS);
-        let allowed = confirmed_ns.saturating_sub(MAX_UNCONFIRMED_STEP_BACK_NS)
-            ..=confirmed_ns.saturating_add(MAX_STEP_NS);
-        let is_confirmed = |wall_ns: &u64| allowed.contains(wall_ns);
+        let is_confirmed = |wall_ns: &u64| wall_ns.abs_diff(confirmed_ns) <= MAX_STEP_NS;
         if let Some(wall_ns) = self.doubted_ns.filter(is_confirmed) {
             self.set(wall_ns);
         }
@@ -147,21 +141,13 @@ impl Clock {
         self.logged_ns = self.logged_ns.max(logged_ms.saturating_mul(MILLISECOND_NS));
     }
 
-    /// Has the next wall clocks believed however far ahead they are, as a new shard would. Those that
-    /// are behind stay in doubt, since jobs would reject valid events by them.
-    pub fn note_restore(&mut self) {
-        (self.doubted_ns, self.has_gap, self.is_restored) = (None, true, true);
-    }
-
     fn set(&mut self, logged_ns: u64) {
-        self.is_restored = false;
         (self.logged_ns, self.doubted_ns, self.has_gap) = (logged_ns, None, false);
     }
 
     fn is_plausible(&self, wall_ns: u64, expected_ns: u64) -> bool {
         let may_lead = self.has_gap && wall_ns > expected_ns;
-        let outage_ns = if self.is_restored { u64::MAX } else { MAX_OUTAGE_NS };
-        let limit_ns = if may_lead { outage_ns } else { MAX_STEP_NS };
+        let limit_ns = if may_lead { MAX_OUTAGE_NS } else { MAX_STEP_NS };
         // A new shard has no time of its own to hold against its first reading.
         self.logged_ns == 0 || wall_ns.abs_diff(expected_ns) <= limit_ns
     }
@@ -207,16 +193,6 @@ mod tests {
         let mut clock = started();
         assert_eq!(read(&mut clock, START + DAY - 1, None), (START + DAY - 1, true));
         assert_eq!(read(&mut clock, START + 2 * DAY, None), (START + DAY - 1, false));
-        assert_eq!(clock.uptime_ns, 0);
-    }
-
-    #[test]
-    fn a_restored_shard_believes_one_gap_of_any_length_but_no_clocks_that_are_behind() {
-        let mut clock = started();
-        clock.note_restore();
-        assert_eq!(read(&mut clock, START - DAY, None), (START, false));
-        assert_eq!(read(&mut clock, START + 30 * DAY, Some(0)), (START + 30 * DAY, true));
-        assert_eq!(read(&mut clock, START + 60 * DAY, None), (START + 30 * DAY, false));
         assert_eq!(clock.uptime_ns, 0);
     }
 

@@ -149,6 +149,7 @@ impl<'a> ser::Serializer for &'a mut Hasher {
         serialize_f64(value: f64) => value.to_bits();
         serialize_none() => 0;
         serialize_unit() => 0;
+        serialize_unit_struct(_: Name) => 0;
         serialize_unit_variant(_: Name, variant: u32, _: Name) => variant.into();
     }
 
@@ -159,11 +160,6 @@ impl<'a> ser::Serializer for &'a mut Hasher {
         serialize_struct(_: Name, _: usize) => 0;
         serialize_tuple_variant(_: Name, variant: u32, _: Name, _: usize) => variant.into();
         serialize_struct_variant(_: Name, variant: u32, _: Name, _: usize) => variant.into();
-    }
-
-    /// A field of a later format stands in as one, and a build that lacks the field must agree.
-    fn serialize_unit_struct(self, _: Name) -> Result<(), Error> {
-        Ok(())
     }
 
     fn serialize_u128(self, value: u128) -> Result<(), Error> {

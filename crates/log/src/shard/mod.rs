@@ -4,7 +4,6 @@
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
 mod ages;
-mod backups;
 mod batch;
 mod clock;
 mod digest;
@@ -12,8 +11,6 @@ mod members;
 mod moves;
 mod producers;
 mod publish;
-mod register;
-mod snapshot;
 mod tags;
 mod writers;
 
@@ -23,7 +20,6 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use ages::Ages;
-use backups::Backups;
 use batch::Batch;
 pub use clock::ClockSkew;
 pub(crate) use clock::{Clock, ClockReading};
@@ -31,11 +27,9 @@ pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
 use producers::Producers;
-pub use snapshot::{RetainedTag, ShardSnapshot};
 pub(crate) use tags::Tags;
 use writers::Writers;
 
-use crate::format::{self, FORMAT, OLDEST_FORMAT};
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
     Answer, Append, Capacity, Command, Counters, Mark, Moved, NodeId, Position, Refusal, ShardId,
@@ -79,8 +73,6 @@ pub(crate) enum Effect {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShardState {
     shard: ShardId,
-    /// Nothing of a later format is in the state, or in the entries that led to it.
-    pub format: u32,
     /// Every later record is stamped above this, so it is a frontier that any replica can give.
     pub last_stamp: Stamp,
     pub ceiling: Stamp,
@@ -98,14 +90,12 @@ pub(crate) struct ShardState {
     pub skipped: Vec<u64>,
     /// How many digests have been taken.
     digests: u64,
-    pub backups: Backups,
 }
 
 impl ShardState {
     pub fn new(shard: ShardId, founders: &[NodeId]) -> Self {
         Self {
             shard,
-            format: OLDEST_FORMAT,
             last_stamp: Stamp::ZERO,
             ceiling: Stamp::ZERO,
             barrier: Stamp::ZERO,
@@ -119,19 +109,17 @@ impl ShardState {
             counters: Counters::default(),
             skipped: Vec::new(),
             digests: 0,
-            backups: Backups::default(),
         }
     }
 
     /// The state in a checkpoint, if a replica of `shard` can go on from it.
     pub fn decode(bytes: &[u8], shard: ShardId) -> Option<Self> {
-        format::decode(bytes).ok().filter(|state: &Self| state.is_sound(shard))
+        postcard::from_bytes(bytes).ok().filter(|state: &Self| state.is_sound(shard))
     }
 
     /// Whether a replica of `shard` can go on from it. A snapshot may not have come from a leader.
     pub fn is_sound(&self, shard: ShardId) -> bool {
         self.shard == shard
-            && (OLDEST_FORMAT..=FORMAT).contains(&self.format)
             && self.last_stamp.max(self.ceiling) <= LAST_STAMP.plus(MAX_COUNT)
             && self.members.is_sound()
             && self.tags.is_sound(self.last_stamp)
@@ -145,7 +133,7 @@ impl ShardState {
     /// A digest for replicas to compare. If the state is large, each covers another part of it.
     pub fn next_digest(&mut self) -> u64 {
         self.digests = self.digests.wrapping_add(1);
-        format::in_format(self.format, || digest::digest(self, self.digests))
+        digest::digest(self, self.digests)
     }
 
     /// Before the first entry of each term: keeps the promises of earlier leaders.
@@ -162,10 +150,6 @@ impl ShardState {
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
         self.clock.advance(proposal.clock);
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
-        let mut others = Vec::new();
-        if !self.backups.is_empty() {
-            self.lapse_backups(&mut others);
-        }
         self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
         if self.producers.sweep(self.clock.uptime_ms()) && self.producer_table_percent() == 100 {
@@ -176,23 +160,12 @@ impl ShardState {
             _ => 0,
         };
         let appended = Batch::new(proposal.commands.iter().map(run_len).sum());
-        let mut effects = Effects { appended, stored: Vec::new(), others };
+        let mut effects = Effects { appended, stored: Vec::new(), others: Vec::new() };
         let mut outcomes = Vec::with_capacity(proposal.commands.len());
         for command in proposal.commands {
             // Any other command may read the tags, or change which of them can be written.
             if effects.appended.is_full(&self.tags) || !matches!(command, Command::Append(_)) {
                 effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
-            }
-            if !self.backups.is_empty() {
-                let raised_to = command.vet_all_but_run().unwrap_or_default().max(self.last_stamp);
-                if self.backups.is_cut_due(raised_to) && !matches!(command, Command::Backup(..)) {
-                    effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
-                    self.pass_cuts(raised_to);
-                }
-                if self.backups.delays(&command) {
-                    outcomes.push(Err(Refusal::Busy));
-                    continue;
-                }
             }
             outcomes.push(self.execute(command, &mut effects));
             effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
@@ -248,7 +221,9 @@ impl ShardState {
             }
             Command::Trim(trims) => {
                 for (tag, through) in trims {
-                    self.trim(tag, through, &mut effects.others);
+                    if let Some(through) = self.tags.trim(tag, through) {
+                        effects.others.push(Effect::Trimmed(tag, through));
+                    }
                 }
             }
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
@@ -261,7 +236,6 @@ impl ShardState {
                 effects.others.push(Effect::Retired(spaces));
             }
             Command::AcceptClocks(wall_ms) => self.clock.accept(wall_ms),
-            Command::Backup(id, step) => return self.step_backup(id, step, &mut effects.others),
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }

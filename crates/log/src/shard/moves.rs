@@ -5,24 +5,23 @@
 //! what the seal returned, and carries on above it. Each can be repeated at any later time without
 //! effect, so whoever finds a move unfinished simply starts it again.
 //!
-//! They may come back. The shard then keeps what it knows of the earlier [visit](crate::Visit).
-//!
 //! A refusal is for good, even if its reason passes. Otherwise one mover could give up while
 //! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
 //! to *withdraw* what it expects.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::producers::MovedProducers;
-use super::register::{Departure, Stay};
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
 use crate::{Capacity, Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
-/// A shard remembers at most so many moved tags, as many writers, and as many returns of tags.
+/// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
 /// So many writers, tags and holds fit in one message, with room for holds that come after the
 /// seal.
@@ -33,29 +32,26 @@ pub(super) const MAX_GIVEN_UP: usize = 1000;
 /// All that a shard knew of the writers and tags that it has sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
-    /// The move's number.
-    number: u64,
     from: ShardId,
     /// Above all that the writers saved and the tags got there.
     pub(crate) stamp: Stamp,
     pub(crate) logged_ms: u64,
-    /// Each with the number of the move that sealed it, which may be an earlier one.
-    writers: Vec<(WriterId, u64, Writer)>,
-    tags: Vec<(Tag, u64, MovedTag)>,
+    writers: Vec<(WriterId, Writer)>,
+    tags: Vec<(Tag, MovedTag)>,
     producers: MovedProducers,
 }
 
 impl Handover {
     /// How many writers, tags, holds and producers' windows it carries.
     pub(crate) fn len(&self) -> usize {
-        let tags: usize = self.tags.iter().map(|(_, _, tag)| 1 + tag.holds.len()).sum();
+        let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
         self.writers.len() + tags + self.producers.len()
     }
 
     /// Whether a shard could have made it.
     pub(crate) fn is_sound(&self) -> bool {
-        self.writers.iter().all(|(_, _, writer)| writer.is_sound())
-            && self.tags.iter().all(|(_, _, tag)| tag.is_sound(self.stamp))
+        self.writers.iter().all(|(_, writer)| writer.is_sound())
+            && self.tags.iter().all(|(_, tag)| tag.is_sound(self.stamp))
     }
 }
 
@@ -82,6 +78,83 @@ impl GivenUp {
     }
 }
 
+/// The writers, or the tags, that have come to a shard or left it. None comes twice.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Register<K: Eq + Hash>(FxHashMap<K, Stay>);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Stay {
+    pub from: Option<ShardId>,
+    is_awaited: bool,
+    /// The move that brings it, unless several have tried. Only that one can withdraw it.
+    expected_by: Option<u64>,
+    /// Where it went, and the stamp of the seal.
+    pub left: Option<(ShardId, Stamp)>,
+}
+
+impl Stay {
+    /// Whether it is here now.
+    pub fn check(self) -> Result<(), Refusal> {
+        match self.left {
+            Some((to, _)) => Err(Refusal::Moved(to)),
+            None if self.is_awaited => Err(Refusal::Busy),
+            None => Ok(()),
+        }
+    }
+
+    fn may_leave_for(self, shard: ShardId) -> bool {
+        !self.is_awaited && self.left.is_none_or(|(to, _)| to == shard)
+    }
+}
+
+impl<K: Eq + Hash> Default for Register<K> {
+    fn default() -> Self {
+        Self(FxHashMap::default())
+    }
+}
+
+impl<K: Copy + Eq + Hash> Register<K> {
+    #[inline]
+    pub fn get(&self, key: K) -> Option<Stay> {
+        self.0.get(&key).copied()
+    }
+
+    pub fn forget(&mut self, is_forgotten: impl Fn(&K) -> bool) {
+        self.0.retain(|key, _| !is_forgotten(key));
+    }
+
+    fn all(&self, keys: &[K], holds: impl Fn(Stay) -> bool) -> bool {
+        keys.iter().all(|&key| self.get(key).is_some_and(&holds))
+    }
+
+    fn check_room(&self, keys: &[K]) -> Result<(), Refusal> {
+        let new = keys.iter().filter(|key| !self.0.contains_key(key)).count();
+        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(Capacity::Stays))
+    }
+
+    fn expect(&mut self, key: K, from: ShardId, number: u64) {
+        let (from, expected_by) = (Some(from), Some(number));
+        let new = Stay { from, is_awaited: true, expected_by, left: None };
+        self.0.entry(key).or_insert(new).expected_by.take_if(|it| *it != number);
+    }
+
+    fn withdraw(&mut self, number: u64) {
+        self.0.retain(|_, stay| !(stay.is_awaited && stay.expected_by == Some(number)));
+    }
+
+    /// True the first time.
+    fn leave(&mut self, key: K, to: ShardId, stamp: Stamp) -> bool {
+        let left = &mut self.0.entry(key).or_default().left;
+        left.get_or_insert((to, stamp)).1 == stamp
+    }
+
+    /// True the first time.
+    fn arrive(&mut self, key: K, from: ShardId) -> bool {
+        let stay = self.0.get_mut(&key).filter(|stay| stay.from == Some(from));
+        stay.is_some_and(|stay| std::mem::take(&mut stay.is_awaited))
+    }
+}
+
 impl ShardState {
     /// What is known of the retired is gone, and that must not make a repeated step fail.
     fn without_retired(&self, mut what: Move) -> Move {
@@ -97,10 +170,9 @@ impl ShardState {
     pub(super) fn expect(&mut self, what: Move) -> Result<(), Refusal> {
         let what = self.without_retired(what);
         // A repeat may come after the seal, when it is too late to refuse.
-        if self.is_so_of_all(&what, |stay| stay.brought_by == Some(what.number)) {
-            return Ok(());
+        if !self.is_so_of_all(&what, |stay| stay.expected_by == Some(what.number)) {
+            self.given_up.judge(what.number, self.check_arrival(&what))?;
         }
-        self.given_up.judge(what.number, self.check_arrival(&what))?;
         let Move { number, from, writers, tags, .. } = what;
         writers.into_iter().for_each(|writer| self.writers.stays.expect(writer, from, number));
         tags.into_iter().for_each(|tag| self.tags.stays.expect(tag, from, number));
@@ -110,7 +182,7 @@ impl ShardState {
     fn check_arrival(&self, what: &Move) -> Result<(), Refusal> {
         let &Move { from, to, ref writers, ref tags, .. } = what;
         let is_welcome =
-            |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.may_come_by(what));
+            |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
         let is_possible = to == self.shard
             && from != to
             && writers
@@ -120,19 +192,9 @@ impl ShardState {
                 is_welcome(self.tags.stays.get(it), !it.is_shared() && it.anchor() != to)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
-        let returning = tags.iter().filter(|&&tag| self.tags.moved(tag).is_some()).count();
-        self.check_room_for_stays(
-            what,
-            if returning > 0 { self.tags.returns() + returning } else { 0 },
-        )?;
+        self.writers.stays.check_room(writers).and(self.tags.stays.check_room(tags))?;
         let mut new = tags.iter().filter(|&&tag| self.tags.stays.get(tag).is_none());
         new.try_for_each(|&tag| self.tags.check_room(tag))
-    }
-
-    fn check_room_for_stays(&self, what: &Move, returns: usize) -> Result<(), Refusal> {
-        let stays =
-            self.writers.stays.len_with(&what.writers).max(self.tags.stays.len_with(&what.tags));
-        (stays.max(returns) <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(Capacity::Stays))
     }
 
     pub(super) fn withdraw(&mut self, number: u64) {
@@ -144,7 +206,7 @@ impl ShardState {
     fn check_departure(&self, what: &Move) -> Result<(), Refusal> {
         let &Move { from, to, ref writers, ref tags, .. } = what;
         let may_leave =
-            |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_by(what));
+            |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
         let is_possible = from == self.shard
             && from != to
             && writers.iter().all(|&it| may_leave(self.writers.stays.get(it), true))
@@ -152,7 +214,7 @@ impl ShardState {
                 may_leave(self.tags.stays.get(it), !it.is_shared() && it.anchor() == from)
             });
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
-        self.check_room_for_stays(what, 0)?;
+        self.writers.stays.check_room(writers).and(self.tags.stays.check_room(tags))?;
         // What is sealed and cannot be adopted would wait for ever.
         let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
         let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
@@ -161,51 +223,36 @@ impl ShardState {
 
     pub(super) fn seal(&mut self, what: Move, effects: &mut Effects) -> Result<Handover, Refusal> {
         let what = self.without_retired(what);
-        if !self.is_so_of_all(&what, |stay| stay.has_left_by(what.number)) {
+        let has_left = |stay: Stay| stay.left.is_some_and(|(to, _)| to == what.to);
+        if !self.is_so_of_all(&what, has_left) {
             self.given_up.judge(what.number, self.check_departure(&what))?;
         }
 
-        let (Move { number, to, writers, mut tags, .. }, from) = (what, self.shard);
+        let (Move { to, writers, mut tags, .. }, from) = (what, self.shard);
         tags.sort_unstable();
         tags.dedup();
         let producers = self.producers.pack(&tags)?;
 
         let stamp = self.next_stamp();
-        let departure = Departure { number, to, stamp };
-        for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, departure)) {
+        for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
             effects.others.push(Effect::Moved(Moved { tag, to, stamp }));
         }
-        writers.iter().for_each(|&writer| _ = self.writers.stays.leave(writer, departure));
+        writers.iter().for_each(|&writer| _ = self.writers.stays.leave(writer, to, stamp));
         let position = Position { stamp, shard: from };
         Ok(Handover {
-            number,
             from,
             stamp,
             logged_ms: self.clock.logged_ms(),
-            writers: writers
-                .into_iter()
-                .map(|it| (it, self.writers.stays.sealed_by(it), self.writers.pack(it, position)))
-                .collect(),
+            writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
             producers,
-            tags: tags
-                .into_iter()
-                .map(|tag| (tag, self.tags.stays.sealed_by(tag), self.tags.pack(tag)))
-                .collect(),
+            tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
         })
     }
 
     pub(super) fn adopt(&mut self, handover: Handover) {
-        let number = handover.number;
-        self.take_in(handover);
-        // What the move still expects had left its source long before, and has been here since.
-        self.writers.stays.withdraw(number);
-        self.tags.stays.withdraw(number);
-    }
-
-    fn take_in(&mut self, handover: Handover) {
-        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers, .. } = handover;
-        writers.retain(|&(writer, by, _)| self.writers.stays.awaits(writer, from, by));
-        tags.retain(|&(tag, by, _)| self.tags.stays.awaits(tag, from, by));
+        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers } = handover;
+        writers.retain(|&(writer, _)| self.writers.stays.arrive(writer, from));
+        tags.retain(|&(tag, _)| self.tags.stays.arrive(tag, from));
         if writers.is_empty() && tags.is_empty() {
             return;
         }
@@ -213,17 +260,8 @@ impl ShardState {
         self.clock.raise_to(logged_ms);
         self.barrier = self.next_stamp();
         let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
-        if tags.iter().any(|&(tag, ..)| self.tags.moved(tag).is_some()) {
-            self.producers.forget_tags(has_arrived);
-        }
         self.producers.unpack(producers, has_arrived, self.clock.uptime_ms(), self.tags.retired());
-        for (id, _, writer) in writers {
-            self.writers.unpack(id, writer);
-            self.writers.stays.arrive(id);
-        }
-        for (tag, _, moved) in tags {
-            self.tags.unpack(tag, moved, self.barrier, self.tags.moved(tag));
-            self.tags.stays.arrive(tag);
-        }
+        writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
+        tags.into_iter().for_each(|(tag, moved)| self.tags.unpack(tag, moved, self.barrier));
     }
 }

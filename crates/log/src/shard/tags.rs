@@ -4,11 +4,9 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::register::Register;
+use super::moves::Register;
 use crate::vetting::MAX_COUNT;
-use crate::{
-    Capacity, HolderId, Mark, Moved, Refusal, ShardId, Spaces, Stamp, Tag, TagInfo, Visit, visit,
-};
+use crate::{Capacity, HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
 
 /// Keeps a shard's state small enough to be sent in one message.
 const MAX_TAGS: usize = 250_000;
@@ -21,8 +19,6 @@ const MAX_HOLDS_OF_TAG: usize = 20_000;
 pub(crate) struct Tags {
     states: FxHashMap<Tag, TagState>,
     pub(super) stays: Register<Tag>,
-    /// For each tag that has returned, its visits before the last. Its state is that of the last.
-    past_visits: FxHashMap<Tag, Vec<Visit>>,
     /// How many holds and guests there are.
     ties: usize,
     retired: Spaces,
@@ -44,16 +40,11 @@ struct TagState {
     holds: Vec<(HolderId, Stamp)>,
     /// On the anchor: the shards that it has admitted.
     guests: Vec<ShardId>,
-    /// If it was moved here: the stamp and the offset at which it last was.
+    /// If it was moved here: the stamp and the offset at which. Earlier slices are elsewhere.
     arrival: (Stamp, u64),
 }
 
 impl TagState {
-    fn visit(&self, left: Option<Moved>) -> Visit {
-        let (arrived, first_offset) = self.arrival;
-        Visit { arrived, first_offset, last: self.last, total_bytes: self.total_bytes, left }
-    }
-
     fn ties(&self) -> usize {
         self.holds.len() + self.guests.len()
     }
@@ -114,36 +105,19 @@ impl Tags {
     }
 
     pub fn moved(&self, tag: Tag) -> Option<Moved> {
-        self.stays.get(tag)?.left.map(|left| Moved { tag, to: left.to, stamp: left.stamp })
+        self.stays.get(tag)?.left.map(|(to, stamp)| Moved { tag, to, stamp })
     }
 
-    /// The tag's visits to this shard, oldest first. One that has never moved has just one.
-    pub fn visits(&self, tag: Tag) -> impl DoubleEndedIterator<Item = Visit> {
-        let last = self.states.get(&tag).unwrap_or(&TagState::default()).visit(self.moved(tag));
-        self.past_visits(tag).iter().copied().chain([last])
+    /// Whether a slice that is retained here meets the condition.
+    pub fn could_meet(&self, tag: Tag, seek: Seek) -> bool {
+        let is_retained = |it: &&TagState| it.last.stamp > it.trimmed.max(it.arrival.0);
+        self.states.get(&tag).filter(is_retained).is_some_and(|it| seek.is_met_by(&it.last))
     }
 
-    fn past_visits(&self, tag: Tag) -> &[Visit] {
-        self.past_visits.get(&tag).map_or(&[], Vec::as_slice)
-    }
-
-    /// How many visits it remembers that were followed by a return.
-    pub(super) fn returns(&self) -> usize {
-        self.past_visits.values().map(Vec::len).sum()
-    }
-
-    /// Every move by which the tag has left this shard, oldest first.
-    pub fn departures(&self, tag: Tag) -> impl Iterator<Item = Moved> {
-        self.past_visits(tag).iter().filter_map(|visit| visit.left).chain(self.moved(tag))
-    }
-
-    /// Every tag that has had a slice here, with its trim point and the stamp of the last of those.
+    /// Every tag that has had a slice here, with its trim point and its last stamp.
     pub fn extents(&self) -> impl Iterator<Item = (Tag, Stamp, Stamp)> {
-        self.states.iter().filter_map(|(&tag, state)| {
-            let last = Some(state.visit(None)).filter(Visit::has_slices);
-            let last = last.or_else(|| self.visits(tag).rfind(Visit::has_slices))?;
-            Some((tag, state.trimmed, last.last.stamp))
-        })
+        let written = self.states.iter().filter(|(_, state)| state.last.stamp > state.arrival.0);
+        written.map(|(&tag, state)| (tag, state.trimmed, state.last.stamp))
     }
 
     pub fn describe(&self, tag: Tag) -> TagInfo {
@@ -159,10 +133,6 @@ impl Tags {
             is_joined: state.joined,
             arrival_offset: state.arrival.1,
             moved_to: self.moved(tag).map(|it| it.to),
-            visits: match state.arrival.0 > Stamp::ZERO || self.moved(tag).is_some() {
-                true => self.visits(tag).collect(),
-                false => Vec::new(),
-            },
         }
     }
 
@@ -170,8 +140,7 @@ impl Tags {
     pub fn describe_all(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Refusal> {
         let ties: usize =
             tags.iter().filter_map(|it| self.states.get(it)).map(TagState::ties).sum();
-        let visits: usize = tags.iter().map(|&tag| self.past_visits(tag).len()).sum();
-        (ties + 10 * visits <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(Capacity::Answer))?;
+        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(Capacity::Answer))?;
         Ok(tags.iter().map(|&tag| self.describe(tag)).collect())
     }
 
@@ -295,7 +264,6 @@ impl Tags {
         let forgotten = self.states.extract_if(|&tag, _| spaces.has(tag));
         self.ties -= forgotten.map(|(_, it)| it.ties()).sum::<usize>();
         self.stays.forget(|&tag| spaces.has(tag));
-        self.past_visits.retain(|&tag, _| !spaces.has(tag));
         Ok(())
     }
 
@@ -304,22 +272,8 @@ impl Tags {
         MovedTag { last: last.unwrap_or_default(), total_bytes, holds }
     }
 
-    /// `left` is how its last visit here ended, if it is returning.
-    pub(super) fn unpack(
-        &mut self,
-        tag: Tag,
-        mut moved: MovedTag,
-        stamp: Stamp,
-        left: Option<Moved>,
-    ) {
+    pub(super) fn unpack(&mut self, tag: Tag, moved: MovedTag, stamp: Stamp) {
         let state = self.states.entry(tag).or_default();
-        if left.is_some() {
-            self.past_visits.entry(tag).or_default().push(state.visit(left));
-            // A holder may be far ahead on the other shard, and still need what the tag left here.
-            moved.holds.retain(|&(holder, _)| {
-                state.holds.binary_search_by_key(&holder, |it| it.0).is_err()
-            });
-        }
         (state.last, state.total_bytes) = (moved.last, moved.total_bytes);
         state.arrival = (stamp, moved.last.end_offset());
         moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
@@ -327,16 +281,12 @@ impl Tags {
 
     /// The new trim point, if it has risen.
     pub(super) fn trim(&mut self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
-        let through = self.trim_point(tag, wanted)?;
-        self.states.get_mut(&tag)?.trimmed = through;
-        Some(through)
-    }
-
-    /// What a trim would raise the trim point to, if at all.
-    pub(super) fn trim_point(&self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
-        let state = self.states.get(&tag)?;
+        let state = self.states.get_mut(&tag)?;
         let holds = state.holds.iter().map(|&(_, stamp)| stamp);
-        let through = visit::trim_point(self.visits(tag), holds.fold(wanted, Stamp::min));
-        (through > state.trimmed).then_some(through)
+        let through = holds.fold(wanted.min(state.last.stamp), Stamp::min);
+        (through > state.trimmed.max(state.arrival.0)).then(|| {
+            state.trimmed = through;
+            through
+        })
     }
 }

@@ -1,7 +1,5 @@
 //! The rules of a shard, one by one.
 
-mod backups;
-
 use super::*;
 use crate::Item;
 use crate::{Capacity, Fence, HolderId, Move, Record, Serial, WriterId};

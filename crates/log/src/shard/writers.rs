@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::register::{Register, Stay};
+use super::moves::{Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
 use crate::vetting::MAX_COUNT;
 use crate::{Append, Capacity, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId};
@@ -45,13 +45,6 @@ impl Writer {
 impl Writers {
     pub fn has(&self, id: WriterId) -> bool {
         self.writers.contains_key(&id)
-    }
-
-    /// The highest claim of a writer of space 0, unless it is too high to be a Raft term.
-    pub fn highest_term_claimed(&self) -> u64 {
-        let lasting = self.writers.iter().filter(|(id, _)| id.space() == 0);
-        let claims = lasting.map(|(_, writer)| writer.claim);
-        claims.filter(|&claim| claim < u32::MAX.into()).max().unwrap_or(0)
     }
 
     pub fn is_retired(&self, id: WriterId) -> bool {
@@ -119,13 +112,7 @@ impl Writers {
         }
         // A run that was saved before a move is answered here, so the next home never sees it.
         let repeated = writer.recent.iter().find(|&&(first, _)| first == run.first);
-        let Some(&(_, stamp)) = repeated else {
-            // One that is on its way back has gone further than this shard knows.
-            return Err(is_here
-                .err()
-                .filter(|it| *it == Refusal::Busy)
-                .unwrap_or(Refusal::OutOfOrder));
-        };
+        let &(_, stamp) = repeated.ok_or(Refusal::OutOfOrder)?;
         counters.repeats += 1;
         Ok(Some(stamp))
     }
@@ -158,11 +145,7 @@ impl Writers {
         Writer { recent, ..*writer }
     }
 
-    pub fn unpack(&mut self, id: WriterId, mut writer: Writer) {
-        // If it is returning, it may still be waiting to hear of runs from its last visit.
-        let is_same = |old: &Writer| (old.fence, old.token) == (writer.fence, writer.token);
-        writer.recent =
-            self.writers.remove(&id).filter(is_same).map(|old| old.recent).unwrap_or_default();
+    pub fn unpack(&mut self, id: WriterId, writer: Writer) {
         self.writers.insert(id, writer);
     }
 

@@ -13,8 +13,6 @@ pub struct StoreConfig {
     /// Goes into the checksums of a folder that is made now. If each gets another, a file from
     /// before a wipe cannot pass for its namesake. A node draws its own.
     pub salt: u32,
-    /// A folder of a later [format](crate::format) is refused.
-    pub newest_format: u32,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -52,7 +50,6 @@ impl Default for StoreConfig {
         Self {
             page_bytes: 4096,
             salt: 0,
-            newest_format: crate::format::newest(),
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -78,7 +75,6 @@ impl StoreConfig {
         Self {
             page_bytes: 128,
             salt: 0,
-            newest_format: crate::format::newest(),
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

@@ -136,11 +136,6 @@ impl Store {
         by_bytes.max((now.items - then.items) / config.cut_slices.max(1))
     }
 
-    /// Whether the stream is still far from having to wait for the next cut.
-    pub(super) fn can_cut_wait(&self) -> bool {
-        self.cuts.saved_progress.is_some_and(|saved| self.cuts_since(saved) < MAX_CUTS_BEHIND / 4)
-    }
-
     /// How far the stream may be written, if it has to wait for a cut.
     pub(super) fn stream_limit(&self) -> Option<WriteMark> {
         let is_behind = |saved| self.cuts_since(saved) >= MAX_CUTS_BEHIND;
@@ -255,7 +250,6 @@ impl Store {
         self.cuts.generation += 1;
         let extent = |(&segment, &pages)| Some((segment, cut.extent_of(segment, pages)?));
         let manifest = Box::new(Manifest {
-            format: self.shards.format,
             generation: self.cuts.generation,
             identity: self.cuts.identity.clone(),
             page_bytes: self.pages.page_bytes,

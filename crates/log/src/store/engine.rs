@@ -153,25 +153,6 @@ impl Store {
         self.cuts.hasten_cut();
     }
 
-    /// The [format](crate::format) that the folder has been raised to.
-    pub fn format_in_use(&self) -> u32 {
-        self.shards.format
-    }
-
-    /// The newest format that it can be raised to.
-    pub fn newest_format(&self) -> u32 {
-        self.config.newest_format
-    }
-
-    /// Records that what is written from now on may be of this format. A build that does not read it
-    /// will refuse the folder, if any of those writes has reached the disk.
-    pub fn raise_format(&mut self, format: u32) {
-        if format > self.shards.format {
-            self.write(Head::Format(format), Bytes::new());
-            self.cuts.hasten_cut();
-        }
-    }
-
     /// Covers every write so far.
     pub fn written(&self) -> WriteMark {
         self.logs.wal.written

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::page::Place;
 use super::{Ballot, FileName, LogEnd};
-use crate::{Mark, ShardId, Stamp, Tag, format};
+use crate::{Mark, ShardId, Stamp, Tag};
 
 const LENGTHS_BYTES: usize = 8;
 
@@ -67,8 +67,6 @@ pub(super) enum Head {
     },
     /// In a value log. The data is an entry's.
     Value,
-    /// What follows may be of this format, so a build that does not read it must leave the folder alone.
-    Format(u32),
 }
 
 pub(super) type Standings = BTreeMap<ShardId, Standing>;
@@ -117,7 +115,7 @@ impl Head {
         let start = output.len();
         output.put_u32_le(0);
         output.put_u32_le(u32::try_from(data_len).expect("a frame is under 4 GiB"));
-        format::append(self, output);
+        postcard::to_io(self, &mut *output).expect("a vector takes any head");
         let head_len = output.len() - start - LENGTHS_BYTES;
         (&mut output[start..]).put_u32_le(head_len as u32);
     }
@@ -136,7 +134,7 @@ pub(super) fn frames(payload: &[u8]) -> impl Iterator<Item = (Head, Range<usize>
         let mut rest = &payload[start..];
         let head_len = rest.try_get_u32_le().ok()? as usize;
         let data_len = rest.try_get_u32_le().ok()? as usize;
-        let head = format::decode(&rest.get(..head_len + data_len)?[..head_len]).ok()?;
+        let head = postcard::from_bytes(&rest.get(..head_len + data_len)?[..head_len]).ok()?;
         start += LENGTHS_BYTES + head_len + data_len;
         Some((head, start - data_len..start))
     })

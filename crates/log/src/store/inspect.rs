@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::replay::{self, has_data, newest_manifest};
 use super::{Disk, FileName, Identity, OpenError, Store, StoreConfig};
-use crate::{Topology, format};
+use crate::Topology;
 
 /// What a data folder says about its owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ fn read_state(disk: &dyn Disk) -> Result<FolderState, replay::Refusal> {
         let was_used = has_data(&files) || files.contains_key(&FileName::LossNote);
         return Ok(if was_used { FolderState::Damaged } else { FolderState::Empty });
     };
-    let topology = manifest.cut.topology.as_ref().and_then(|it| format::decode(it).ok());
+    let topology = manifest.cut.topology.as_ref().and_then(|it| postcard::from_bytes(it).ok());
     Ok(match topology {
         Some(topology) => FolderState::Used(manifest.identity, topology),
         None => FolderState::Formatted(manifest.identity),

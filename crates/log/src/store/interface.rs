@@ -86,7 +86,7 @@ pub struct RecoveredShard {
 
 /// A point in the store's one stream of writes. Comparable only within one opening.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WriteMark(pub(crate) u64);
+pub struct WriteMark(pub(super) u64);
 
 impl WriteMark {
     pub(super) fn segment(self) -> u32 {
@@ -212,9 +212,8 @@ pub enum OpenError {
     /// A release with another format wrote it.
     #[error(
         "{folder} was written by another build of Tagline, in format {version}, and this one reads \
-         formats {} to {}. The folder is unchanged; use a build that reads its format",
-        crate::OLDEST_FORMAT,
-        crate::format::newest()
+         format {}. The folder is unchanged; use the build that wrote it",
+        crate::FORMAT
     )]
     OtherFormat {
         /// The folder.

@@ -8,8 +8,6 @@
 //! 0, stamp: u24, count, logged_ms, peak_ms: u8, length: u16, address: u24
 //! ```
 
-use std::ops::Range;
-
 use super::FileName;
 use super::page::Place;
 use super::value_log::LogId;
@@ -30,21 +28,6 @@ impl Item {
     /// About what the slice takes in a table that holds its bytes. Never zero.
     pub fn weight(&self) -> u64 {
         u64::from(self.place.len) + 8
-    }
-
-    /// The stretch from its first byte that is in one of the ranges to its last, which may be empty.
-    /// The ranges come from a client. If they are out of order, the result is still a part of it.
-    pub fn cut_to(mut self, ranges: &[Range<u64>]) -> Self {
-        let start = self.mark.bytes_before;
-        let end = start + u64::from(self.place.len);
-        let ranges = &ranges[ranges.partition_point(|range| range.end <= start)..];
-        let ranges = &ranges[..ranges.partition_point(|range| range.start < end)];
-        let from = ranges.first().map_or(start, |range| range.start.clamp(start, end));
-        let to = ranges.last().map_or(from, |range| range.end.clamp(from, end));
-        self.mark.bytes_before = from;
-        self.place.offset += (from - start) as u32;
-        self.place.len = (to - from) as u32;
-        self
     }
 
     #[inline(always)]

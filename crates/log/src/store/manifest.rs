@@ -4,8 +4,7 @@
 //! copy = "TAGLINE\0", checksum: u32, format: u32, length: u32, body, padding
 //! ```
 //!
-//! `format` speaks for the whole folder, unless the write-ahead log has raised it since. Every later
-//! one must keep the first four fields.
+//! `format` speaks for the whole folder, and every later one must keep the first four fields.
 //!
 //! The copies are overwritten one after the other, and nothing relies on a new manifest until both
 //! are synced. So it survives a torn write, and damage to either copy, and saving it on a full disk
@@ -26,7 +25,7 @@ use super::stream::Boundary;
 use super::table::Table;
 use super::value_log::{LogId, VALUE_LOGS};
 use super::{Disk, FileName, Identity, StoreConfig};
-use crate::{OLDEST_FORMAT, ShardId, Stamp, Tag, format};
+use crate::{FORMAT, ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
 /// A copy is padded to a multiple of this many pages, so that it seldom has to grow. At least a
@@ -99,8 +98,6 @@ impl Cut {
 /// the trims and the gaps that account for whatever they no longer have.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Manifest {
-    #[serde(skip)]
-    pub format: u32,
     pub generation: u64,
     pub identity: Identity,
     pub page_bytes: u32,
@@ -132,7 +129,6 @@ impl Manifest {
             Arc::new(Cut::of(&Shards::default(), 0, start(LogId::WAL), LogId::VALUES.map(start)));
         let (extents, tables, last_table, trims, gaps, witness) = Default::default();
         Self {
-            format: OLDEST_FORMAT,
             generation: 0,
             identity,
             page_bytes,
@@ -166,11 +162,8 @@ impl Manifest {
             return None;
         }
         // The checksum rules out damage, so what does not decode was written by another build.
-        let is_known = (OLDEST_FORMAT..=format::newest()).contains(&format);
-        Some(match is_known.then(|| format::decode(&rest[..len])) {
-            Some(Ok(manifest)) => Copy::Valid(Box::new(Self { format, ..manifest })),
-            _ => Copy::OtherFormat(format),
-        })
+        let manifest = (format == FORMAT).then(|| postcard::from_bytes(&rest[..len]).ok());
+        Some(manifest.flatten().map_or(Copy::OtherFormat(format), Copy::Valid))
     }
 
     /// Writes both copies, and returns their length. `weaker` names the copy to write first: the
@@ -178,14 +171,13 @@ impl Manifest {
     pub fn save(&self, disk: &dyn Disk, weaker: &mut u32) -> Result<u64, Setback> {
         let header_len = MAGIC.len() + 12;
         let mut bytes = vec![0; header_len];
-        let needed = format::append(self, &mut bytes);
-        assert!(needed <= self.format, "a manifest is within its folder's format");
+        postcard::to_io(self, &mut bytes).expect("a vector takes any manifest");
         let body_len = u32::try_from(bytes.len() - header_len).expect("a manifest is under 4 GiB");
         let (magic, rest) = bytes.split_at_mut(MAGIC.len());
         let (mut sum, covered) = rest.split_at_mut(4);
         magic.copy_from_slice(MAGIC);
         let mut fields = &mut *covered;
-        fields.put_u32_le(self.format);
+        fields.put_u32_le(FORMAT);
         fields.put_u32_le(body_len);
         sum.put_u32_le(checksum(covered));
         let (needed, step) = (bytes.len(), Self::least_bytes(self.page_bytes));
@@ -218,8 +210,7 @@ impl Manifest {
     /// The node's state at the cut.
     pub fn restore(&self, run_len: usize) -> Shards {
         let (topology, last_tenancy) = (self.cut.topology.clone(), self.cut.last_tenancy);
-        let format = self.format;
-        let mut shards = Shards { format, topology, last_tenancy, run_len, ..Shards::default() };
+        let mut shards = Shards { topology, last_tenancy, run_len, ..Shards::default() };
         for saved in &self.cut.shards {
             let (tenancy, log) = (saved.tenancy, saved.log.clone());
             let gaps = self.gaps.iter().filter(|gap| gap.0 == tenancy).map(|gap| gap.1).collect();

@@ -7,7 +7,6 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -53,13 +52,11 @@ impl Snapshot {
         pages: &Pages,
         shard: ShardId,
         max_bytes: usize,
-        ranges: &[Range<u64>],
     ) -> Result<Page, QueryError> {
         let mut merge = Merge::new(self, pages, Stamp::ZERO, None);
         let (mut slices, mut places) = (Vec::<Slice>::new(), Vec::new());
         let mut weight = 0;
-        while let Some((tag, item)) = merge.next()? {
-            let Item { mark, place } = if ranges.is_empty() { item } else { item.cut_to(ranges) };
+        while let Some((tag, Item { mark, place })) = merge.next()? {
             if slices.last().is_some_and(|last| (last.mark.stamp, last.tag) == (mark.stamp, tag)) {
                 continue;
             }

@@ -3,7 +3,6 @@
 //! A query pins no files. If one is reused under it, its checksums fail and it is planned again.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use super::job::Setback;
 use super::page::Pages;
@@ -17,7 +16,7 @@ use crate::{Mark, Seek, ShardId, Stamp, Tag};
 const MAX_RUNNING: usize = 64;
 
 pub(super) enum Question {
-    Read { tags: Vec<(Tag, Stamp)>, through: Stamp, max_bytes: usize, ranges: Vec<Range<u64>> },
+    Read { tags: Vec<(Tag, Stamp)>, through: Stamp, max_bytes: usize },
     Seek(Tag, Seek),
 }
 
@@ -40,8 +39,8 @@ pub(super) struct Query {
 impl Query {
     pub fn run(&self, pages: &Pages) -> Result<Reply, QueryError> {
         match self.question {
-            Question::Read { max_bytes, ref ranges, .. } => {
-                self.snapshot.read(pages, self.shard, max_bytes, ranges).map(Reply::Page)
+            Question::Read { max_bytes, .. } => {
+                self.snapshot.read(pages, self.shard, max_bytes).map(Reply::Page)
             }
             Question::Seek(_, seek) => self.snapshot.seek(pages, seek).map(Reply::Found),
         }
@@ -138,20 +137,7 @@ impl Store {
         through: Stamp,
         max_bytes: usize,
     ) -> Ticket {
-        self.read_ranges(shard, tags, through, max_bytes, &[])
-    }
-
-    /// As [`Store::read`], but reads from the disk only those parts of the slices that
-    /// [`ReadSpec::byte_ranges`](crate::ReadSpec::byte_ranges) describes.
-    pub fn read_ranges(
-        &mut self,
-        shard: ShardId,
-        tags: Vec<(Tag, Stamp)>,
-        through: Stamp,
-        max_bytes: usize,
-        ranges: &[Range<u64>],
-    ) -> Ticket {
-        self.ask(shard, Question::Read { tags, through, max_bytes, ranges: ranges.to_vec() })
+        self.ask(shard, Question::Read { tags, through, max_bytes })
     }
 
     /// Looks for a tag's first retained slice that meets a condition. Ends in [`Event::Found`].

@@ -110,14 +110,6 @@ fn recover(
         *next = Boundary::at_start_of(last_segment + 1);
     }
     replay.finish_scan(&pages)?;
-    // After damage, a pointer may name a segment that is not there. No other may get its number.
-    for (next, log) in next_values.iter_mut().zip(LogId::VALUES) {
-        let named = replay.extents.range(log.segments()).next_back();
-        next.segment = named.map_or(next.segment, |(&last, _)| next.segment.max(last + 1));
-    }
-    if replay.shards.format > config.newest_format {
-        return Err(Refusal::OtherFormat(replay.shards.format));
-    }
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
     if replay.has_lost_track() {
         remains::leave_note(&*pages.disk)?;
@@ -178,9 +170,6 @@ pub(super) fn load_or_format(
     let (manifest, weaker) = match newest_manifest(disk, &files)? {
         Some((found, _)) if found.identity != *identity => {
             return Err(Refusal::Foreign(found.identity));
-        }
-        Some((found, _)) if found.format > config.newest_format => {
-            return Err(Refusal::OtherFormat(found.format));
         }
         Some(found) => found,
         None if !has_data(&files) => {
@@ -325,12 +314,6 @@ impl Replay<'_> {
 
     /// Learns what it can from a batch that cannot be applied.
     fn hear(&mut self, batch: &Found, is_whole: bool) {
-        // The batch may be undecodable only because it goes on in a later format.
-        for (head, _) in frame::frames(&batch.payload) {
-            if let Head::Format(format) = head {
-                self.shards.format = self.shards.format.max(format);
-            }
-        }
         let mut frames = frame::frames(&batch.payload);
         let Some((Head::RollCall(mut standings), _)) = frames.next() else { return };
         for (head, data) in frames.filter(|_| is_whole) {
@@ -347,7 +330,6 @@ impl Replay<'_> {
                 | Head::Import { .. }
                 | Head::Indexed { .. }
                 | Head::ForgetLoss(_)
-                | Head::Format(_)
                 | Head::Value => {}
             }
         }

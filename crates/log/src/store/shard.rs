@@ -179,7 +179,6 @@ impl Trims {
 /// The state of the node, as of the last frame queued.
 #[derive(Default)]
 pub(super) struct Shards {
-    pub format: u32,
     pub topology: Option<Bytes>,
     pub present: BTreeMap<ShardId, Shard>,
     /// Removed shards, whose slices are kept while a restart could bring them back.
@@ -238,7 +237,6 @@ impl Shards {
                 self.admit(shard).log.append(end, kind, Place::at(FileName::Segment, address, len));
             }
             Head::Ballot(shard, ballot) => self.admit(shard).log.ballot = ballot,
-            Head::Format(format) => self.format = self.format.max(format),
             Head::Topology => self.topology = Some(Bytes::copy_from_slice(data)),
             Head::Import { shard, tag, mark } => {
                 self.items += 1;

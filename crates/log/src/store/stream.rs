@@ -283,11 +283,7 @@ impl Batch {
         let batch = self.start.batch;
         let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
         pages.pack((file, first), pieces, |page| label(page).to_bits(), &mut self.buffer);
-        match LogId::of_segment(self.segment()) {
-            // A takeover reads the last markers again, and must find them in the cache.
-            LogId::WAL => pages.disk.write(file, pages.start_of(first), &self.buffer)?,
-            _ => pages.disk.write_uncached(file, pages.start_of(first), &self.buffer)?,
-        }
+        pages.disk.write(file, pages.start_of(first), &self.buffer)?;
         if self.zero_pages > 0 {
             let zeros = vec![0; pages.start_of(self.zero_pages) as usize];
             // Only an aid to speed, which a nearly full disk can do without.

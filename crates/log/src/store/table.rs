@@ -76,7 +76,7 @@ pub(super) struct Section {
 
 impl Section {
     pub fn decode(bytes: &[u8]) -> Option<Vec<Block>> {
-        crate::format::decode(bytes).ok()
+        postcard::from_bytes(bytes).ok()
     }
 }
 
@@ -205,7 +205,7 @@ impl TableBuilder {
         let first = blocks.iter().map(|block| block.first).fold(Stamp::MAX, Stamp::min);
         let last = blocks.iter().map(|block| block.last.stamp).fold(Stamp::ZERO, Stamp::max);
         let offset = self.offset();
-        crate::format::append(&blocks, &mut self.pending);
+        postcard::to_io(&blocks, &mut self.pending).expect("a vector takes any section");
         let (tags, len) = (low.tag..=high.tag, self.offset() - offset);
         self.table.sections.push(Section { tenancy, tags, first, last, offset, len });
     }

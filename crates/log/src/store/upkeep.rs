@@ -17,8 +17,6 @@ use super::{FileName, Space, Store, WriteMark};
 
 /// After a sync that took a whole tick, rewriting pauses for this many rounds if it can afford to.
 const PAUSE_ROUNDS: u32 = 4;
-/// Meanwhile a cut takes this many steps in a round. Together they would hold up commits.
-const PAUSED_CUT_STEPS_PER_ROUND: u32 = 2;
 
 pub(super) struct Upkeep {
     pub last_table: u32,
@@ -37,7 +35,6 @@ pub(super) struct Upkeep {
     /// How far the log was synced at the last tick, if more was waiting then.
     stuck_at: Option<WriteMark>,
     paused_until: Duration,
-    last_cut_step_at: Duration,
     pub rewritten_bytes: u64,
     /// Files in use in which damage was seen.
     pub suspects: BTreeSet<FileName>,
@@ -58,7 +55,6 @@ impl Upkeep {
             synced_bytes_at_tick: 0,
             stuck_at: None,
             paused_until: Duration::ZERO,
-            last_cut_step_at: Duration::ZERO,
             rewritten_bytes: 0,
             suspects: BTreeSet::new(),
             scrubber: Scrubber::default(),
@@ -122,27 +118,18 @@ impl Store {
             return Some(Chore::Survey(self.survey()));
         }
         let removal = self.folder.next_doomed().map(Chore::Remove);
-        let can_wait = self.folder.is_roomy(&self.config) && self.upkeep.suspects.is_empty();
-        let is_yielding = can_wait && self.now < self.upkeep.paused_until;
-        let cut_step_period = self.config.round_interval / PAUSED_CUT_STEPS_PER_ROUND;
-        let is_cut_paused = is_yielding
-            && self.now < self.upkeep.last_cut_step_at + cut_step_period
-            && self.can_cut_wait();
         let urgent = match removal {
             Some(removal) if self.space() > Space::Plenty => Some(removal),
-            removal if is_cut_paused => removal,
             removal => self.next_cut_chore().or(removal),
         };
-        if matches!(urgent, Some(Chore::File(_) | Chore::Save { .. })) {
-            self.upkeep.last_cut_step_at = self.now;
-        }
         if urgent.is_some() {
             return urgent;
         }
         if self.upkeep.rewrite.is_none() && std::mem::take(&mut self.upkeep.is_choice_due) {
             self.upkeep.rewrite = self.choose_rewrite();
         }
-        let is_paused = self.upkeep.is_resting || is_yielding;
+        let can_wait = self.folder.is_roomy(&self.config) && self.upkeep.suspects.is_empty();
+        let is_paused = self.upkeep.is_resting || can_wait && self.now < self.upkeep.paused_until;
         let may_write = self.upkeep.allowance_bytes > 0 && !is_paused;
         self.upkeep.rewrite.take_if(|_| may_write).map(Chore::Rewrite).or_else(|| self.scrub())
     }

@@ -45,11 +45,6 @@ impl Cluster {
         Self { client: client.with_patience(Duration::from_secs(120)), topology, nodes, addresses }
     }
 
-    pub fn offer(&self, topology: &Topology) {
-        let running = self.nodes.iter().filter_map(|(_, server)| server.as_ref());
-        running.for_each(|server| server.set_topology(topology.clone()));
-    }
-
     pub fn stop(&mut self, node: NodeId) {
         self.nodes[node.0 as usize - 1].1 = None;
     }

@@ -25,8 +25,7 @@ fn preamble() -> Vec<u8> {
 
 /// A client's greeting to node 1, followed by `rest`.
 fn greeted(rest: &[u8]) -> Vec<u8> {
-    let hello =
-        message(&(Some((("test", ClusterId(1)), NodeId(1))), None::<()>, None::<()>, None::<()>));
+    let hello = message(&(Some((("test", ClusterId(1)), NodeId(1))), None::<()>, None::<()>));
     [&preamble()[..], &frame(&hello)[..], rest].concat()
 }
 
@@ -119,7 +118,6 @@ async fn mangled_requests_with_good_checksums_never_stop_a_node() {
                 leader_only: false,
                 window_bytes: 99,
                 push_interval_us: 99,
-                byte_ranges: vec![1..2, 4..90],
             },
         ),
         Request::Nudge(id, Stamp(9)),
@@ -185,15 +183,8 @@ async fn receive(socket: &mut TcpStream, mut count: usize, is_counted: fn(&Respo
 
 fn subscribe(id: u64, window_bytes: u32) -> Request {
     let (shard, tags, through) = (SHARDS[0], vec![(TAG, None)], Stamp::MAX);
-    let wish = Subscription {
-        shard,
-        tags,
-        through,
-        leader_only: true,
-        window_bytes,
-        push_interval_us: 0,
-        byte_ranges: Vec::new(),
-    };
+    let wish =
+        Subscription { shard, tags, through, leader_only: true, window_bytes, push_interval_us: 0 };
     Request::Subscribe(RequestId(id), wish)
 }
 
@@ -235,17 +226,13 @@ async fn a_flood_of_small_questions_with_huge_answers_is_not_answered_all_at_onc
 #[tokio::test]
 async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let cluster = Cluster::start().await;
-    let sender = (0u64, store::Space::Plenty, [0u8; 7], 1u64, OLDEST_FORMAT);
+    let sender = (0u64, store::Space::Plenty, [0u8; 5], 1u64);
     let gossip = |topology: &Topology| frame(&message(&(sender, 1u8, topology)));
     let nodes = [(NodeId(9), "x".repeat(65 << 20))].into();
     let huge = gossip(&Topology { nodes, ..Topology::default() });
     let newer = Topology { version: 2, ..cluster.topology.clone() };
-    let hello = (
-        Some((("test", ClusterId(1)), NodeId(1))),
-        Some((NodeId(9), Route::Bulk)),
-        None::<()>,
-        None::<()>,
-    );
+    let hello =
+        (Some((("test", ClusterId(1)), NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
     let bytes = [&preamble()[..], &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
 
     let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();

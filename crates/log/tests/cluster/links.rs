@@ -205,22 +205,3 @@ async fn both_ends_of_a_connection_probe_it_when_it_is_idle() {
     };
     eventually(async || (is_probed(1) && is_probed(2)).then_some(())).await;
 }
-
-#[tokio::test]
-async fn a_client_that_connects_just_after_the_news_of_an_address_is_told_it_too() {
-    let cluster = Cluster::start().await;
-    let (early, mut moved) = (&cluster.client, cluster.topology.clone());
-    let hears_of_the_move = async |client: &Client| {
-        eventually(async || (client.topology().await.version == 2).then_some(())).await
-    };
-    early.leader(SHARDS[0]).await.unwrap();
-    let address = moved.nodes.get_mut(&NodeId(3)).unwrap();
-    (*address, moved.version) = (address.replace("127.0.0.1", "localhost"), 2);
-    cluster.offer(&moved);
-    hears_of_the_move(early).await;
-
-    let (transport, session) = Transport::new(early.cluster().clone(), cluster.topology.clone());
-    let late = Client::spawn(transport, session).with_patience(Duration::from_secs(120));
-    late.leader(SHARDS[0]).await.unwrap();
-    hears_of_the_move(&late).await;
-}

@@ -58,19 +58,6 @@ async fn a_bounded_read_from_a_follower_ends_at_its_bound() {
 }
 
 #[tokio::test]
-async fn a_reader_of_some_bytes_of_a_tag_is_sent_only_those() {
-    let cluster = Cluster::start().await;
-    let writer = cluster.writer(1, SHARDS[0]).await;
-    for text in ["abcde", "fghij", "klmno", "pqrst"] {
-        save(&writer, Record::new().with(LOCAL, text)).await.unwrap();
-    }
-    let spec = ReadSpec { byte_ranges: vec![3..7, 16..18], ..ReadSpec::new([LOCAL]) };
-    let slices = read(&mut cluster.client.reader(spec), 4).await;
-    let got = slices.iter().map(|slice| (slice.mark.bytes_before, &slice.data[..]));
-    assert!(got.eq([(3, &b"de"[..]), (5, b"fg"), (10, b""), (16, b"qr")]));
-}
-
-#[tokio::test]
 async fn a_stuck_reader_holds_nobody_up_and_misses_nothing() {
     let cluster = Cluster::start().await;
     let spec = ReadSpec { window_bytes: 4096, order: Order::Ahead, ..ReadSpec::new([LOCAL]) };

@@ -190,7 +190,6 @@ impl Trio {
             leader_only: false,
             window_bytes: 1 << 20,
             push_interval_us: 0,
-            byte_ranges: Vec::new(),
         };
         let id = self.request(node, |id| Request::Subscribe(id, wish));
         self.run(10);

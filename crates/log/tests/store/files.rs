@@ -48,21 +48,3 @@ fn more_files_than_are_kept_open_can_be_used_in_turn() {
     }
     assert_eq!(disk.list().unwrap().len(), 300);
 }
-
-#[test]
-fn what_is_written_past_the_cache_is_read_back_although_the_file_was_read_before_its_reuse() {
-    let folder = tempfile::tempdir().unwrap();
-    let disk = FileDisk::open(folder.path()).unwrap();
-    let (old, new) = (FileName::Segment(1), FileName::Segment(1 << 29 | 1));
-    let mut expected = vec![1; 6 << 20];
-    disk.write(old, 0, &expected).unwrap();
-    disk.rename(old, new).unwrap();
-    // Whole pages, more than one system call takes, and a range that cannot bypass the cache.
-    for (value, range) in [(2, 4096..8192), (3, 8192..5 << 20), (4, 100..200)] {
-        expected[range.clone()].fill(value);
-        disk.write_uncached(new, range.start as u64, &expected[range]).unwrap();
-        let mut found = vec![0; expected.len()];
-        disk.read(new, 0, &mut found).unwrap();
-        assert!(found == expected);
-    }
-}

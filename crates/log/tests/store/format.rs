@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tagline_log::FORMAT;
 use tagline_log::store::*;
-use tagline_log::{FORMAT, OLDEST_FORMAT};
 
 use crate::rig::{Rig, identity, tag};
 
@@ -26,18 +26,18 @@ fn contents(disk: &MemoryDisk) -> BTreeMap<FileName, Vec<u8>> {
 }
 
 #[test]
-fn the_same_writes_give_the_same_files_in_a_folder_whose_format_has_not_been_raised() {
+fn the_same_writes_give_the_same_files_until_the_format_rises() {
     let files = contents(&used_disk());
     assert!(files.keys().any(|it| matches!(it, FileName::Table(_))));
     let checksum = crc_fast::crc32_iscsi(&files.into_values().flatten().collect::<Vec<_>>());
-    let advice = "unless earlier builds can read these files, and this one theirs, write them so only \
-                  once Store::format_in_use has risen; see docs/formats.md";
-    assert_eq!((OLDEST_FORMAT, checksum), (16, 485_777_592), "{advice}");
+    let advice =
+        "raise FORMAT, unless earlier builds of it can read these files, and this one theirs";
+    assert_eq!((FORMAT, checksum), (15, 2_982_113_803), "{advice}");
 }
 
 #[test]
 fn a_folder_of_another_build_is_refused_and_unchanged_even_if_that_has_our_number() {
-    for format in [OLDEST_FORMAT - 1, FORMAT, FORMAT + 1] {
+    for format in [FORMAT - 1, FORMAT, FORMAT + 1] {
         let disk = used_disk();
         let format_and_length = [format, 0].map(u32::to_le_bytes).concat();
         let checksum = crc_fast::crc32_iscsi(&format_and_length).to_le_bytes();

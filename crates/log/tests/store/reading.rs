@@ -83,28 +83,6 @@ fn a_seek_finds_its_slice_in_a_long_log_by_reading_little() {
 }
 
 #[test]
-fn a_few_bytes_of_a_large_slice_are_read_without_the_rest_whatever_ranges_are_asked_for() {
-    let config =
-        StoreConfig { cut_bytes: 4 << 20, segment_bytes: 1 << 20, ..StoreConfig::default() };
-    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
-    let whole = rig.write(&[(tag(0), 500_000)]).remove(0);
-    let cases = [
-        (vec![300_000..300_010, 300_090..300_100], 300_000..300_100),
-        (vec![499_990..600_000, 700_000..u64::MAX], 499_990..500_000),
-        (vec![500_000..500_001, 600_000..600_001], 0..0),
-        (vec![90..100, 10..20], 90..90),
-    ];
-    for (ranges, expected) in cases {
-        rig.take_read_bytes();
-        let ticket = rig.store.read_ranges(SHARD, vec![(tag(0), Stamp(0))], Stamp(1), 100, &ranges);
-        let cut = rig.page_of(ticket).unwrap().slices.remove(0);
-        assert_eq!(cut.mark.bytes_before, expected.start as u64);
-        assert_eq!(cut.data, whole.data[expected]);
-        assert!(rig.take_read_bytes() <= 8192);
-    }
-}
-
-#[test]
 fn small_slices_among_many_others_come_to_cost_about_their_own_size() {
     let config =
         StoreConfig { cut_bytes: 4 << 20, segment_bytes: 1 << 20, ..StoreConfig::default() };

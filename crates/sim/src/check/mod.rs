@@ -63,8 +63,6 @@ pub enum Promise {
     InputOrder,
     /// P4: nothing that a replaced instance of a task made becomes visible.
     NoZombies,
-    /// A complete backup stays so, and a cluster that is restored from it goes on from its cut.
-    Backups,
     /// Everything gets done once faults stop.
     Progress,
     /// No assertion in the product fails.

@@ -6,22 +6,17 @@ use std::time::Duration;
 
 use super::evidence::sightings;
 use super::{Evidence, Verdict, require};
-use crate::history::Fate;
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.
 const TOLERANCE: Duration = Duration::from_secs(10);
-const GOOD_CLOCKS_APART_MS: u64 = 2000;
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let (history, mut timeline) = (evidence.history, BTreeMap::new());
-    let (mut settled, mut sent_at) = (BTreeMap::new(), BTreeMap::new());
+    let mut settled = BTreeMap::new();
     for (_, id, slice) in sightings(history) {
         timeline.insert((slice.shard, slice.mark.stamp), slice.mark.logged_ms);
-        // A record that was given up as in doubt may be stored at any later time.
-        let is_known = !matches!(history[id].fate, Fate::Unknown);
-        settled.insert((slice.shard, slice.mark.stamp), history[id].settled.filter(|_| is_known));
-        sent_at.insert((slice.shard, slice.mark.stamp), history[id].sent);
+        settled.insert((slice.shard, slice.mark.stamp), history[id].settled);
         let (sent, logged) = (&history[id], Duration::from_millis(slice.mark.logged_ms));
         let latest = EPOCH + sent.settled.unwrap_or(Duration::from_secs(100)) + TOLERANCE;
         require!(
@@ -29,13 +24,6 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             "{id:?} was sent at {:?}, and logged at {logged:?}",
             EPOCH + sent.sent
         );
-    }
-    // A record was stored by the time that any later one of its shard was acknowledged.
-    let mut earliest = BTreeMap::new();
-    for (&(shard, _), settled) in settled.iter_mut().rev() {
-        let earliest = earliest.entry(shard).or_insert(None);
-        *earliest = settled.iter().chain(&*earliest).min().copied();
-        *settled = *earliest;
     }
     for (earlier, later) in timeline.iter().zip(timeline.iter().skip(1)) {
         let is_same_shard = earlier.0.0 == later.0.0;
@@ -45,26 +33,13 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             // An acceptance is no excuse for a record that had been acknowledged before it.
             shard == later.0.0 && settled[later.0].is_none_or(|settled| when <= settled)
         });
-        // A clock far ahead and then the right one may be accepted, which can end just below the start.
-        let went_ahead = |by: Duration| {
-            accepted.clone().any(|&(_, skew, when)| {
-                let is_after_earlier = when >= sent_at[earlier.0] && skew.logged_ms >= *earlier.1;
-                is_after_earlier && when <= by && skew.wall_ms > skew.logged_ms
-            })
-        };
-        let is_where_set_back = accepted.clone().any(|&(_, skew, when)| {
-            went_ahead(when)
-                && skew.logged_ms > earlier.1 + tolerance_ms
-                && skew.wall_ms < *earlier.1
-                && skew.wall_ms.abs_diff(*later.1) <= GOOD_CLOCKS_APART_MS
-        });
         let lowest_ms = accepted.fold(*earlier.1, |lowest_ms, (_, skew, _)| {
             let follows_on = lowest_ms <= skew.logged_ms + tolerance_ms;
             if follows_on { lowest_ms.min(skew.wall_ms - tolerance_ms) } else { lowest_ms }
         });
         let was_set_back = (lowest_ms..earlier.1.saturating_sub(tolerance_ms)).contains(later.1);
         require!(
-            !is_same_shard || earlier.1 <= later.1 || was_set_back || is_where_set_back,
+            !is_same_shard || earlier.1 <= later.1 || was_set_back,
             "time goes from {earlier:?} to {later:?}"
         );
     }

@@ -1,20 +1,18 @@
 //! The checkers for a job. They compare its output with its input, and share no logic with it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use tagline_control::{Access, Job, TaskId};
+use tagline_control::{Job, TaskId};
 use tagline_log::Tag;
 
 use super::consumer::Output;
 use super::job::{Entry, Noted, Payment, WINDOW_MS};
-use super::releases::added_state_counts_from_its_upgrade;
 use crate::check::{Verdict, require};
 use crate::world::{Appends, Fences};
 use crate::{Breach, Promise};
 
 pub(super) struct Run<'a> {
-    pub generations: Vec<Arc<Job>>,
+    pub job: &'a Job,
     pub input: Vec<Vec<Payment>>,
     pub output: Output,
     pub fences: &'a Fences,
@@ -25,9 +23,7 @@ pub(super) fn judge(run: &Run) -> Vec<Breach> {
     let verdicts = [
         (Promise::ExactlyOnce, each_payment_counts_once(run)),
         (Promise::ExactlyOnce, each_window_closes_once_and_complete(run)),
-        (Promise::ExactlyOnce, added_state_counts_from_its_upgrade(run)),
         (Promise::InputOrder, accounts_follow_their_partitions(run)),
-        (Promise::InputOrder, each_account_stays_in_one_partition(run)),
         (Promise::NoZombies, only_the_latest_instance_writes(run)),
     ];
     let breach = |(promise, verdict): (_, Verdict)| Some(Breach { promise, story: verdict.err()? });
@@ -75,52 +71,27 @@ fn accounts_follow_their_partitions(run: &Run) -> Verdict {
     Ok(())
 }
 
-fn each_account_stays_in_one_partition(run: &Run) -> Verdict {
-    let mut partitions = BTreeMap::new();
-    for (&(tag, _), (entry, _)) in &run.output.entries {
-        let first = *partitions.entry(entry.noted.payment.account).or_insert(tag);
-        require!(first == tag, "{entry:?} is in {tag}, and earlier ones of its account in {first}");
-    }
-    Ok(())
-}
-
-/// Once a generation has written an account's entry, the earlier ones count as replaced for that account.
 fn only_the_latest_instance_writes(run: &Run) -> Verdict {
-    let (writers, mut generations) = (writers(run), BTreeMap::new());
     for (&(tag, _), (entry, position)) in &run.output.entries {
-        let reached = generations.entry(entry.noted.payment.account).or_insert(0);
-        let last_fence = |&(generation, task): &(usize, TaskId)| {
-            let fence = run.fences.range(..(task.writer(), *position)).next_back();
-            let (&(fenced, _), &worker) = fence?;
-            (fenced == task.writer() && generation >= *reached).then_some((generation, worker))
-        };
-        let fences = Vec::from_iter(writers[&tag].iter().filter_map(last_fence));
+        let writer = owner(run.job, tag).writer();
+        let fence = run.fences.range(..(writer, *position)).next_back();
         // A successor delivers the outputs of a staged commit, which bear the name of their maker.
         let has_delivered = |worker| {
             let json = serde_json::to_vec(entry).expect("an entry is JSON");
             let mut runs = run.appends.get(&worker).into_iter().flatten();
             runs.any(|records| records.windows(json.len()).any(|bytes| bytes == json))
         };
-        let source = (fences.iter().find(|&&(_, worker)| worker == entry.author))
-            .or_else(|| fences.iter().find(|&&(_, worker)| has_delivered(worker)));
+        let is_from = |worker| worker == entry.author || has_delivered(worker);
         require!(
-            source.is_some(),
-            "{entry:?} is at {position}, where the last fences are of these generations and workers: {fences:?}"
+            fence.is_some_and(|(&(fenced, _), &worker)| fenced == writer && is_from(worker)),
+            "{entry:?} is at {position}, where the last fence and its worker are {fence:?}"
         );
-        *reached = source.map_or(*reached, |&(generation, _)| generation);
     }
     Ok(())
 }
 
-/// The tasks that write each output partition, each after the number of its generation. There is only
-/// one, unless the job has been rescaled.
-fn writers(run: &Run) -> BTreeMap<Tag, Vec<(usize, TaskId)>> {
-    let mut writers = BTreeMap::<_, Vec<_>>::new();
-    for (generation, job) in run.generations.iter().enumerate() {
-        for (task, _) in job.tasks() {
-            job.partitions(task, Access::Write)
-                .for_each(|it| writers.entry(it).or_default().push((generation, task)));
-        }
-    }
-    writers
+/// The task that writes an output partition.
+fn owner(job: &Job, tag: Tag) -> TaskId {
+    let mut later = job.tasks().filter(|(_, task)| !task.name.starts_with("read"));
+    later.find(|(_, task)| task.partitions.contains(&tag.index())).expect("a task writes it").0
 }

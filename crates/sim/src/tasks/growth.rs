@@ -1,4 +1,4 @@
-//! Adding and retiring shards and moving the job between them, by the catalog's own rules, with a controller that
+//! Adding shards and moving the job onto them, by the catalog's own rules, with a controller that
 //! may die or freeze in the middle of a move.
 
 use std::collections::BTreeMap;
@@ -25,17 +25,6 @@ impl Deployment {
         topology.shards.insert(shard, placement);
         world.announce(topology);
         shard
-    }
-
-    /// Retires a shard or opens it again, unless the catalog refuses.
-    pub fn retire_shard(&mut self, shard: ShardId, retire: bool) -> bool {
-        self.edit(&Edit::RetireShard(shard, retire)).is_some()
-    }
-
-    /// Lists the next move that empties a retired shard, as the controller would, and gives its number.
-    pub fn decide_evacuation(&mut self) -> Option<u64> {
-        let (what, _, to) = self.catalog.evacuation().into_iter().next()?;
-        self.decide_move(what, to)
     }
 
     /// Lists a move in the catalog and gives its number, unless the catalog refuses it.
@@ -98,19 +87,8 @@ impl Grower {
         if let Some(sleeper) = self.sleepers.pop_if(|_| world.rng.random_bool(0.01)) {
             world.resume(sleeper);
         }
-        self.evacuate(world, deployment);
         let shards = deployment.catalog.data_shards();
-        if world.rng.random_bool(0.004) {
-            let shard = *shards.choose(&mut world.rng).expect("there are shards");
-            let retire = !deployment.catalog.is_retired(shard);
-            if deployment.retire_shard(shard, retire) && retire {
-                world.mark(
-                    world.topology().shards[&shard].replicas[0],
-                    "growth: shard retired",
-                    shard,
-                );
-            }
-        } else if shards.len() < MAX_SHARDS && world.rng.random_bool(0.01) {
+        if shards.len() < MAX_SHARDS && world.rng.random_bool(0.01) {
             deployment.add_shard(world, nodes);
         } else if world.rng.random_bool(0.05) {
             let what = deployment.movables().choose(&mut world.rng).cloned();
@@ -125,24 +103,8 @@ impl Grower {
         self.sleepers.drain(..).for_each(|sleeper| world.resume(sleeper));
         expect(world, "every move to end", |world| {
             self.end_moves(world, deployment);
-            self.evacuate(world, deployment);
             self.porters.is_empty()
-        })?;
-        let catalog = &deployment.catalog;
-        let homes = deployment.movables().into_iter().map(|what| catalog.home_of(&what));
-        assert!(
-            homes.flatten().all(|home| !catalog.is_retired(home)),
-            "retired shards end up empty"
-        );
-        Ok(())
-    }
-
-    fn evacuate(&mut self, world: &mut World, deployment: &mut Deployment) {
-        if self.porters.is_empty()
-            && let Some(number) = deployment.decide_evacuation()
-        {
-            self.porters.insert(number, deployment.dispatch(world, number));
-        }
+        })
     }
 
     fn end_moves(&mut self, world: &mut World, deployment: &mut Deployment) {
@@ -150,11 +112,6 @@ impl Grower {
             let Some(outcome) = world.client(porter).outcome.take() else { return true };
             assert_eq!(outcome, Ok(Answer::Done), "the log takes what the catalog allows");
             world.mark(porter, "growth: move made", number);
-            let (_, what) =
-                deployment.catalog.moves().find(|it| it.0 == number).expect("it is listed");
-            if what.tags.iter().any(|tag| tag.anchor() == what.to) {
-                world.mark(porter, "growth: returned to a first home", number);
-            }
             world.kill(porter);
             deployment.end_move(number);
             false

@@ -15,8 +15,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Definition, Expiring, Job, Out, Process, Sink, Source, Table, Time};
 
-use super::evolving_job::Witness;
-
 pub(super) const TALLY: Definition = Definition::new("tally", tally);
 pub(super) const PAYMENTS: &str = "payments";
 pub(super) const COPIES: &str = "copies";
@@ -64,9 +62,6 @@ pub(super) struct Entry {
     pub count: u64,
     pub total: u64,
     pub author: usize,
-    /// Only the job that has [several releases](super::evolving_job) gives one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub witness: Option<Witness>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -127,7 +122,7 @@ fn tally(job: &mut Job) {
     let post = move |account: &mut Account, noted: Noted, out: &mut Out<'_, Entry>| {
         let (count, total) = (account.count + 1, account.total + noted.payment.amount);
         *account = Account { count, total, ballast: "#".repeat(ballast_bytes) };
-        out.emit(Entry { noted, count, total, author: AUTHOR.get(), witness: None });
+        out.emit(Entry { noted, count, total, author: AUTHOR.get() });
     };
     let by_account = if is_ahead { by_account.ahead() } else { by_account };
     let account_of = |entry: &Entry| entry.noted.payment.account.unwrap_or_default();

@@ -9,14 +9,10 @@ mod cache;
 mod check;
 mod consumer;
 mod crowd;
-mod evolving_job;
 mod fleet;
 mod growth;
 mod job;
-pub(crate) mod live_backup;
 mod producer;
-mod releases;
-mod rescaling;
 mod threads;
 mod trial;
 mod worker;
@@ -29,7 +25,7 @@ use tagline_control::{
     Catalog, Duties, Duty, Edit, Job, Phase, Plan, Settings, TaskId, TaskReport,
 };
 use tagline_log::{Source, Tag};
-use tagline_stream::{Definition, JobSpec};
+use tagline_stream::JobSpec;
 
 pub use backup::Backup;
 use consumer::Consumer;
@@ -59,14 +55,9 @@ pub struct Setup {
 }
 
 /// The job, its producer and consumer, and who should be running its tasks.
-#[derive(Clone)]
 pub struct Deployment {
     catalog: Catalog,
-    /// The versions of the job that every worker has.
-    definitions: &'static [Definition],
     job: Arc<Job>,
-    /// Its earlier generations, also those that the catalog has forgotten.
-    replaced: Vec<Arc<Job>>,
     producer: ClientId<Producer>,
     consumer: ClientId<Consumer>,
     /// What each living worker should be doing, which it may not have been told.
@@ -110,16 +101,6 @@ impl Deployment {
         has_bulk_input: bool,
         adjust: fn(&mut Plan),
     ) -> Self {
-        Self::planned_from(world, &[job::TALLY], setup, has_bulk_input, adjust)
-    }
-
-    fn planned_from(
-        world: &mut World,
-        definitions: &'static [Definition],
-        setup: Setup,
-        has_bulk_input: bool,
-        adjust: fn(&mut Plan),
-    ) -> Self {
         let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
@@ -128,7 +109,7 @@ impl Deployment {
         ];
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
         let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
-        let mut plan = definitions[0].plan(&spec, &catalog).expect("the setup fits the cluster");
+        let mut plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
         adjust(&mut plan);
         let changes = catalog.judge(&Edit::StartJob {
             plan,
@@ -143,9 +124,7 @@ impl Deployment {
         let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
         Self {
             catalog,
-            definitions,
             job,
-            replaced: Vec::new(),
             producer,
             consumer,
             duties: BTreeMap::new(),
@@ -161,9 +140,8 @@ impl Deployment {
 
     /// Starts a worker with no duties.
     pub fn hire(&mut self, world: &mut World) -> WorkerId {
-        let (definitions, chance) = (self.definitions, self.cache_fault_chance);
-        let worker =
-            world.launch(|topology, seed| WorkerProcess::new(topology, seed, definitions, chance));
+        let chance = self.cache_fault_chance;
+        let worker = world.launch(|topology, seed| WorkerProcess::new(topology, seed, chance));
         world.client(worker).name = worker.number();
         self.duties.insert(worker, BTreeMap::new());
         worker
@@ -200,7 +178,6 @@ impl Deployment {
     /// Decides that `worker` should run `task`, with a new claim. Nobody is told yet.
     pub fn assign(&mut self, task: TaskId, worker: WorkerId) {
         self.last_claim += 1;
-        self.note_assignment(task);
         for duties in self.duties.values_mut() {
             duties.retain(|&other, &mut duty| other != task || duty == Duty::Standby);
         }
@@ -215,10 +192,8 @@ impl Deployment {
 
     /// Tells a worker its duties. A paused one acts on them when it wakes, however old they are.
     pub fn brief(&self, world: &mut World, worker: WorkerId) {
-        let jobs = self.catalog.jobs.clone().into_iter().collect();
-        let (tasks, closing) =
-            (self.duties[&worker].clone(), self.catalog.closing.iter().copied().collect());
-        world.client(worker).news = Some(Duties { tasks, jobs, closing, ..Duties::default() });
+        let (tasks, jobs) = (self.duties[&worker].clone(), [(self.job.id, self.job.clone())]);
+        world.client(worker).news = Some(Duties { tasks, jobs: jobs.into(), ..Duties::default() });
     }
 
     /// What a worker last said of a task.
@@ -251,8 +226,7 @@ impl Deployment {
         let input = world.client(self.producer).sent.clone();
         let output = std::mem::take(&mut world.client(self.consumer).output);
         let (fences, appends) = (world.fences(), world.appends());
-        let generations = [&self.replaced[..], &[self.job]].concat();
-        let run = check::Run { generations, input, output, fences, appends };
+        let run = check::Run { job: &self.job, input, output, fences, appends };
         let mut breaches = check::judge(&run);
         breaches.extend(match ending {
             Ok(replayed) if replayed == run.output => None,

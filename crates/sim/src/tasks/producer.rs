@@ -81,14 +81,6 @@ impl Producer {
         self.partitions[partition].saved = kept;
     }
 
-    /// Takes over another producer's payments, and sends each partition's from this offset on.
-    pub fn resume(&mut self, sent: Vec<Vec<Payment>>, offset: impl Fn(Tag) -> u64) {
-        self.sent = sent;
-        self.partitions
-            .iter_mut()
-            .for_each(|partition| partition.saved = offset(partition.tag) as usize);
-    }
-
     pub fn close(&mut self) {
         self.is_closed = true;
     }

@@ -10,8 +10,6 @@ use tagline_control::Duty;
 use tagline_log::{Answer, Query, ShardId, Stamp};
 
 use super::growth::Grower;
-use super::releases::Releaser;
-use super::rescaling::Rescaler;
 use super::{Deployment, Setup, WorkerId};
 use crate::audit::expect;
 use crate::nemesis::Nemesis;
@@ -21,7 +19,7 @@ const WORKERS: usize = 3;
 
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
     let is_growing = match subject {
-        Subject::State | Subject::Releases | Subject::Rescale => world.rng.random_ratio(1, 3),
+        Subject::State => world.rng.random_ratio(1, 3),
         _ => subject != Subject::Job,
     };
     let mut nemesis = Nemesis::new(world);
@@ -29,37 +27,21 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         nemesis.go_easy(world);
     }
     let setup = draw_setup(world);
-    let has_releases =
-        subject == Subject::Releases || subject == Subject::Rescale && world.rng.random_ratio(1, 4);
     let mut deployment = match subject {
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
-        _ if has_releases => Deployment::with_releases(world, setup),
-        Subject::Rescale => match world.rng.random_range(0..4) {
-            0 => Deployment::with_bulk_input(world, setup),
-            1 => Deployment::with_remote_input(world, setup),
-            _ => Deployment::new(world, setup),
-        },
         _ => Deployment::new(world, setup),
     };
-    let rescaler = (subject == Subject::Rescale).then(|| Rescaler::new(world, &deployment));
-    if subject == Subject::State || (has_releases || rescaler.is_some()) && world.rng.random() {
+    if subject == Subject::State {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }
     let mut manager = Manager::new(world, deployment);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
-    let mut releaser = has_releases.then(|| Releaser::new(world));
 
-    // A rescale takes a second or more, and some of its paths need several.
-    let end = ms(world.rng.random_range(3000..7000)) * if rescaler.is_some() { 2 } else { 1 };
+    let end = ms(world.rng.random_range(3000..7000));
     while world.now() < end {
         nemesis.torment(world);
         manager.meddle(world);
-        releaser.iter_mut().for_each(|releaser| releaser.meddle(world, &mut manager.deployment));
-        if let Some(rescaler) = &rescaler {
-            let worker = manager.anyone(world);
-            rescaler.meddle(world, &mut manager.deployment, worker);
-        }
         if is_growing {
             let nodes = nemesis.operator.survivors(world).collect();
             grower.meddle(world, &mut manager.deployment, nodes);
@@ -72,19 +54,15 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
             manager.deployment.pay(world, partition, account);
         }
     }
-    let mut deployment = manager.thaw(world);
-    releaser.into_iter().for_each(|releaser| releaser.finish(world, &mut deployment));
+    let Manager { mut deployment, frozen, .. } = manager;
+    frozen.into_keys().for_each(|worker| world.resume(worker));
     nemesis.calm_down(world)?;
     grower.finish(world, &mut deployment)?;
-    if rescaler.is_some() {
-        let worker = deployment.hire(world);
-        deployment.finish_rescale(world, worker)?;
-    }
     count_trims(world, &deployment)?;
     Ok(deployment.finish(world))
 }
 
-pub(super) fn draw_setup(world: &mut World) -> Setup {
+fn draw_setup(world: &mut World) -> Setup {
     let (shards, rng) = (u32::from(world.shape().shards - 1).max(1), &mut world.rng);
     let partitions = shards + rng.random_range(0..=2);
     let tasks = [2 * shards, partitions + shards, 2 * partitions][rng.random_range(0..3)];
@@ -93,8 +71,8 @@ pub(super) fn draw_setup(world: &mut World) -> Setup {
 }
 
 /// A controller with poor judgement.
-pub(super) struct Manager {
-    pub deployment: Deployment,
+struct Manager {
+    deployment: Deployment,
     /// How often it does something, as a share of its chances.
     zeal: f64,
     /// When each frozen worker wakes. It hears nothing until some time after that.
@@ -102,7 +80,7 @@ pub(super) struct Manager {
 }
 
 impl Manager {
-    pub fn new(world: &mut World, mut deployment: Deployment) -> Self {
+    fn new(world: &mut World, mut deployment: Deployment) -> Self {
         let workers = [(); WORKERS].map(|()| deployment.hire(world));
         for task in deployment.tasks() {
             deployment.assign(task, workers[world.rng.random_range(0..WORKERS)]);
@@ -111,13 +89,7 @@ impl Manager {
         Self { deployment, zeal, frozen: BTreeMap::new() }
     }
 
-    /// Wakes every worker, and meddles no more.
-    pub fn thaw(self, world: &mut World) -> Deployment {
-        self.frozen.into_keys().for_each(|worker| world.resume(worker));
-        self.deployment
-    }
-
-    pub fn meddle(&mut self, world: &mut World) {
+    fn meddle(&mut self, world: &mut World) {
         let now = world.now();
         self.frozen.extract_if(.., |_, until| *until <= now).for_each(|it| world.resume(it.0));
         let worker = self.anyone(world);
@@ -127,8 +99,7 @@ impl Manager {
         if !world.rng.random_bool(self.zeal) {
             return;
         }
-        let tasks = [self.deployment.old_tasks(), self.deployment.tasks()].concat();
-        let task = *tasks.choose(&mut world.rng).expect("a job has tasks");
+        let task = *self.deployment.tasks().choose(&mut world.rng).expect("a job has tasks");
         match world.rng.random_range(0..7) {
             0 => {
                 self.deployment.hire(world);
@@ -167,7 +138,7 @@ impl Manager {
         }
     }
 
-    pub fn anyone(&self, world: &mut World) -> WorkerId {
+    fn anyone(&self, world: &mut World) -> WorkerId {
         *self.deployment.duties.keys().choose(&mut world.rng).expect("there are workers")
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tagline_control::{Attendant, Duties, TaskId, TaskReport};
 use tagline_log::{Session, Topology};
-use tagline_stream::{Definition, Memory, Worker};
+use tagline_stream::{Memory, Worker};
 
 use super::WorkerId;
 use super::cache::cramped_memory;
@@ -22,9 +22,6 @@ pub struct WorkerProcess {
     pub(super) name: usize,
     /// Whether its tasks may fail. If not, a failure ends the run.
     pub(super) may_fail: bool,
-    /// The job's revision, which it may not have been told, and the last one that a finalizing made.
-    pub(super) newest_revision: u32,
-    pub(super) last_finalized: u32,
     /// Whether the job announces its keys here.
     pub(super) prefetches: bool,
     /// Duties that it has been sent and has not acted on.
@@ -33,17 +30,12 @@ pub struct WorkerProcess {
 }
 
 impl WorkerProcess {
-    pub(super) fn new(
-        topology: Topology,
-        seed: u64,
-        definitions: &'static [Definition],
-        cache_fault_chance: Option<f64>,
-    ) -> Self {
+    pub(super) fn new(topology: Topology, seed: u64, cache_fault_chance: Option<f64>) -> Self {
         let memory =
             cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
         let (session, worker) = (
             Session::new(topology, seed),
-            Threads::new(move || Worker::new(definitions).with_memory(memory.clone())),
+            Threads::new(move || Worker::new(&[TALLY]).with_memory(memory.clone())),
         );
         Self {
             session,
@@ -51,27 +43,15 @@ impl WorkerProcess {
             attendant: None,
             name: 0,
             may_fail: false,
-            newest_revision: 0,
-            last_finalized: 0,
             prefetches: true,
             news: None,
             reports: BTreeMap::new(),
         }
     }
 
-    /// Whether a task has met what a later release wrote, and rightly stopped. A standby may do so at any
-    /// time. One that runs must understand all events until an upgrade that it lacks is finalized.
-    fn is_left_behind(&self, TaskReport { error, revision, .. }: &TaskReport) -> bool {
-        let Some(error) = error.as_ref().filter(|it| it.contains("does not fit")) else {
-            return false;
-        };
-        *revision
-            < if error.starts_with("at ") { self.last_finalized } else { self.newest_revision }
-    }
-
     /// Starts a worker that gets its duties from the controller.
     pub(super) fn attended(world: &mut World, host: &str) -> WorkerId {
-        let (id, now) = (world.launch(|it, seed| Self::new(it, seed, &[TALLY], None)), world.now());
+        let (id, now) = (world.launch(|it, seed| Self::new(it, seed, None)), world.now());
         let member = tagline_control::Worker {
             name: format!("worker-{}", id.number()),
             incarnation: id.number() as u64,
@@ -104,9 +84,7 @@ impl Program for WorkerProcess {
         }
         let is_busy = self.worker.work(now, &mut self.session);
         while let Some((task, report)) = self.worker.poll_report() {
-            if let (Some(error), false) =
-                (&report.error, self.may_fail || self.is_left_behind(&report))
-            {
+            if let (Some(error), false) = (&report.error, self.may_fail) {
                 panic!("{task:?} failed, though its job cannot: {error}");
             }
             self.attendant.iter_mut().for_each(|it| it.report(task, report.clone()));

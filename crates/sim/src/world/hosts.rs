@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::store::{Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
 use tagline_log::{
-    Applier, ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
+    ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
     ReplicaStatus, Role, ShardId, StartError, Tuning,
 };
 
@@ -31,8 +31,6 @@ pub(super) struct Host {
     /// Added to each job.
     disk_delay: Duration,
     clock_error_ms: i64,
-    /// The newest format of the build that is installed.
-    newest_format: u32,
     pub is_powered: bool,
     /// How often a process has started here.
     pub life: u64,
@@ -58,17 +56,9 @@ pub(super) enum Input {
 }
 
 impl Host {
-    pub fn new(seed: u64, newest_format: u32) -> Self {
+    pub fn new(seed: u64) -> Self {
         let (disk, disk_delay) = (MemoryDisk::new(seed), Duration::ZERO);
-        Self {
-            disk,
-            disk_delay,
-            clock_error_ms: 0,
-            newest_format,
-            is_powered: true,
-            life: 0,
-            process: None,
-        }
+        Self { disk, disk_delay, clock_error_ms: 0, is_powered: true, life: 0, process: None }
     }
 
     fn wall_ns(&self, now: Duration) -> u64 {
@@ -80,19 +70,19 @@ impl World {
     /// Starts a node that is not running, on whatever its disk holds. Its command line may name
     /// any topology that there has ever been.
     pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
-        let store = if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() };
         let config = NodeConfig {
-            identity: Identity { cluster: super::identity(), node: id },
+            identity: Identity {
+                cluster: tagline_log::ClusterIdentity::new("simulated", 1),
+                node: id,
+            },
             topology: self.topologies.choose(&mut self.rng).cloned(),
-            store: StoreConfig { newest_format: self.hosts[&id].newest_format, ..store },
+            store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: if self.is_cramped { Tuning::tiny() } else { Tuning::default() },
         };
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
-        let mut node =
-            Node::open(self.saboteur.mount(id, &host.disk), config, self.rng.random(), now)?;
-        node.raise_format(self.first_format);
+        let node = Node::open(self.saboteur.mount(id, &host.disk), config, self.rng.random(), now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         host.process = Some(Process { node, started, inbox, jobs });
         (host.life, host.is_powered) = (host.life + 1, true);
@@ -181,25 +171,6 @@ impl World {
         }
     }
 
-    /// Installs a build with this newest format on a node's machine. It runs from the next start.
-    pub fn install(&mut self, id: NodeId, newest_format: u32) {
-        self.hosts.get_mut(&id).expect("the node exists").newest_format = newest_format;
-        self.mark(id, "upgrade: build installed", newest_format);
-    }
-
-    /// The newest format of the build that is installed on a node's machine.
-    pub fn installed_format(&self, id: NodeId) -> u32 {
-        self.hosts[&id].newest_format
-    }
-
-    /// Tells a node that the cluster uses this format, if it is running.
-    pub fn offer_format(&mut self, id: NodeId, format: u32) {
-        if let Some(process) = self.process(id) {
-            process.node.raise_format(format);
-            self.trace.collect(self.now, id.into());
-        }
-    }
-
     /// Gives an operator's word that a node's disk has forgotten nothing.
     pub fn vouch(&mut self, id: NodeId) {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
@@ -275,16 +246,7 @@ impl World {
                 accepted.extend(accept_clocks(node, self.now));
             }
         }
-        // A real driver takes new input while its followers still have entries to apply.
-        node.replicate();
-        while node.next_to_apply() == Some(Applier::Leader) {
-            node.apply();
-        }
-        if is_tick {
-            node.flush()
-        } else {
-            node.apply()
-        }
+        node.flush();
 
         while let Some(output) = self.process(id).and_then(|process| process.node.poll_output()) {
             match output {
@@ -307,12 +269,7 @@ impl World {
                     }
                 }
                 Output::Failed(why) => {
-                    let cause = if why.contains("too old") {
-                        "its build is too old"
-                    } else {
-                        "its disk failed"
-                    };
-                    self.mark(Party::Node(id), &format!("exited because {cause}"), why);
+                    self.mark(Party::Node(id), "exited because its disk failed", why);
                     self.stop(id, Stop::Kill);
                 }
             }

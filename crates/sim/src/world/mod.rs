@@ -8,7 +8,6 @@ mod clients;
 mod hosts;
 mod machines;
 mod network;
-mod restore;
 mod wiretap;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +16,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{
-    ClockSkew, ClusterIdentity, ConnectionId, Envelope, FORMAT, NodeId, Placement, ShardId, TICK,
-    Topology,
-};
+use tagline_log::{ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
 
 pub(crate) use census::Flows;
 pub use census::Usage;
@@ -43,11 +39,6 @@ use crate::{Bug, Coverage, Verbosity};
 pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 /// The longest that a program takes to notice input. Whatever comes meanwhile shares its turn.
 const WAKE_TIME: Duration = Duration::from_micros(200);
-
-/// The one cluster that there is in a world.
-pub(crate) fn identity() -> ClusterIdentity {
-    ClusterIdentity::new("simulated", 1)
-}
 
 /// The size of a cluster.
 #[derive(Clone, Copy, Debug)]
@@ -88,8 +79,6 @@ pub struct World {
     shape: Shape,
     /// Whether nodes have limits so small that a light load meets them all, or the real ones.
     is_cramped: bool,
-    /// The format that the cluster was created in.
-    first_format: u32,
     /// Set once an operator accepts all clocks that are doubted: those accepted so far.
     accepted_clocks: Option<Vec<(ShardId, ClockSkew, Duration)>>,
     now: Duration,
@@ -117,25 +106,20 @@ impl World {
 
     /// The same, but its nodes behave as if they had `bug`.
     pub fn with_bug(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
-        Self::build(shape, shape.genesis(), seed, bug, true, FORMAT)
-    }
-
-    /// A new cluster that is created in an earlier format, and runs the last build that had no later.
-    pub fn in_format(shape: Shape, seed: u64, format: u32) -> Self {
-        Self::build(shape, shape.genesis(), seed, None, true, format)
+        Self::build(shape, shape.genesis(), seed, bug, true)
     }
 
     /// A new cluster whose nodes have the limits of real ones, for loads that would not fit
     /// otherwise.
     pub fn full_size(shape: Shape, seed: u64) -> Self {
-        Self::build(shape, shape.genesis(), seed, None, false, FORMAT)
+        Self::build(shape, shape.genesis(), seed, None, false)
     }
 
     /// The same with shards placed as given, on nodes that count from 1.
     pub fn with_topology(topology: Topology, seed: u64) -> Self {
         let (nodes, shards) = (topology.nodes.len() as u32, topology.shards.len() as u16);
         let replicas = topology.shards[&ShardId(shards - 1)].replicas.len() as u32;
-        Self::build(Shape { nodes, shards, replicas }, topology, seed, None, false, FORMAT)
+        Self::build(Shape { nodes, shards, replicas }, topology, seed, None, false)
     }
 
     fn build(
@@ -144,7 +128,6 @@ impl World {
         seed: u64,
         bug: Option<Bug>,
         is_cramped: bool,
-        first_format: u32,
     ) -> Self {
         let mut world = Self {
             weather: Weather::FAIR,
@@ -152,7 +135,6 @@ impl World {
             trace: Trace::new(),
             shape,
             is_cramped,
-            first_format,
             accepted_clocks: None,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
@@ -169,7 +151,7 @@ impl World {
             wiretap: Wiretap::default(),
         };
         for node in (1..=shape.nodes).map(NodeId) {
-            world.hosts.insert(node, Host::new(world.rng.random(), first_format));
+            world.hosts.insert(node, Host::new(world.rng.random()));
             world.begin_ticking(Party::Node(node));
             world.start(node).expect("an empty disk can be used");
         }
@@ -181,19 +163,9 @@ impl World {
         self.shape
     }
 
-    /// The format that the cluster was created in.
-    pub fn first_format(&self) -> u32 {
-        self.first_format
-    }
-
     /// The true time since the world began.
     pub fn now(&self) -> Duration {
         self.now
-    }
-
-    /// What a clock that is right shows.
-    pub(crate) fn wall_ms(&self) -> i64 {
-        (EPOCH + self.now).as_millis() as i64
     }
 
     /// The newest topology.
@@ -297,10 +269,6 @@ impl World {
     /// Every node, running or not.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.shape.nodes).map(NodeId)
-    }
-
-    pub(crate) fn bug(&self) -> Option<Bug> {
-        self.saboteur.bug
     }
 
     pub(crate) fn fences(&self) -> &Fences {

@@ -47,18 +47,6 @@ fn with_one_node_dead_the_others_are_restarted_in_turn_again_and_again() {
 }
 
 #[test]
-fn a_preferred_leader_that_lingers_before_it_stops_is_not_handed_the_lead_again() {
-    let mut stage = Stage::group(3);
-    stage.run_for(ms(3000));
-    let preferred = stage.leader(HOME).unwrap();
-    for step in 0..500 {
-        stage.step_down(preferred);
-        stage.run_for(ms(10));
-        assert!(step < 50 || stage.leader(HOME).is_some_and(|leader| leader != preferred));
-    }
-}
-
-#[test]
 fn it_may_come_back_empty_if_its_witness_has_all_that_it_had() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);

@@ -1,21 +1,16 @@
 //! The simulator's tests: a fixed sample of seeds, the planted bugs, and the scripted scenarios.
 
-mod backups;
 mod clean_stops;
 mod clocks;
 mod crowd;
-mod formats;
 mod holes;
 mod moves;
 mod overload;
 mod packets;
 mod planted;
 mod quiescence;
-mod releases;
-mod rescales;
 mod restores;
 mod returning;
-mod round_trips;
 mod ruined;
 mod sample;
 mod sick;

@@ -10,17 +10,17 @@ use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
 use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
 
 /// Nodes 2 and 3 lead these.
-pub const SECOND: ShardId = ShardId(1);
-pub const THIRD: ShardId = ShardId(2);
-pub const CLERK: WriterId = WriterId(7);
+const SECOND: ShardId = ShardId(1);
+const THIRD: ShardId = ShardId(2);
+const CLERK: WriterId = WriterId(7);
 const SHUFFLE: Tag = Tag::shared(THIRD, 101, 0);
 
-pub fn three_shards() -> Stage {
+fn three_shards() -> Stage {
     Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None)
 }
 
 impl Stage {
-    pub fn clerk(&mut self, claim: u64) -> Writer {
+    fn clerk(&mut self, claim: u64) -> Writer {
         self.open(WriterSpec { id: CLERK, home: HOME, claim, reserved: false })
     }
 
@@ -30,7 +30,7 @@ impl Stage {
         self.carry(Move { number, from, to, writers: vec![CLERK], tags: vec![ORDERS] })
     }
 
-    pub fn carry(&mut self, what: Move) -> Result<Answer, Failure> {
+    fn carry(&mut self, what: Move) -> Result<Answer, Failure> {
         let porter = self.launch(|topology, seed| Porter::new(topology, seed, what));
         self.wait_for("the move", |it| it.client(porter).outcome.is_some());
         self.client(porter).outcome.take().unwrap()
@@ -40,7 +40,7 @@ impl Stage {
         assert_eq!(self.try_move(from, to), Ok(Answer::Done));
     }
 
-    pub fn command(&mut self, shard: ShardId, command: Command) {
+    fn command(&mut self, shard: ShardId, command: Command) {
         let user = self.user();
         self.client(user).call(shard, command);
         self.wait_for("an answer", |it| it.client(user).is_settled());
@@ -55,7 +55,7 @@ impl Stage {
     }
 
     #[track_caller]
-    pub fn expect_to_read(&mut self, read: ReadId, records: &[Position]) {
+    fn expect_to_read(&mut self, read: ReadId, records: &[Position]) {
         self.wait_for("the records", |it| it.seen(read).len() >= records.len());
         self.run_for(ms(100));
         assert_eq!(self.seen(read), records);
@@ -200,7 +200,7 @@ fn the_new_home_knows_a_retry_of_what_the_old_one_stored() {
 }
 
 #[test]
-fn an_old_move_that_is_repeated_changes_nothing_and_one_from_the_wrong_shard_is_refused() {
+fn an_old_move_that_is_repeated_changes_nothing_and_a_return_is_refused() {
     let mut stage = three_shards();
     let (clerk, read) = (stage.clerk(1), stage.read(ReadSpec::new([ORDERS])));
     let mut records = vec![stage.save(clerk, ORDERS)];
@@ -208,7 +208,7 @@ fn an_old_move_that_is_repeated_changes_nothing_and_one_from_the_wrong_shard_is_
         stage.relocate(from, to);
         records.push(stage.save(clerk, ORDERS));
     }
-    for (from, to) in [(SECOND, HOME), (HOME, THIRD)] {
+    for (from, to) in [(THIRD, HOME), (THIRD, SECOND), (HOME, THIRD)] {
         assert_eq!(stage.try_move(from, to), Err(Refusal::Unmovable.into()));
         records.push(stage.save(clerk, ORDERS));
     }

@@ -145,17 +145,6 @@ fn lost_credit_leaves_a_reader_waiting() {
     is_found(Bug::LosesCredit, Promise::Progress);
 }
 
-fn spoils_a_backup(bug: Bug, symptom: &str) {
-    let trial = |seed| Trial { subject: Subject::Backup, bug: Some(bug), ..Trial::new(seed) };
-    let mut breaches = (0..300).flat_map(|seed| trial(seed).run().breaches);
-    assert!(breaches.any(|it| it.promise == Promise::Backups && it.story.contains(symptom)));
-}
-
-#[test]
-fn a_cut_by_position_alone_has_offsets_committed_for_rows_that_it_lacks() {
-    spoils_a_backup(Bug::CutsThroughCommits, "is committed, not made");
-}
-
 #[test]
 fn a_task_that_restores_nothing_does_its_work_twice() {
     is_found(Bug::ForgetfulFence, Promise::ExactlyOnce);
@@ -169,11 +158,4 @@ fn a_shuffle_that_swaps_slices_reorders_an_account() {
 #[test]
 fn a_weak_fence_makes_a_zombies_output_visible() {
     is_found(Bug::WeakFence, Promise::NoZombies);
-}
-
-#[test]
-fn a_task_that_goes_on_from_only_one_of_its_parents_cursors_is_found_out() {
-    let (subject, bug) = (Subject::Rescale, Some(Bug::OneCursor));
-    let breaks = |seed| !Trial { subject, bug, ..Trial::new(seed) }.run().breaches.is_empty();
-    assert!((0..100).any(breaks));
 }

@@ -81,29 +81,6 @@ fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
 }
 
 #[test]
-fn a_job_goes_on_from_a_backup_that_was_taken_under_faults() {
-    let branches = [
-        "backup: interrupted",
-        "in the middle of a move",
-        "in the middle of a rescale",
-        "some of the work done",
-    ];
-    passes_and_reaches(Subject::Backup, 20, &branches);
-}
-
-#[test]
-fn a_job_keeps_every_promise_while_it_is_rescaled_again_and_again() {
-    let branches = ["rescale: made", "changelogs deleted", "fetched a block", "move made"];
-    passes_and_reaches(Subject::Rescale, 15, &branches);
-}
-
-#[test]
-fn the_log_and_a_job_keep_every_promise_while_builds_are_mixed_and_the_format_is_raised() {
-    let branches = ["switched to a new format", "refused its folder", "its build is too old"];
-    passes_and_reaches(Subject::Upgrade, 30, &branches);
-}
-
-#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();

@@ -32,12 +32,8 @@ impl Stage {
     }
 
     pub fn new(shape: Shape, bug: Option<Bug>) -> Self {
-        Self::of(World::with_bug(shape, 1, bug))
-    }
-
-    pub fn of(world: World) -> Self {
         let (history, operator) = Default::default();
-        let mut stage = Self { world, history, operator };
+        let mut stage = Self { world: World::with_bug(shape, 1, bug), history, operator };
         stage.wait_for("each shard's preferred leader", |it| {
             let mut shards = it.topology().shards.iter();
             shards.all(|(&shard, placement)| it.leader(shard) == Some(placement.replicas[0]))

@@ -95,27 +95,6 @@ fn a_successor_runs_before_it_has_fetched_any_entry() {
 }
 
 #[test]
-fn a_standby_takes_its_time_over_the_indexes_that_a_successor_reads_at_once() {
-    let time_to = |phase| {
-        let mut scene = Scene::new(0.0);
-        let (first, heir) = (scene.job.tasks()[0], scene.job.hire(&mut scene.world));
-        match phase {
-            Phase::Following => scene.job.stand_by(first, heir),
-            _ => scene.job.assign(first, heir),
-        }
-        scene.job.brief(&mut scene.world, heir);
-        let began = scene.world.now();
-        while scene.job.report(&mut scene.world, heir, first).is_none_or(|it| it.phase != phase) {
-            assert!(scene.world.now() < began + ms(5000), "it never got to {phase:?}");
-            scene.world.step();
-        }
-        scene.world.now() - began
-    };
-    let (standby, successor) = (time_to(Phase::Following), time_to(Phase::Running));
-    assert!(standby > 3 * successor, "{standby:?} against {successor:?}");
-}
-
-#[test]
 fn a_successor_may_die_or_freeze_at_every_step_from_its_fence_to_its_first_commit() {
     for (steps, is_killed) in (0..).flat_map(|steps| [(steps, true), (steps, false)]) {
         let mut scene = Scene::new(0.0);

@@ -7,7 +7,6 @@ use tagline_control::{Code, Release};
 
 use super::graph::Graph;
 use crate::encoding::put;
-use crate::schema::{DeclaredConversion, Schema};
 use crate::{Job, PlanError};
 
 /// Changing it would make every worker a stranger to every job.
@@ -55,9 +54,7 @@ impl Definition {
     pub fn code(&self) -> Code {
         let fingerprint = |graph: Graph| {
             let mut bytes = Vec::new();
-            let conversions = DeclaredConversion::resolve(&graph.conversions).unwrap_or_default();
-            let functions = Vec::from_iter(conversions.into_iter().map(|it| (it.from, it.to)));
-            put(&mut bytes, &(graph.shape(), Schema::of(&graph), functions, graph.fixed));
+            put(&mut bytes, &(graph.shape(), graph.fixed));
             murmur2::murmur64a(&bytes, FINGERPRINT_SEED)
         };
         let fingerprint = catch_unwind(|| self.build(&Params::new()).map_or(0, fingerprint));
@@ -74,10 +71,8 @@ impl Definition {
         for (subject, stored) in graph.stored_types() {
             (stored.check)().map_err(|reason| PlanError::Unstorable { subject, reason })?;
         }
-        DeclaredConversion::resolve(&graph.conversions).map_err(PlanError::Unfit)?;
-        let (shape, params, mut schema) = (graph.shape(), params.clone(), Vec::new());
-        put(&mut schema, &Schema::of(&graph));
-        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape, schema })
+        let (shape, params) = (graph.shape(), params.clone());
+        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape })
     }
 
     /// The `changes`, and those `earlier` parameters that this version still has.

@@ -1,7 +1,7 @@
 //! What a job's definition builds: inlets, operators, stores, and the shuffles between stages.
 //!
 //! A *stage* is everything that lies the same number of shuffles from the sources. Every task
-//! builds the whole graph, for each of its partitions or key groups, and runs only its own stage of it. So a
+//! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
 use std::cell::RefCell;
@@ -13,7 +13,6 @@ use tagline_log::Tag;
 
 use super::stored_type::StoredType;
 use crate::encoding::Misfit;
-use crate::schema::{Codec, DeclaredConversion};
 use crate::state::{SharedStore, View};
 use crate::task::{Origin, Outbox};
 use crate::time::Clock;
@@ -176,7 +175,6 @@ pub(crate) struct Shuffle {
     pub received: Clock,
     pub receive: Receiver,
     pub event: StoredType,
-    pub codec: Codec,
 }
 
 /// A stream that a stage writes. There is one for each sink.
@@ -190,21 +188,9 @@ pub(crate) struct NamedStore {
     pub stage: usize,
     pub name: String,
     pub store: SharedStore,
-    /// Where a table or an agenda keeps the entries that are not decoded.
+    /// Where a table keeps all but its newest entries.
     pub overflow: Option<SharedStore>,
     pub view: View,
-    /// Orders a stage's stores alike in every release. It is set when a task is made.
-    pub place: usize,
-    /// What its values are written and read with.
-    pub codec: Codec,
-}
-
-/// What a job declares of one piece of state.
-pub(crate) struct StateTypes {
-    /// Such as "a table".
-    pub kind: String,
-    pub key: StoredType,
-    pub value: StoredType,
 }
 
 impl NamedStore {
@@ -231,13 +217,10 @@ pub(crate) struct Graph {
     pub history: Duration,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
-    /// Subjects and facts that give state its meaning, such as the size of a window.
+    /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
     pub constants: Vec<(String, String)>,
-    /// One for each store that the job declares, in the same order.
-    pub state_types: Vec<StateTypes>,
-    pub conversions: Vec<DeclaredConversion>,
-    /// The names that were given to [`Job::drop_state`](crate::Job::drop_state).
-    pub dropped_states: Vec<String>,
+    /// The types of the stores' keys and values, each under its subject.
+    types: Vec<(String, StoredType)>,
 }
 
 impl Graph {
@@ -247,17 +230,13 @@ impl Graph {
         (stage, kind, name): (usize, &str, &str),
         store: SharedStore,
         view: View,
-        codec: Codec,
     ) {
-        let (key, value) = (StoredType::of::<K>(), StoredType::of::<V>());
-        self.state_types.push(StateTypes { kind: kind.into(), key, value });
-        let name = name.into();
-        self.stores.push(NamedStore { stage, name, store, overflow: None, view, place: 0, codec });
-    }
-
-    /// Makes it part of the store that was kept last.
-    pub fn keep_overflow(&mut self, overflow: SharedStore) {
-        self.stores.last_mut().expect("one was kept").overflow = Some(overflow);
+        let number = 1 + self.stores.iter().filter(|it| it.stage == stage).count();
+        let subject = format!("state {name:?}");
+        self.types.push((format!("{subject} key"), StoredType::of::<K>()));
+        self.types.push((format!("{subject} value"), StoredType::of::<V>()));
+        self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
+        self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
     }
 
     /// The streams that a stage writes.
@@ -273,22 +252,19 @@ impl Graph {
     pub fn stored_types(&self) -> impl Iterator<Item = (String, StoredType)> {
         let shuffles = self.shuffles.iter().enumerate();
         let events = shuffles.map(|(number, it)| (format!("shuffle {number} event"), it.event));
-        let states = self.stores.iter().zip(&self.state_types).flat_map(|(store, types)| {
-            let parts = [("key", types.key), ("value", types.value)];
-            parts.map(|(part, stored)| (format!("state {:?} {part}", store.name), stored))
-        });
-        states.chain(events)
+        self.types.iter().cloned().chain(events)
     }
 
-    /// What must stay the same for a job's cursors to keep their meaning.
+    /// What must stay the same for a job's cursors and state to keep their meaning.
     pub fn shape(&self) -> BTreeMap<String, String> {
-        let mut facts = Vec::new();
+        let mut facts = self.constants.clone();
         for Inlet { stream, feed, .. } in &self.inlets {
             facts.push((format!("input {stream}"), format!("read {feed:?}")));
         }
         for (number, it) in self.shuffles.iter().enumerate() {
             let Shuffle { from, to, feed, .. } = it;
-            let fact = format!("from stage {from} to {to}, read {feed:?}");
+            let time = if it.received.grain().is_some() { "with" } else { "without" };
+            let fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
             facts.push((format!("shuffle {number}"), fact));
         }
         for Pairing { inlets, .. } in &self.pairings {
@@ -298,7 +274,10 @@ impl Graph {
         for Output { stage, stream } in &self.outputs {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
-        // Two sinks may share a stream.
+        for (subject, StoredType { anatomy, .. }) in self.stored_types() {
+            facts.extend(anatomy().into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
+        }
+        // Two stores may share a name, and two sinks a stream.
         let mut shape = BTreeMap::<_, String>::new();
         for (subject, fact) in facts {
             shape.entry(subject).and_modify(|it| *it += &format!(", and {fact}")).or_insert(fact);

@@ -24,13 +24,9 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         self.stream.graph.borrow_mut().constants.push(interval);
         let width = most.saturating_sub(least).max(0) / BUCKETS_PER_INTERVAL + 1;
         self.connect(right).process(|state| IntervalJoin {
-            lefts: Buckets {
-                events: state.queues(&format!("{name} left")).on_demand(),
-                width,
-                reach: most,
-            },
+            lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },
             rights: Buckets {
-                events: state.queues(&format!("{name} right")).on_demand(),
+                events: state.queues(&format!("{name} right")),
                 width,
                 reach: least.saturating_neg(),
             },
@@ -73,19 +69,10 @@ impl<K: Key, T: Data> Buckets<K, T> {
         start.saturating_add(self.width).saturating_add(self.reach)
     }
 
-    /// The start of each stretch that has some of these times.
-    fn starts(&self, times: &RangeInclusive<Time>) -> impl Iterator<Item = Time> + use<K, T> {
-        let (first, last, width) = (floor(*times.start(), self.width), *times.end(), self.width);
-        let next = move |start: &Time| start.checked_add(width).map(|it| floor(it, width));
-        successors(Some(first), next).take_while(move |&start| start <= last)
-    }
-
-    fn prefetch(&mut self, key: &K, times: RangeInclusive<Time>) {
-        self.starts(&times).for_each(|start| self.events.prefetch(&(key.clone(), start)));
-    }
-
     fn visit(&mut self, key: &K, times: RangeInclusive<Time>, mut visit: impl FnMut(Time, &T)) {
-        for start in self.starts(&times) {
+        let (first, width) = (floor(*times.start(), self.width), self.width);
+        let next = |start: &Time| start.checked_add(width).map(|it| floor(it, width));
+        for start in successors(Some(first), next).take_while(|start| start <= times.end()) {
             self.events.for_each(&(key.clone(), start), |(time, event)| {
                 if times.contains(time) {
                     visit(*time, event);
@@ -94,14 +81,10 @@ impl<K: Key, T: Data> Buckets<K, T> {
         }
     }
 
-    /// The key's latest stretch that no event at or after `watermark` can pair with.
-    fn spent(&self, key: &K, watermark: Time) -> (K, Time) {
-        let within = watermark.saturating_sub(self.reach).saturating_sub(self.width);
-        (key.clone(), floor(within, self.width))
-    }
-
+    /// Drops the key's latest stretch that no event at or after `watermark` can pair with.
     fn forget(&mut self, key: &K, watermark: Time) {
-        self.events.retain(&self.spent(key, watermark), |_| false);
+        let within = watermark.saturating_sub(self.reach).saturating_sub(self.width);
+        self.events.retain(&(key.clone(), floor(within, self.width)), |_| false);
     }
 }
 
@@ -112,33 +95,24 @@ struct IntervalJoin<K, L, R> {
     within: RangeInclusive<Time>,
 }
 
-impl<K, L, R> IntervalJoin<K, L, R> {
-    /// The times of the events of the other side that this one pairs with.
-    fn partner_times(&self, event: &Either<L, R>, time: Time) -> RangeInclusive<Time> {
-        let (least, most) = (*self.within.start(), *self.within.end());
-        match event {
-            Either::Left(_) => time.saturating_add(least)..=time.saturating_add(most),
-            Either::Right(_) => time.saturating_sub(most)..=time.saturating_sub(least),
-        }
-    }
-}
-
 impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R> {
     type Key = K;
     type In = Either<L, R>;
     type Out = (L, R);
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
-        let (time, times) = (out.time(), self.partner_times(&event, out.time()));
+        let (time, least, most) = (out.time(), *self.within.start(), *self.within.end());
         let mut pair = |at: Time, left: &L, right: &R| {
             out.emit_at(time.max(at), (left.clone(), right.clone()));
         };
         let expiry = match event {
             Either::Left(left) => {
+                let times = time.saturating_add(least)..=time.saturating_add(most);
                 self.rights.visit(key, times, |at, right| pair(at, &left, right));
                 self.lefts.keep(key, time, left)
             }
             Either::Right(right) => {
+                let times = time.saturating_sub(most)..=time.saturating_sub(least);
                 self.lefts.visit(key, times, |at, left| pair(at, left, &right));
                 self.rights.keep(key, time, right)
             }
@@ -149,21 +123,6 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
         self.lefts.forget(key, out.time() + 1);
         self.rights.forget(key, out.time() + 1);
-    }
-
-    fn prefetch_at(&mut self, key: &K, event: &Self::In, time: Time) {
-        let (own, partners) = (time..=time, self.partner_times(event, time));
-        let (left, right) = match event {
-            Either::Left(_) => (own, partners),
-            Either::Right(_) => (partners, own),
-        };
-        self.lefts.prefetch(key, left);
-        self.rights.prefetch(key, right);
-    }
-
-    fn prefetch_timer(&mut self, key: &K, time: Time) {
-        self.lefts.events.prefetch(&self.lefts.spent(key, time + 1));
-        self.rights.events.prefetch(&self.rights.spent(key, time + 1));
     }
 }
 

@@ -2,12 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::rc::Rc;
 
 use super::graph::{Graph, Operator, Outlet, Step};
-use crate::schema::Codec;
-use crate::state::{Agenda, Arena, Evictor, NotYet, SharedStore, View};
+use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::task::Origin;
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
@@ -33,21 +31,13 @@ pub trait Process: 'static {
     /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
     fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
 
-    /// Announces the keys that handling this event will use in maps, tables and queues that are
+    /// Announces the keys that handling this event will use in maps and tables that are
     /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
     ///
     /// It is called, perhaps more than once, before each event while some entries are still only in the
     /// log. The event is handled once those that it named are here. Using a key that was not announced
     /// is safe but slow: the task starts again, and reads all of its state first.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
-
-    /// Takes the place of [`Process::prefetch`] if the keys depend on the event's time.
-    fn prefetch_at(&mut self, key: &Self::Key, event: &Self::In, _time: Time) {
-        self.prefetch(key, event);
-    }
-
-    /// The same for a timer that is about to fire, and for which [`Out::time`] will be `time`.
-    fn prefetch_timer(&mut self, _key: &Self::Key, _time: Time) {}
 }
 
 /// Takes the events that a [`Process`] makes.
@@ -115,7 +105,7 @@ impl<K: Key> Timers<K> {
 }
 
 /// Gives a new [`Process`] its state. Each piece has a name, by which a later version of the job
-/// inherits it.
+/// is checked against the state that it would inherit.
 pub struct State<K> {
     graph: Rc<RefCell<Graph>>,
     stage: usize,
@@ -131,7 +121,7 @@ impl<K: Key> State<K> {
     pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
         let mut table = Table::new();
         let overflow = self.add_overflow(&mut table);
-        self.keep::<Q, V>("a table", name, table.store(), table.view(), table.codec());
+        self.keep::<Q, V>("a table", name, table.store(), table.view());
         self.keep_overflow(overflow);
         table
     }
@@ -140,17 +130,11 @@ impl<K: Key> State<K> {
     pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
         let mut queues = Queues::new();
         let overflow = self.add_overflow(&mut queues.items);
-        self.keep::<Q, V>(
-            "queues",
-            name,
-            queues.items.store(),
-            queues.view(),
-            queues.items.codec(),
-        );
+        self.keep::<Q, V>("queues", name, queues.items.store(), queues.view());
         self.keep_overflow(overflow);
         let overflow = self.add_overflow(&mut queues.spans);
         let (name, spans) = (format!("{name} spans"), &queues.spans);
-        self.keep::<Q, Range<u64>>("queues", &name, spans.store(), spans.view(), spans.codec());
+        self.keep::<Q, ()>("queues", &name, spans.store(), spans.view());
         self.keep_overflow(overflow);
         queues
     }
@@ -159,10 +143,9 @@ impl<K: Key> State<K> {
     pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
         let arena = Rc::new(RefCell::new(Arena::new()));
         self.clock.demand(1);
-        let map = Expiring::new(arena.clone());
-        self.keep::<Q, V>("expiring", name, arena.clone(), map.view(), map.codec());
-        self.arenas.push(arena);
-        map
+        self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
+        self.arenas.push(arena.clone());
+        Expiring::new(arena)
     }
 
     /// Timers that follow the watermark of all the process's input.
@@ -177,11 +160,9 @@ impl<K: Key> State<K> {
     }
 
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
-        let agenda = Rc::new(RefCell::new(Agenda::new(Rc::new(|(), ()| {}))));
+        let agenda = Rc::new(RefCell::new(Agenda::new()));
         clock.demand(1);
-        let codec = agenda.borrow().codec();
-        self.keep::<K, ()>("timers", name, agenda.clone(), Agenda::view(agenda.clone()), codec);
-        self.keep_overflow(agenda.borrow().overflow());
+        self.keep::<K, ()>("timers", name, agenda.clone(), Agenda::view(agenda.clone()));
         let watermark_then = Rc::<Cell<_>>::default();
         let own = Timers { agenda: agenda.clone(), clock: clock.clone(), watermark_then };
         let timers = Timers { agenda, clock, watermark_then: own.watermark_then.clone() };
@@ -196,19 +177,13 @@ impl<K: Key> State<K> {
         arena
     }
 
+    /// Makes it part of the store that was kept last.
     fn keep_overflow(&mut self, overflow: SharedStore) {
-        self.graph.borrow_mut().keep_overflow(overflow);
+        self.graph.borrow_mut().stores.last_mut().expect("one was kept").overflow = Some(overflow);
     }
 
-    fn keep<Q: Data, V: Data>(
-        &mut self,
-        kind: &str,
-        name: &str,
-        store: SharedStore,
-        view: View,
-        codec: Codec,
-    ) {
-        self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view, codec);
+    fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
+        self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view);
     }
 }
 
@@ -240,9 +215,9 @@ struct Waiting<P: Process> {
 impl<P: Process> Running<P> {
     #[inline]
     fn push(&mut self, step: &mut Step, key: P::Key, event: P::In) {
-        if (self.is_all_here() || self.is_ready_for(&key, &event, step.time))
-            && self.waiting.is_empty()
-        {
+        self.is_all_here =
+            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
+        if (self.is_all_here || self.is_ready_for(&key, &event)) && self.waiting.is_empty() {
             let (outlet, input) = (&self.outlet, &self.input);
             let out = &mut Out { step, outlet, input, watermark_then: None };
             return self.process.on_event(&key, event, out);
@@ -253,51 +228,16 @@ impl<P: Process> Running<P> {
         step.waiting_events += 1;
     }
 
-    #[inline]
-    fn is_all_here(&mut self) -> bool {
-        self.is_all_here =
-            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
-        self.is_all_here
-    }
-
-    /// Whether anything that was announced since the last call is still only in the log.
-    fn take_missed(&self) -> bool {
-        self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() > 0
-    }
-
     /// Whether the event's state is here. What is not is asked for.
-    fn is_ready_for(&mut self, key: &P::Key, event: &P::In, time: Time) -> bool {
-        self.process.prefetch_at(key, event, time);
-        !self.take_missed()
-    }
-
-    /// The same for the first of these timers. If it has to wait, the next few are announced too.
-    fn is_ready_for_timer(&mut self, timers: usize) -> bool {
-        let (agenda, watermark) =
-            (self.timers[timers].agenda.clone(), self.timers[timers].watermark());
-        for (nth, (due, key)) in agenda.borrow().upcoming(watermark).enumerate() {
-            self.process.prefetch_timer(&key, due.saturating_sub(1));
-            if !self.take_missed() && nth == 0 {
-                return true;
-            }
-        }
-        false
-    }
-
-    /// The time of the first timer that is due, and which of the process's timers have it.
-    fn first_due(&self, step: &mut Step) -> Result<Option<(Time, usize)>, NotYet> {
-        let mut first = None;
-        for (number, timers) in self.timers.iter().enumerate() {
-            let due = timers.agenda.borrow_mut().due_by(timers.watermark(), |it| step.spend(it))?;
-            first = first.into_iter().chain(due.map(|time| (time, number))).min();
-        }
-        Ok(first)
+    fn is_ready_for(&mut self, key: &P::Key, event: &P::In) -> bool {
+        self.process.prefetch(key, event);
+        self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
     }
 
     /// Handles the waiting events in order, as far as their state has come.
     fn handle_waiting(&mut self, step: &mut Step) {
         while let Some(waiting) = self.waiting.pop_front() {
-            if !self.is_ready_for(&waiting.key, &waiting.event, waiting.time) {
+            if !self.is_ready_for(&waiting.key, &waiting.event) {
                 return self.waiting.push_front(waiting);
             }
             let Waiting { key, event, time, origin, watermark, timers_watermarks } = waiting;
@@ -319,16 +259,15 @@ impl<P: Process> Operator for Running<P> {
         if !self.waiting.is_empty() {
             return;
         }
-        for timers in &self.timers {
-            while timers.agenda.borrow_mut().evict(timers.watermark()) && step.spend(1) {}
-        }
         loop {
-            let Ok(due) = self.first_due(step) else { return };
-            let Some((time, timers)) = due else { break };
-            if !((self.is_all_here() || self.is_ready_for_timer(timers)) && step.spend(2)) {
+            let due = self.timers.iter().filter_map(|timers| {
+                Some((timers.agenda.borrow().due_by(timers.watermark())?, timers))
+            });
+            let Some((time, timers)) = due.min_by_key(|&(time, _)| time) else { break };
+            if !step.spend(2) {
                 return;
             }
-            let (key, ()) = self.timers[timers].agenda.borrow_mut().pop();
+            let (key, ()) = timers.agenda.borrow_mut().pop();
             step.time = time.saturating_sub(1);
             let (outlet, input) = (&self.outlet, &self.input);
             self.process.on_timer(&key, &mut Out { step, outlet, input, watermark_then: None });
@@ -367,8 +306,7 @@ impl<K: Key, T: 'static, S: Data + Default, U: 'static> Process for Scan<K, T, S
 }
 
 impl<K: Key, T: Data> Keyed<K, T> {
-    /// Runs the [`Process`] that `make` returns. There is one for each partition, or after a shuffle for
-    /// each key group, and not one for each key.
+    /// Runs the [`Process`] that `make` returns. There is one for each partition, not each key.
     pub fn process<P>(self, make: impl FnOnce(&mut State<K>) -> P) -> Stream<P::Out>
     where
         P: Process<Key = K, In = T>,

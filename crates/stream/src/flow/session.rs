@@ -3,12 +3,10 @@
 //! Events that share a pane shorter than the gap must share a session, so they too are aggregated
 //! before the shuffle.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::Merge;
 use crate::time::floor;
 use crate::{Data, Key, Keyed, Out, Process, Stream, Table, Time, Timers, Window, millis};
 
@@ -44,21 +42,16 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
         self.keyed.stream.graph.borrow_mut().constants.push(span);
         let width = (gap / PANES_PER_GAP).max(1);
-        let add = move |run: &mut Run<A>, time: Time, event| {
+        let panes = self.keyed.panes(name, width, move |run: &mut Run<A>, time, event| {
             run.cover(time, time.saturating_add(gap));
             add(&mut run.value, event);
-        };
-        let merge: Merge<Run<A>> = Rc::new(move |run, other| {
-            run.cover(other.start, other.end);
-            merge(&mut run.value, &other.value);
         });
-        let panes = self.keyed.panes(name, width, add, merge.clone());
         let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned();
         keyed.process(|state| Sessionize {
-            open: state.table(name).on_demand(),
+            open: state.table(name),
             ends: state.timers(&format!("{name} ends")),
             width,
-            merge,
+            merge: Box::new(merge),
         })
     }
 
@@ -93,11 +86,13 @@ impl<A> Run<A> {
     }
 }
 
+type Merge<A> = Box<dyn Fn(&mut A, &A)>;
+
 struct Sessionize<K, A> {
     open: Table<K, Vec<Run<A>>>,
     ends: Timers<K>,
     width: Time,
-    merge: Merge<Run<A>>,
+    merge: Merge<A>,
 }
 
 impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
@@ -108,18 +103,11 @@ impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
     fn on_event(&mut self, key: &K, (_, mut run): Self::In, _: &mut Out<'_, Self::Out>) {
         let (mut open, start, end) = (self.open.entry(key), run.start, run.end);
         for other in open.extract_if(.., |other| other.start < end && start < other.end) {
-            (self.merge)(&mut run, &other);
+            run.cover(other.start, other.end);
+            (self.merge)(&mut run.value, &other.value);
         }
         self.ends.set(key, run.settled_at(self.width));
         open.push(run);
-    }
-
-    fn prefetch(&mut self, key: &K, _: &Self::In) {
-        self.open.prefetch(key);
-    }
-
-    fn prefetch_timer(&mut self, key: &K, _: Time) {
-        self.open.prefetch(key);
     }
 
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {

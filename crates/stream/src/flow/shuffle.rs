@@ -1,34 +1,15 @@
 //! Moving events to the task of a later stage, through the log.
 //!
 //! ```text
-//! slice = (time * 2, event | form * 2 + 1, time, event)*
+//! slice = (time, event)*
 //! ```
-//!
-//! The short way is for an event in its type's [first form](Form::FIRST) whose time is not negative.
 
 use super::graph::{Feed, Shuffle, Step};
 use super::stored_type::StoredType;
-use crate::encoding::{Misfit, partition_hash, put, spell, take};
-use crate::schema::{Codec, Form};
+use crate::encoding::{partition_hash, put, spell, take};
+use crate::read_back::put_readable;
 use crate::time::Clock;
-use crate::{Data, Key, Stream, Time};
-
-#[inline]
-fn put_head(out: &mut Vec<u8>, form: Form, time: Time) {
-    match (form, u64::try_from(time)) {
-        (Form::FIRST, Ok(time)) => put(out, &(time * 2)),
-        _ => put(out, &(u64::from(form.0) * 2 + 1, time)),
-    }
-}
-
-#[inline]
-fn take_head(input: &mut &[u8]) -> Result<(Form, Time), Misfit> {
-    let head: u64 = take(input)?;
-    match head % 2 {
-        0 => Ok((Form::FIRST, (head / 2) as Time)),
-        _ => Ok((Form((head / 2).try_into().map_err(|_| Misfit)?), take(input)?)),
-    }
-}
+use crate::{Data, Key, Stream};
 
 impl<T: Data> Stream<T> {
     /// The same events in stage `to`, each in the task that has its hash.
@@ -41,11 +22,9 @@ impl<T: Data> Stream<T> {
         let received = Clock::behind(vec![self.clock.clone()]);
         let next =
             Stream { clock: received.clone(), stage: to, inlets: Vec::new(), ..self.sibling() };
-        let (outlet, codec) = (next.outlet.clone(), Codec::default());
-        let decoder = codec.clone();
+        let outlet = next.outlet.clone();
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let (form, time) = take_head(input)?;
-            let event = decoder.take(form, input)?;
+            let (time, event) = take(input)?;
             if let Some(step) = step {
                 outlet.push_at(step, time, event);
             }
@@ -62,13 +41,12 @@ impl<T: Data> Stream<T> {
             received,
             receive,
             event: StoredType::of::<T>(),
-            codec: codec.clone(),
         });
         self.outlet.attach(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
             step.outbox.send(number, to, hash, |out| {
-                put_head(out, codec.form(), time);
-                codec.put(out, &event);
+                put(out, &time);
+                put_readable(out, &event);
             });
         });
         next

@@ -44,8 +44,8 @@ impl<T: 'static> Stream<T> {
     /// job starts, and only the job can write it.
     ///
     /// Writing never moves an event. Before any shuffle it goes to the partition with the number
-    /// of the one that it came from, modulo their number. After a shuffle it goes where Kafka's Java
-    /// client would have put the key of that shuffle. So a rescale never changes its partition.
+    /// of the one that it came from, modulo their number. After a shuffle by the record's key, it
+    /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
         self.graph.borrow_mut().outputs.push(Output { stage: self.stage, stream: sink.stream });

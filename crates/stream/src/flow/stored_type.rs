@@ -6,32 +6,27 @@
 use std::any::type_name;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use super::anatomy::{anatomy, default_at, samples};
+use super::anatomy::{Anatomy, SELF_DESCRIBING, anatomy, samples};
 use crate::Data;
 use crate::digest::DigestError;
 use crate::read_back::{Unreadable, read_back};
-use crate::schema::{Leaf, Shape};
 
 #[derive(Clone, Copy)]
 pub(crate) struct StoredType {
-    pub anatomy: fn() -> Shape,
-    /// The encoded default of the field at a path, if it has one.
-    pub default_at: fn(&str) -> Option<Vec<u8>>,
+    pub anatomy: fn() -> Anatomy,
     /// Says why the type cannot be stored, if it cannot.
     pub check: fn() -> Result<(), String>,
 }
 
 impl StoredType {
     pub fn of<T: Data>() -> Self {
-        Self { anatomy: anatomy::<T>, default_at: default_at::<T>, check: check::<T> }
+        Self { anatomy: anatomy::<T>, check: check::<T> }
     }
 }
 
 fn check<T: Data>() -> Result<(), String> {
     let name = type_name::<T>();
-    if let Some(path) =
-        anatomy::<T>().path_to(&|part, _| *part == Shape::Leaf(Leaf::SelfDescribing))
-    {
+    if let Some((path, _)) = anatomy::<T>().into_iter().find(|(_, fact)| fact == SELF_DESCRIBING) {
         return Err(format!("{name}{path} can be read only from a format that describes itself"));
     }
     // A made-up value may break the type's own rules, so it is no fault to refuse one or to panic.

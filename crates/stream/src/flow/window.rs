@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::graph::{Feed, Operator, Outlet, Step};
 use super::pane_folder::PaneFolder;
-use crate::state::{Agenda, Merge};
+use crate::state::Agenda;
 use crate::time::{Clock, floor, gcd};
 use crate::{Data, Key, Keyed, Stream, Time, millis};
 
@@ -63,11 +63,10 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         name: &str,
         width: Time,
         add: impl Fn(&mut A, Time, T) + 'static,
-        merge: Merge<A>,
     ) -> Stream<(K, A)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
         let pace = self.shuffle.map(|_| Pace::default());
-        let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new(merge))));
+        let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
         let folder = Rc::new(RefCell::new(PaneFolder::new(agenda.clone(), width, key_of, add)));
         stream.graph.borrow_mut().operators.push((stream.stage, folder.clone()));
         stream.outlet.attach(move |step, event| folder.borrow_mut().push(step, event));
@@ -97,10 +96,8 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let span = (format!("window {name:?}"), format!("{size} ms, every {hop} ms"));
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
-        let merge: Merge<A> = Rc::new(merge);
-        let add = move |partial: &mut A, _, event| add(partial, event);
-        let panes = keyed.panes(name, width, add, merge.clone());
-        let agenda = Rc::new(RefCell::new(Agenda::new(merge.clone())));
+        let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
+        let agenda = Rc::new(RefCell::new(Agenda::new()));
         let windows = panes.emit_when_due(agenda.clone(), name, width, None);
         panes.outlet.attach(move |step, (key, pane)| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
@@ -141,9 +138,7 @@ impl<T: 'static> Stream<T> {
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();
         let (kind, view) = (format!("panes of {width} ms"), Agenda::view(agenda.clone()));
-        let (codec, overflow) = (agenda.borrow().codec(), agenda.borrow().overflow());
-        graph.keep::<K, A>((self.stage, &kind, name), agenda, view, codec);
-        graph.keep_overflow(overflow);
+        graph.keep::<K, A>((self.stage, &kind, name), agenda, view);
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         next
     }
@@ -195,10 +190,7 @@ struct Closer<K, A> {
 impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
     fn advance(&mut self, step: &mut Step) {
         let (mut agenda, watermark) = (self.agenda.borrow_mut(), self.input.get());
-        while agenda.evict(watermark) && step.spend(1) {}
-        loop {
-            let Ok(due) = agenda.due_by(watermark, |fuel| step.spend(fuel)) else { return };
-            let Some(end) = due else { break };
+        while let Some(end) = agenda.due_by(watermark) {
             let last = end.saturating_sub(1);
             self.output.raise(last);
             self.pace.iter_mut().for_each(|pace| pace.stagger(step, end, watermark));

@@ -1,8 +1,6 @@
 //! Where an output came from. It shares its position with the marker that committed it, so the
 //! marker is the slice with that stamp in a changelog.
 
-use std::collections::BTreeSet;
-
 use serde::Serialize;
 use tagline_control::{Catalog, Job, Stream};
 use tagline_log::{Client, Failure, Mark, Position, Seek, ShardId, Tag};
@@ -71,33 +69,31 @@ pub async fn explain(
     let home = homes.find(|(_, info)| info.end_offset() > offset);
     let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
 
-    let mut suspects = Vec::new();
-    for job in [job].into_iter().chain(catalog.predecessor(job)) {
-        let wiring = Wiring::new(job.clone())?;
-        for index in writers(&wiring, found, partition) {
-            let (changelog, task) =
-                (job.changelog(index), job.plan.tasks[index as usize].name.clone());
-            let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
-            if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
-                let explanation = retrace(client, &wiring, index, mark, position).await;
-                return explanation.ok_or(InspectError::NotRetained { position, task });
-            }
-            suspects.push(task);
+    let wiring = Wiring::new(job.clone())?;
+    let writers = writers(&wiring, found, partition);
+    let name = |index: u32| job.plan.tasks[index as usize].name.clone();
+    for &index in &writers {
+        let changelog = wiring.changelog(index);
+        let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
+        if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
+            let explanation = retrace(client, &wiring, index, mark, position).await;
+            return explanation.ok_or(InspectError::NotRetained { position, task: name(index) });
         }
     }
-    Err(InspectError::NotRetained { position, task: suspects.join(" or ") })
+    let task = Vec::from_iter(writers.into_iter().map(name)).join(" or ");
+    Err(InspectError::NotRetained { position, task })
 }
 
 /// The tasks that may write a partition. If an input is wider than the stream, several may.
 fn writers(wiring: &Wiring, stream: &Stream, partition: u32) -> Vec<u32> {
-    let stages = wiring.current.stages.iter().zip(&wiring.outline.stages);
+    let leads_there = |own: &u32| own % stream.partitions() == partition;
+    let stages = wiring.layout.stages.iter().zip(&wiring.layout.outline.stages);
     let writing = stages.filter(|(_, outline)| outline.writes.contains(&stream.name));
     let tasks = writing.flat_map(|(stage, _)| {
-        let owners =
-            stage.owners.iter().skip(partition as usize).step_by(stream.partitions() as usize);
+        let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).iter().any(leads_there));
         owners.map(|task| stage.first_task + task)
     });
-    Vec::from_iter(BTreeSet::from_iter(tasks))
+    tasks.collect()
 }
 
 /// Gives nothing if the marker's commit is not retained, or not all of it.
@@ -108,8 +104,8 @@ async fn retrace(
     mark: Mark,
     position: Position,
 ) -> Option<Explanation> {
-    let changelog = wiring.job.changelog(index);
-    let (mut trail, mut marker) = (Trail::new(changelog, wiring.parents().is_some()), None);
+    let changelog = wiring.changelog(index);
+    let (mut trail, mut marker) = (Trail::new(changelog), None);
     let follow = replay(client, changelog, mark.stamp, |slice| {
         match slice.mark.stamp == mark.stamp {
             true => marker = Some(slice.clone()),
@@ -136,15 +132,14 @@ async fn retrace(
 }
 
 fn name_input(wiring: &Wiring, tag: Tag) -> (String, Option<u32>) {
-    let (Job { plan, stream_spaces, .. }, outline) = (&*wiring.job, &wiring.outline);
+    let (Job { plan, stream_spaces, .. }, outline) = (&*wiring.job, &wiring.layout.outline);
     if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
         return (plan.streams[at].name.clone(), Some(tag.index()));
     }
     let names = outline.shuffles.iter().enumerate().find_map(|(shuffle, &(from, to))| {
         let name = format!("shuffle {shuffle} from {}", outline.stages[from].name);
-        let generations = || wiring.parents().into_iter().chain([&wiring.current]);
-        let is_events = generations().any(|it| tag.space() == it.events(shuffle, to, 0).space());
-        let is_watermarks = generations().any(|it| tag == it.watermarks(shuffle, to));
+        let is_events = tag.space() == wiring.events(shuffle, to, 0).space();
+        let is_watermarks = tag == wiring.watermarks(shuffle, to);
         is_watermarks.then(|| format!("watermarks of {name}")).or(is_events.then_some(name))
     });
     (names.unwrap_or_else(|| format!("tag {tag}")), None)

@@ -6,7 +6,6 @@ use tagline_control::Job;
 use crate::encoding::take;
 use crate::flow::Graph;
 use crate::plan::Layout;
-use crate::schema::SchemaHistory;
 
 /// A job as a picture would show it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,28 +32,19 @@ pub struct StageOutline {
 impl Outline {
     /// The outline of a job that this library planned. That of any other is empty.
     pub fn of(job: &Job) -> Self {
-        let (Ok(Layout { mut outline, .. }), Ok(history)) =
-            (take(&mut &job.plan.layout[..]), SchemaHistory::of(job))
-        else {
-            return Self::default();
-        };
-        for (number, stage) in outline.stages.iter_mut().enumerate() {
-            let states = history.states().filter(|state| state.id.stage == number);
-            stage.stores = states.map(|state| state.id.name.clone()).collect();
-        }
-        outline
+        take::<Layout>(&mut &job.plan.layout[..]).map(|layout| layout.outline).unwrap_or_default()
     }
 
-    /// It leaves out the names of state, since an upgrade may change those but not the layout.
     pub(crate) fn draw(graph: &Graph) -> Self {
         let stage = |number: usize| {
             let default = if number == 0 { "read".into() } else { format!("stage{number}") };
             let inlets = graph.inlets.iter().filter(|_| number == 0);
+            let stores = graph.stores.iter().filter(|store| store.stage == number);
             StageOutline {
                 name: graph.stage_names.get(number).cloned().unwrap_or(default),
                 reads: inlets.map(|inlet| inlet.stream.clone()).collect(),
                 writes: graph.written_by(number).map(String::from).collect(),
-                stores: Vec::new(),
+                stores: stores.map(|store| store.name.clone()).collect(),
             }
         };
         let shuffles = graph.shuffles.iter().map(|it| (it.from, it.to)).collect();

@@ -7,22 +7,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use tagline_control::Job;
-use tagline_log::{Client, Failure, Position, ReadSpec, ShardId, Stamp, Tag, TagInfo};
+use tagline_log::{Client, Failure, Position, ShardId, Tag, TagInfo};
 
-use super::{InspectError, Outline, as_text, replay};
-use crate::plan::{Stage, Wiring};
+use super::{InspectError, as_text, replay};
+use crate::plan::Wiring;
 use crate::task::{Fault, Task};
-use crate::worker::fetch_spec;
 use crate::{Definition, Time};
 
 /// How often the present is tried for, if the job trims it away while it is being read.
 const ATTEMPTS: usize = 3;
-/// How many blocks of inherited state one task reads at once.
-const FETCHES_AT_ONCE: usize = 32;
 
 /// Which state is wanted.
 #[derive(Clone, Debug, Default)]
@@ -69,16 +66,13 @@ pub async fn state(
 ) -> Result<StateView, InspectError> {
     let wiring = Rc::new(Wiring::new(job.clone())?);
     let number = choose_stage(&wiring, query.stage.as_deref())?;
-    let stage = &wiring.current.stages[number];
+    let stage = &wiring.layout.stages[number];
     let tasks = stage.first_task..stage.first_task + stage.tasks;
-    let mut changelogs = Vec::from_iter(tasks.clone().map(|index| job.changelog(index)));
-    if let Some(parents) = wiring.parents().filter(|_| job.ancestry.rescale.is_some()) {
-        let Stage { first_task, tasks, .. } = parents.stages[number];
-        changelogs.extend((first_task..first_task + tasks).map(|index| parents.changelog(index)));
-    }
     let mut attempts = 1..ATTEMPTS;
     loop {
-        let position = choose_position(&client.trace(&changelogs).await?.concat(), query.at)?;
+        let changelogs =
+            client.trace(&Vec::from_iter(tasks.clone().map(|it| wiring.changelog(it)))).await?;
+        let position = choose_position(&changelogs.concat(), query.at)?;
         let read = |index| read_task(client, definition, &wiring, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
             Ok(entries) => {
@@ -100,7 +94,7 @@ impl StateEntry {
 }
 
 fn choose_stage(wiring: &Wiring, name: Option<&str>) -> Result<usize, InspectError> {
-    let stages = Outline::of(&wiring.job).stages;
+    let stages = &wiring.layout.outline.stages;
     let Some(name) = name else {
         return Ok(stages.iter().rposition(|it| !it.stores.is_empty()).unwrap_or(0));
     };
@@ -135,24 +129,22 @@ async fn read_task(
     query: &StateQuery,
 ) -> Result<Vec<StateEntry>, InspectError> {
     let name = &wiring.job.plan.tasks[index as usize].name;
-    let check = |outcome| match outcome {
-        Err(Fault::Lost(_)) => Err(InspectError::NotRetained { position, task: name.clone() }),
-        other => other.map_err(InspectError::from),
-    };
     let mut task = Task::new(definition, wiring.clone(), index)?;
-    let own = task.changelog();
-    check(replay_to(client, &mut task, own, position).await?)?;
-    if task.needs_parents() {
-        task = Task::new(definition, wiring.clone(), index)?;
-        for changelog in task.parent_changelogs().into_iter().chain([own]) {
-            check(replay_to(client, &mut task, changelog, position).await?)?;
+    let (changelog, mut markers) = (task.changelog(), 0);
+    let replayed = replay(client, changelog, position.stamp, |slice| {
+        if slice.position() > position {
+            return Ok(());
         }
+        markers += 1;
+        task.replay(slice)
+    });
+    let restored = replayed.await.and_then(|()| task.resume(0, None));
+    // With no marker to go by, the task either had made none yet, or has trimmed them all.
+    let is_gone = markers == 0 && has_trimmed(client, changelog).await?;
+    if is_gone || matches!(restored, Err(Fault::Lost(_))) {
+        return Err(InspectError::NotRetained { position, task: name.clone() });
     }
-    for ask in [Task::fetch_indexes, Task::fetch_blocks] {
-        ask(&mut task);
-        check(supply(client, &mut task).await)?;
-    }
-    check(task.check_replay())?;
+    restored?;
     let entry = |(store, (key, until_ms, value))| StateEntry {
         store,
         task: name.clone(),
@@ -163,49 +155,7 @@ async fn read_task(
     Ok(task.view(stage, query.key.as_deref()).into_iter().map(entry).collect())
 }
 
-/// Replays a changelog up to a position. Fails if it has trimmed what that needs.
-async fn replay_to(
-    client: &Client,
-    task: &mut Task,
-    changelog: Tag,
-    position: Position,
-) -> Result<Result<(), Fault>, Failure> {
-    let mut markers = 0;
-    let replayed = replay(client, changelog, position.stamp, |slice| {
-        if slice.position() > position {
-            return Ok(());
-        }
-        markers += 1;
-        task.replay(slice)
-    });
-    let replayed = replayed.await;
-    // With no marker to go by, the task either had made none yet, or has trimmed them all.
-    let is_gone = markers == 0 && has_trimmed(client, changelog).await?;
-    Ok(if is_gone { Err(Fault::Lost(changelog)) } else { replayed })
-}
-
-/// Reads all that a task asks for.
-async fn supply(client: &Client, task: &mut Task) -> Result<(), Fault> {
-    let read = async |spec: ReadSpec| {
-        let (mut reader, mut slices) = (client.reader(spec), Vec::new());
-        while let Ok(Some(batch)) = reader.next().await {
-            slices.extend(batch.slices);
-        }
-        slices
-    };
-    while task.is_fetching() {
-        let fetches =
-            Vec::from_iter(std::iter::from_fn(|| task.poll_fetch()).take(FETCHES_AT_ONCE));
-        let reads = fetches.iter().map(|(changelog, fetch)| read(fetch_spec(*changelog, fetch)));
-        for (slices, (_, fetch)) in join_all(reads).await.into_iter().zip(fetches) {
-            task.supply(fetch, &slices)?;
-        }
-    }
-    Ok(())
-}
-
 async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {
     let info = client.survey(&[changelog]).await?.pop().ok_or(Failure::Unknown)?;
-    let is_deleted = info.last.is_none() && info.trimmed > Stamp::ZERO;
-    Ok(is_deleted || client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > 0)
+    Ok(client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > 0)
 }

@@ -37,6 +37,11 @@ impl Definition {
             for (partition, (tag, &home)) in (0..).zip(stream.tags().zip(&wanted.homes)) {
                 if catalog.home(tag) == home {
                     continue;
+                } else if catalog.has_been_on(tag, home) {
+                    return unfit(format!(
+                        "partition {partition} of {name} cannot return to shard {home}, where the \
+                         job needs it; delete the stream, or line it up with `tagline shard move`"
+                    ));
                 }
                 moves
                     .push(Edit::Move(Movable::Partition { stream: name.clone(), partition }, home));

@@ -9,21 +9,17 @@
 mod fitting;
 mod layout;
 mod planner;
-mod rescale;
 
 use tagline_control::{Access, Catalog, Plan, StreamUse, TaskPlan};
-use tagline_log::ShardId;
 
-use layout::events_space;
-pub(crate) use layout::{Layout, Stage, Wiring};
-use planner::{Planner, Use, deal, key_groups, share_key_groups};
-pub use rescale::{gathering_move, plan_rescale};
+pub(crate) use layout::{Layout, Wiring};
+use layout::{Stage, events_space};
+use planner::{Planner, Use, deal};
 
-use crate::encoding::{put, take};
-use crate::flow::Graph;
+use crate::encoding::put;
 use crate::inspect::Outline;
 use crate::read_back::ADVICE;
-use crate::{Definition, Params, Priority};
+use crate::{Definition, Params};
 
 /// How a job is to be started.
 #[derive(Clone, Debug, Default)]
@@ -36,30 +32,13 @@ pub struct JobSpec {
     /// How many tasks it has in all. By default one for each partition, and some for each later
     /// stage.
     pub tasks: Option<u32>,
-    /// The most tasks that a rescale must be able to give it. By default four times as many as it
-    /// starts with. Its stages after a shuffle get enough key groups for that.
-    pub max_tasks: Option<u32>,
     /// How many other workers follow each task's state.
     pub standbys: u32,
     /// Its parameters.
     pub params: Params,
 }
 
-impl JobSpec {
-    /// Whether a job that exists has the numbers that are asked for.
-    fn is_met_by(&self, plan: &Plan) -> bool {
-        let output = plan.streams.iter().find(|used| used.access == Access::Write);
-        let layout = take::<Layout>(&mut &plan.layout[..]);
-        let lanes = layout.map_or(0, |layout| layout.stages.iter().map(Stage::lanes).sum());
-        self.tasks.is_none_or(|tasks| tasks as usize == plan.tasks.len())
-            && self.partitions.is_none_or(|asked| {
-                output.is_some_and(|output| output.homes.len() == asked as usize)
-            })
-            && self.max_tasks.unwrap_or(1) <= lanes
-    }
-}
-
-/// Why a job cannot be started or rescaled as asked.
+/// Why a job cannot be started as asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
     /// The job does not ask for this parameter.
@@ -114,12 +93,6 @@ impl Definition {
     ) -> Result<Plan, PlanError> {
         let graph = self.build(&spec.params)?;
         let name = spec.name.as_deref().unwrap_or(self.kind());
-        if let Some(job) = catalog.job(name).filter(|job| spec.is_met_by(&job.plan)) {
-            let (release, standbys) = (self.release(&spec.params)?, spec.standbys);
-            let mut plan = Plan { release, standbys, ..job.plan.clone() };
-            plan.streams.iter_mut().for_each(|used| used.priority = priority(&graph, &used.name));
-            return Ok(plan);
-        }
         let mut planner = Planner::new(&graph, catalog, name)?;
         let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
         let partitions = spec.partitions.or(planner.free_outputs(&is_free));
@@ -144,22 +117,30 @@ impl Definition {
             return unfit("the job's outputs are on different shards; use more tasks".into());
         }
 
-        let groups = key_groups(&counts, lanes, partitions, spec.max_tasks)?;
-        let (mut stages, mut first_task) = (Vec::new(), 0);
-        for (&tasks, homes) in counts.iter().zip(&homes) {
-            let owners = match stages.is_empty() {
-                true => deal(homes, tasks),
-                false => share_key_groups(&deal(homes, tasks), tasks, groups),
-            };
-            stages.push(Stage { first_task, tasks, partitions: homes.len() as u32, owners });
-            first_task += if is_lone { 0 } else { tasks };
+        let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(&graph));
+        for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
+            let first_task = if is_lone { 0 } else { tasks.len() as u32 };
+            let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
+            let name = &outline.stages[number].name;
+            let streams = planner.streams_of(|stage| is_lone || stage == number);
+            let shuffles = || graph.shuffles.iter().enumerate();
+            let received = || shuffles().filter(|(_, shuffle)| is_lone || shuffle.to == number);
+            tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
+                let partitions = stage.partitions_of(task);
+                let home = homes[partitions[0] as usize];
+                TaskPlan {
+                    name: format!("{name}-{task}"),
+                    home,
+                    weight: 1,
+                    partitions,
+                    streams: streams.clone(),
+                    shuffles: received().map(|(at, _)| (events_space(at), task)).collect(),
+                }
+            }));
+            stages.push(stage);
         }
-        let (outline, names) =
-            (Outline::draw(&graph), Vec::from_iter(planner.streams.keys().copied()));
-        let home = |stage: usize, lane: u32| homes[stage][lane as usize % homes[stage].len()];
-        let tasks = task_plans(&stages, &outline, &names, home);
         let mut layout = Vec::new();
-        put(&mut layout, &Layout { stages, outline, first_place: 0, earlier: Vec::new() });
+        put(&mut layout, &Layout { stages, outline });
         let stream = |(&name, Use { access, homes: known }): (&&str, &Use)| {
             let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
             // A plan names partitions by their first homes.
@@ -167,12 +148,9 @@ impl Definition {
             let moved = catalog.stream(name).filter(|it| is_fixed && catalog.has_moved(it));
             let homes =
                 moved.map(|it| &it.homes).or(known.as_ref()).cloned().unwrap_or_else(beside_tasks);
-            StreamUse {
-                name: name.into(),
-                access: *access,
-                homes,
-                priority: priority(&graph, name),
-            }
+            let inlet = graph.inlets.iter().find(|inlet| inlet.stream == name);
+            let priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
+            StreamUse { name: name.into(), access: *access, homes, priority }
         };
         Ok(Plan {
             name: name.into(),
@@ -184,45 +162,4 @@ impl Definition {
             layout,
         })
     }
-}
-
-fn priority(graph: &Graph, stream: &str) -> Priority {
-    let inlet = graph.inlets.iter().find(|inlet| inlet.stream == stream);
-    inlet.map(|inlet| inlet.priority()).unwrap_or_default()
-}
-
-/// What the catalog is told of each task. `streams` has the names in the plan's order, and `home` gives
-/// the shard of a stage's lane.
-fn task_plans(
-    stages: &[Stage],
-    outline: &Outline,
-    streams: &[&str],
-    home: impl Fn(usize, u32) -> ShardId,
-) -> Vec<TaskPlan> {
-    let mut tasks = Vec::new();
-    for (number, stage) in stages.iter().enumerate() {
-        // A job's only task runs every stage.
-        if (stage.first_task as usize) < tasks.len() {
-            break;
-        }
-        let runs = |other: usize| stages[other].first_task == stage.first_task;
-        let outlines = (0..stages.len()).filter(|&other| runs(other)).map(|it| &outline.stages[it]);
-        let used = Vec::from_iter(outlines.flat_map(|it| it.reads.iter().chain(&it.writes)));
-        let places = (0..).zip(streams).filter(|(_, name)| used.iter().any(|it| it == *name));
-        let places = Vec::from_iter(places.map(|(place, _)| place));
-        let received = || outline.shuffles.iter().enumerate().filter(|(_, (_, to))| runs(*to));
-        let mut first_lanes = vec![0; stage.tasks as usize];
-        (0..stage.lanes())
-            .rev()
-            .for_each(|it| first_lanes[stage.owners[it as usize] as usize] = it);
-        tasks.extend((0..).zip(stage.partitions_by_task()).map(|(task, partitions)| TaskPlan {
-            name: format!("{}-{task}", outline.stages[number].name),
-            home: home(number, first_lanes[task as usize]),
-            weight: 1,
-            partitions,
-            streams: places.clone(),
-            shuffles: received().map(|(shuffle, _)| (events_space(shuffle), task)).collect(),
-        }));
-    }
-    tasks
 }

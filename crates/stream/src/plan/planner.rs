@@ -14,9 +14,6 @@ use crate::flow::Graph;
 const DEFAULT_PARTITIONS: u32 = 4;
 /// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
 const LATER_STAGE_PERCENT: u32 = 12;
-/// By default, a job can be rescaled to at least so many times its first tasks. Each key group has its
-/// own state, so many more than tasks would cost memory and bytes in markers.
-const DEFAULT_GROWTH: u32 = 4;
 /// From this many shards on, later stages have some to themselves. Their machines then hear from
 /// every shard of the first stage but from no producer, and consumers have few leaders to ask.
 const MIN_SHARDS_TO_DIVIDE: usize = 16;
@@ -91,6 +88,16 @@ impl<'a> Planner<'a> {
         self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
     }
 
+    /// The places in the plan of the streams that some stages read or write.
+    pub fn streams_of(&self, is_chosen: impl Fn(usize) -> bool) -> Vec<u32> {
+        let outputs = || self.graph.outputs.iter().filter(|it| is_chosen(it.stage));
+        let used = (0..).zip(&self.streams).filter(|&(_, (&name, used))| match used.access {
+            Access::Read => is_chosen(0),
+            Access::Write => outputs().any(|it| it.stream == name),
+        });
+        used.map(|(place, _)| place).collect()
+    }
+
     /// The number of partitions, and of each stage's tasks.
     pub fn size(
         &self,
@@ -103,7 +110,10 @@ impl<'a> Planner<'a> {
         if partitions.is_some_and(|it| !(1..=MAX_PARTITIONS).contains(&it)) {
             return unfit(format!("a stream has 1 to {MAX_PARTITIONS} partitions"));
         }
-        let later = |tasks| later_stage_tasks(tasks, stages, later_shards);
+        // Even a small later stage gets a task on each of its shards, if that leaves enough for the first.
+        let later = |tasks: u32| {
+            (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(later_shards).min(tasks / stages)
+        };
         // By default, the fewest that give the first stage a task for each partition.
         let tasks = tasks.unwrap_or_else(|| {
             let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards)).max(inputs);
@@ -190,45 +200,6 @@ impl<'a> Planner<'a> {
         let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
         self.streams.extend(streams.map(|name| (name, placed())));
     }
-}
-
-/// How many of a job's tasks a later stage should have. Even a small one gets a task on each of its
-/// shards, if that leaves enough for the first.
-pub(super) fn later_stage_tasks(tasks: u32, stages: u32, shards: u32) -> u32 {
-    (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(shards).min(tasks / stages)
-}
-
-/// How many key groups each later stage has. It is a multiple of `partitions`, so that the keys of a
-/// group are all in one partition of the outputs, whichever task has the group.
-pub(super) fn key_groups(
-    counts: &[u32],
-    first_stage_lanes: u32,
-    partitions: u32,
-    max_tasks: Option<u32>,
-) -> Result<u32, PlanError> {
-    let (tasks, later_stages) = (counts.iter().sum::<u32>(), counts.len() as u32 - 1);
-    let wanted = max_tasks.unwrap_or(MAX_TASKS.min(DEFAULT_GROWTH * tasks));
-    if wanted > MAX_TASKS {
-        return unfit(format!("a job can never have more than {MAX_TASKS} tasks"));
-    } else if later_stages == 0 && max_tasks > Some(first_stage_lanes) {
-        return unfit(format!(
-            "the job has no shuffle, so {first_stage_lanes} partitions can occupy only as many tasks"
-        ));
-    }
-    let share = wanted.saturating_sub(first_stage_lanes).div_ceil(later_stages.max(1));
-    Ok(counts[1..].iter().copied().fold(share.max(1), u32::max).next_multiple_of(partitions))
-}
-
-/// Each key group's task, given each partition's. If there are more tasks than partitions, task `t`
-/// shares partition `t` modulo their number.
-pub(super) fn share_key_groups(owners: &[u32], tasks: u32, groups: u32) -> Vec<u32> {
-    let partitions = owners.len() as u32;
-    let owner = |group: u32| {
-        let partition = group % partitions;
-        let sharers = tasks.saturating_sub(partition).div_ceil(partitions).max(1);
-        owners[partition as usize] + group / partitions % sharers * partitions
-    };
-    (0..groups).map(owner).collect()
 }
 
 /// The shards for the first stage and for the later ones. Both get all of them in a small cluster,

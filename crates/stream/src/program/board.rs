@@ -77,10 +77,7 @@ impl Board {
         let Notices { duties, mut reports } = self.0.lock().clone();
         let row = |(id, &duty): (&TaskId, _)| {
             let plan = &duties.jobs[&id.job].plan;
-            let (job, mut task) = (plan.name.clone(), plan.tasks[id.index as usize].name.clone());
-            if duties.jobs.values().any(|later| later.id > id.job && later.plan.name == job) {
-                task.insert_str(0, "old-");
-            }
+            let (job, task) = (plan.name.clone(), plan.tasks[id.index as usize].name.clone());
             Row { job, task, duty, report: reports.remove(id).unwrap_or_default() }
         };
         duties.tasks.iter().map(row).collect()

@@ -6,7 +6,6 @@
 mod board;
 mod budget;
 mod config;
-mod rescale;
 mod serve;
 mod start;
 mod state;
@@ -21,7 +20,6 @@ use tagline_security::ClusterArg;
 
 pub use budget::machine_memory_bytes;
 pub use config::parse_with_config;
-pub use rescale::RescaleArgs;
 pub use serve::WorkerArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;

@@ -95,7 +95,6 @@ impl WorkerArgs {
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
             codes: definitions.iter().map(Definition::code).collect(),
-            format: tagline_log::format::newest(),
         };
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
@@ -131,7 +130,7 @@ impl WorkerArgs {
         };
         tokio::select! {
             Some(Err(error)) = serve => Err(error.into()),
-            end = Attendant::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(end?),
+            () = Attendant::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(()),
             failure = gauge.watch() => failure,
             failure = watchdog.watch(news, hangs, board.clone()) => failure,
         }
@@ -158,7 +157,6 @@ async fn drive(
         let now = start.elapsed();
         if has_changed {
             let duties = duties.borrow_and_update().clone();
-            account.note_new_duties();
             worker.assign(&mut session, &duties);
             account.note_estimates(worker.memory_bytes());
         }

@@ -28,10 +28,6 @@ pub struct StartArgs {
     /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
     #[arg(long, value_name = "N")]
     tasks: Option<u32>,
-    /// The most tasks that `job rescale` must be able to give it. Only as many of them can read its
-    /// inputs as those have partitions [default: four times --tasks]
-    #[arg(long, value_name = "N")]
-    max_tasks: Option<u32>,
     /// Workers that follow each task's state, ready to take over [default: as it had, or 0]
     #[arg(long, value_name = "N")]
     standbys: Option<u32>,
@@ -98,7 +94,6 @@ impl StartArgs {
             kind,
             partitions,
             tasks,
-            max_tasks,
             standbys,
             params,
             input_retention,
@@ -116,8 +111,7 @@ impl StartArgs {
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
         let params = earlier.release.params.into_iter().chain(params).collect();
-        let spec =
-            JobSpec { name: Some(name.into()), partitions, tasks, max_tasks, standbys, params };
+        let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
             // The controller checks this too, but only after the outputs have been grown or moved.
             let graph = definition.build(&spec.params).context("the job cannot start")?;

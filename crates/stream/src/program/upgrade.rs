@@ -1,4 +1,4 @@
-//! Rolling out a release of a job, rolling it back, and finalizing it. The controller replaces the tasks.
+//! Rolling out a release of a job: the controller judges whether it fits, and replaces the tasks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,16 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use tagline_control::status::JobStatus;
-use tagline_control::{Admin, AdminError, Code, Job, Rejection, Release};
+use tagline_control::{Admin, AdminError, Code, Edit, Job, Rejection, Release};
 use tokio::time::{Instant, sleep};
 
 use super::start::parameter;
-use crate::{Definition, Params, Rollout};
+use crate::Definition;
 
 const POLL: Duration = Duration::from_millis(100);
 /// How often an upgrade is made afresh because another came first.
 const MAX_ATTEMPTS: usize = 32;
-const UNDONE: &str = "These changes are undone, and what they added is discarded";
 
 /// The arguments of `tagline job upgrade`.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,7 +32,7 @@ pub struct UpgradeArgs {
     check: bool,
 }
 
-/// The arguments of `tagline job rollback` and `tagline job finalize`.
+/// The arguments of `tagline job rollback`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct RolloutArgs {
     /// The job's name
@@ -53,34 +52,24 @@ impl UpgradeArgs {
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
             let job = find(admin, name).await?;
-            let (definition, mut asked) = self.release(&job, definitions)?;
-            let (rollout, code) = (Rollout::upgrade(&job, &definition, &asked)?, definition.code());
-            let mut notes = list("It changes what is stored", &rollout.changes);
-            notes += &list(UNDONE, &rollout.undone);
+            let release = self.release(&job, definitions)?;
+            let code = release.code.clone();
             if self.check {
-                return Ok(format!("{code} fits the state of {name}{notes}"));
-            } else if !rollout.changes.is_empty() {
-                notes += &format!(
-                    "\n`tagline job rollback {name}` undoes this, until `tagline job finalize {name}`"
-                );
+                job.plan.release.check_successor(&release).map_err(Rejection::Misfit)?;
+                return Ok(format!("{code} fits the state of {name}"));
             }
+            let mut asked = release.params.clone();
             asked.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
-            match admin.edit(rollout.edit).await {
+            match admin.edit(replacement(&job, release)).await {
                 Err(AdminError::Rejected(Rejection::Outdated(_))) => sleep(POLL).await,
-                version => {
-                    return Ok(self.job.follow(admin, version?, &code, &asked).await? + &notes);
-                }
+                version => return self.job.follow(admin, version?, &code, &asked).await,
             }
         }
         Err(Rejection::Outdated(name.clone()).into())
     }
 
-    /// The job's code and parameters, with what was asked for.
-    fn release(
-        &self,
-        job: &Job,
-        definitions: &[Definition],
-    ) -> anyhow::Result<(Definition, Params)> {
+    /// The job's release, with what was asked for.
+    fn release(&self, job: &Job, definitions: &[Definition]) -> anyhow::Result<Release> {
         let name = &self.job.name;
         let Release { code, params, .. } = &job.plan.release;
         let definition = Definition::find(definitions, &code.kind, self.to).with_context(|| {
@@ -92,7 +81,7 @@ impl UpgradeArgs {
             self.to.is_some() || new >= old,
             "{name} is at version {old}, and this program has only {new}; to go back, say --to {new}"
         );
-        Ok((definition, definition.inherit(params, self.params.clone())))
+        Ok(definition.release(&definition.inherit(params, self.params.clone()))?)
     }
 }
 
@@ -104,9 +93,8 @@ async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     }
 }
 
-/// Further lines for a command's answer: none if there are no items.
-fn list(heading: &str, items: &[String]) -> String {
-    if items.is_empty() { String::new() } else { format!("\n{heading}:\n  {}", items.join("\n  ")) }
+fn replacement(job: &Job, release: Release) -> Edit {
+    Edit::UpgradeJob { name: job.plan.name.clone(), from: (job.id, job.revision), release }
 }
 
 impl RolloutArgs {
@@ -114,25 +102,11 @@ impl RolloutArgs {
     ///
     /// It fails if an upgrade comes in between, since that is not the one that was to be undone.
     pub async fn roll_back(self, admin: &Admin) -> anyhow::Result<String> {
-        let job = find(admin, &self.name).await?;
-        let rollout = Rollout::rollback(&job)?;
-        let Release { code, params, .. } = job.previous.as_ref().expect("there is a rollback");
-        let version = admin.edit(rollout.edit).await?;
-        Ok(self.follow(admin, version, code, params).await? + &list(UNDONE, &rollout.undone))
-    }
-
-    /// Ends the possibility of a rollback, and gives a line that says so.
-    ///
-    /// It fails if an upgrade comes in between, since that is not the one that was to be kept.
-    pub async fn finalize(self, admin: &Admin) -> anyhow::Result<String> {
-        let job = find(admin, &self.name).await?;
-        let (rollout, Release { code, params, .. }) = (Rollout::finalize(&job)?, &job.plan.release);
-        let version = admin.edit(rollout.edit).await?;
-        if !rollout.changes.is_empty() {
-            self.follow(admin, version, code, params).await?;
-        }
-        let notes = list("These changes are now final", &rollout.changes);
-        Ok(format!("{} stays at {code}, and can no longer be rolled back{notes}", self.name))
+        let (job, name) = (find(admin, &self.name).await?, &self.name);
+        let previous =
+            job.previous.clone().with_context(|| format!("{name} was never upgraded"))?;
+        let version = admin.edit(replacement(&job, previous.clone())).await?;
+        self.follow(admin, version, &previous.code, &previous.params).await
     }
 
     /// Waits until all tasks run the release that the catalog got at `version`, or a later one that
@@ -163,18 +137,14 @@ impl RolloutArgs {
                 "a later change has replaced this one; see `tagline job show {name}`"
             );
             let revision = now.map_or(job.revision, |it| it.revision);
-            // A rescale may change how many there are.
-            let (done, tasks) = now.map_or((0, tasks), |it| (it.tasks_current, it.tasks));
+            let done = now.map_or(0, |it| it.tasks_current);
             let tasks_now = status.tasks.iter().filter(|it| it.job == *name);
             let mut replaced = tasks_now.filter(|it| it.report.revision == revision);
-            let undo =
-                job.previous.as_ref().map(|_| format!("; `tagline job rollback {name}` undoes it"));
-            let undo = undo.unwrap_or_default();
             if let Some(failure) = now.and_then(|it| it.rollout_failure.as_ref()) {
-                bail!("{failure}. The rollout waits{undo}");
+                bail!("{failure}. The rollout waits; `tagline job rollback {name}` undoes it");
             } else if let Some(error) = replaced.find_map(|it| it.report.error.as_ref()) {
                 // It showed only once every task had been replaced, so nothing was left to halt.
-                bail!("{code} fails: {error}. The upgrade is complete{undo}");
+                bail!("{code} fails: {error}. `tagline job rollback {name}` undoes the upgrade");
             } else if done == tasks {
                 bar.finish_and_clear();
                 return Ok(format!("all {tasks} tasks of {name} run {code}"));

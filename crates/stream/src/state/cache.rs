@@ -1,4 +1,4 @@
-//! The local file that takes the blocks and indexes for which a worker has no memory.
+//! The local file that takes blocks of state for which a worker has no memory.
 //!
 //! The file has no name. So no other process, and no later life of this one, can ever read it, and
 //! deleting its folder does not disturb it. Where each block lies, and its checksum, are kept only in
@@ -8,10 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::panic::resume_unwind;
 use std::path::PathBuf;
-
-use super::Unavailable;
 
 const PAGE_BYTES: usize = 4096;
 /// After a write has failed, this many are not even tried.
@@ -27,20 +24,6 @@ pub trait CacheFile {
 
     /// Fills `bytes` from `offset`.
     fn read(&mut self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
-}
-
-/// A cache in memory, for tests.
-impl CacheFile for Vec<u8> {
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let range = offset as usize..offset as usize + bytes.len();
-        self.resize(self.len().max(range.end), 0);
-        self[range].copy_from_slice(bytes);
-        Ok(())
-    }
-
-    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), bytes)
-    }
 }
 
 /// A file without a name in some folder, made when it is first written to.
@@ -69,10 +52,6 @@ impl CacheFile for UnnamedFile {
     }
 }
 
-pub(super) fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
-
 /// Some pages of the file.
 #[derive(Clone, Copy)]
 pub(super) struct Extent {
@@ -93,10 +72,8 @@ pub(super) struct Cache {
     writes_to_skip: u32,
     strikes: u8,
     has_warned: bool,
-    /// What was last read or written.
-    buffer: Vec<u8>,
-    /// The first page of the extent that the buffer has, if that was read and found sound.
-    buffered: Option<u64>,
+    /// Whole pages are written, so that the kernel need not read one first.
+    padded: Vec<u8>,
 }
 
 impl Cache {
@@ -117,12 +94,10 @@ impl Cache {
             self.end_page += u64::from(pages);
             self.end_page - u64::from(pages)
         });
-        self.buffered = None;
-        // Whole pages are written, so that the kernel need not read one first.
-        bytes.clone_into(&mut self.buffer);
-        self.buffer.resize(used * PAGE_BYTES, 0);
+        bytes.clone_into(&mut self.padded);
+        self.padded.resize(used * PAGE_BYTES, 0);
         let extent = Extent { first_page, pages, strikes: self.strikes };
-        let Err(error) = file.write(first_page * PAGE_BYTES as u64, &self.buffer) else {
+        let Err(error) = file.write(first_page * PAGE_BYTES as u64, &self.padded) else {
             return Some(extent);
         };
         if !std::mem::replace(&mut self.has_warned, true) {
@@ -133,24 +108,15 @@ impl Cache {
         None
     }
 
-    /// The bytes that were written there. If they are not what they were, the task's turn is abandoned.
-    pub fn read(&mut self, extent: Extent, len: usize, expected_checksum: u32) -> &[u8] {
-        if self.buffered.take() != Some(extent.first_page) {
-            self.buffer.resize(len, 0);
-            let (offset, buffer) = (extent.first_page * PAGE_BYTES as u64, &mut self.buffer);
-            let is_read = self.file.as_mut().is_some_and(|file| file.read(offset, buffer).is_ok());
-            if !is_read || checksum(buffer) != expected_checksum {
-                self.note_damage(extent);
-                resume_unwind(Box::new(Unavailable::CacheDamaged));
-            }
-        }
-        self.buffered = Some(extent.first_page);
-        &self.buffer
+    /// Says whether `bytes` could be filled. They may still be wrong.
+    pub fn read(&mut self, extent: Extent, bytes: &mut [u8]) -> bool {
+        let offset = extent.first_page * PAGE_BYTES as u64;
+        self.file.as_mut().is_some_and(|file| file.read(offset, bytes).is_ok())
     }
 
     /// Notes that an extent did not hold what was written to it. A task is restored each time, so a
     /// disk that keeps doing this would keep it from ever getting on.
-    fn note_damage(&mut self, extent: Extent) {
+    pub fn note_damage(&mut self, extent: Extent) {
         if extent.strikes == self.strikes {
             self.strikes += 1;
             if self.strikes == MAX_STRIKES {

@@ -12,18 +12,16 @@ use super::View;
 use super::arena::{Arena, Entry};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::schema::Codec;
 use crate::{Data, Time};
 
 /// A map whose entries each last until the watermark is above their expiry. Made by
 /// [`State::expiring`](crate::State::expiring).
 ///
-/// It takes about eight bytes of memory for each entry. The encoded entries, and then most of those
-/// bytes too, go to a local cache when the worker's memory is short. Values are decoded on every read, so
-/// keep them small. For ids, see [`Packed`](crate::Packed).
+/// It takes about eight bytes of memory for each entry. The encoded entries themselves go to a local
+/// cache when the worker's memory is short. Values are decoded on every read, so keep them small. For
+/// ids, see [`Packed`](crate::Packed).
 pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,
-    codec: Codec,
     key: Vec<u8>,
     value: Vec<u8>,
     reads_back: bool,
@@ -32,8 +30,7 @@ pub struct Expiring<K, V> {
 
 impl<K: Data, V: Data> Expiring<K, V> {
     pub(crate) fn new(arena: Rc<RefCell<Arena>>) -> Self {
-        let (codec, key, value) = Default::default();
-        Self { arena, codec, key, value, reads_back: true, entries: PhantomData }
+        Self { arena, key: Vec::new(), value: Vec::new(), reads_back: true, entries: PhantomData }
     }
 
     /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
@@ -49,15 +46,10 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self
     }
 
-    pub(crate) fn codec(&self) -> Codec {
-        self.codec.clone()
-    }
-
-    pub(crate) fn view(&self) -> View {
-        let (arena, codec) = (self.arena.clone(), self.codec());
+    pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
         Box::new(move |viewer| {
-            arena.borrow_mut().for_each(|Entry { key, form, value, expiry }| {
-                viewer.show(&recall::<K>(key), Some(expiry), &codec.recall::<V>(form, value));
+            arena.borrow_mut().for_each(|Entry { key, value, expiry }| {
+                viewer.show(&recall::<K>(key), Some(expiry), &recall::<V>(value));
             });
         })
     }
@@ -85,8 +77,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         Q: Serialize + ?Sized,
     {
         self.encode_key(key);
-        let decode = |entry: Entry<'_>| (self.codec.recall(entry.form, entry.value), entry.expiry);
-        self.arena.borrow_mut().get(&self.key).map(decode)
+        self.arena.borrow_mut().get(&self.key).map(|entry| (recall(entry.value), entry.expiry))
     }
 
     /// Sets the key's value, until the watermark is above `expiry`.
@@ -98,14 +89,12 @@ impl<K: Data, V: Data> Expiring<K, V> {
             assert_readable(key, &self.key);
             assert_readable(value, &self.value);
         }
-        self.codec.finish(&mut self.value, 0);
-        let (key, form, value) = (&self.key, self.codec.form(), &self.value);
-        self.arena.borrow_mut().write(Entry { key, form, value, expiry });
+        self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry });
     }
 
     /// Removes the key before its time.
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
-        self.arena.borrow_mut().write(Entry::removal(&self.key));
+        self.arena.borrow_mut().write(Entry { key: &self.key, value: &[], expiry: Time::MIN });
     }
 }

@@ -1,7 +1,7 @@
 //! State: kept in memory or in a local cache, and made durable by the deltas that ride in markers.
 //!
 //! There is no separate snapshot. Every live entry has been written whole at some *place* in the
-//! task's changelog (a count of bytes, which goes on across rescales), so the changelog from the oldest such place
+//! task's changelog (a count of bytes from its start), so the changelog from the oldest such place
 //! is the snapshot. The [`Changelog`] keeps that stretch short by having the oldest entries
 //! written again, a few with each marker.
 
@@ -9,12 +9,9 @@ mod agenda;
 mod arena;
 mod cache;
 mod changelog;
-mod dropped;
 mod expiring;
 mod index;
 mod key_batch;
-mod lane;
-mod location;
 mod memory;
 mod overflow;
 mod queues;
@@ -25,17 +22,14 @@ mod view;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-pub(crate) use agenda::{Agenda, Merge, NotYet};
+pub(crate) use agenda::Agenda;
 pub(crate) use arena::Arena;
 pub use cache::CacheFile;
 pub(crate) use cache::UnnamedFile;
 pub(crate) use changelog::{Changelog, Fetch};
-pub(crate) use dropped::{kept_store, vacant_store};
 pub use expiring::Expiring;
 pub(crate) use key_batch::KeyBatch;
-pub(crate) use lane::LaneStores;
-pub(crate) use location::{Location, SavedCommit};
-pub(crate) use memory::{Allowance, DECODED_SHARES, Unavailable};
+pub(crate) use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
 pub(crate) use overflow::Evictor;
 pub use queues::Queues;

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use super::Store;
 use super::arena::{Arena, Entry};
 use super::slots::Slots;
+use crate::read_back::put_readable;
 use crate::{Data, Time};
 
 /// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
@@ -20,18 +21,18 @@ pub(super) fn evictor<V: Data>(slots: Rc<RefCell<Slots<V>>>, arena: Rc<RefCell<A
     let mut value = Vec::new();
     Box::new(move || {
         let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
-        if slots.live_bytes() <= arena.decoded_bytes() {
+        if slots.live_bytes() <= arena.sizes().decoded_bytes {
             return false;
         }
         let Some(slot) = slots.oldest_slot() else { return false };
         // Even a write may need a block. If that is only in the log, this is tried again when it comes.
-        if !arena.is_ready_for(slots.key(slot)) {
+        arena.prefetch(slots.key(slot));
+        if arena.take_missed() {
             return false;
         }
         value.clear();
-        slots.codec.put(&mut value, slots.value(slot));
-        let (key, form) = (slots.key(slot), slots.codec.form());
-        arena.write(Entry { key, form, value: &value, expiry: Time::MAX });
+        put_readable(&mut value, slots.value(slot));
+        arena.write(Entry { key: slots.key(slot), value: &value, expiry: Time::MAX });
         slots.remove(slot);
         true
     })

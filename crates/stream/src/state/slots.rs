@@ -5,12 +5,10 @@
 //! changes to slots that it does not know: their entries are logged whole further on.
 //!
 //! ```text
-//! delta = (step * 4 + CHANGE, value | step * 4 + WHOLE, key, value | step * 4 + REMOVE
-//!          | form * 4 + FORM)*
+//! delta = (step * 4 + CHANGE, value | step * 4 + WHOLE, key, value | step * 4 + REMOVE)*
 //! ```
 //!
-//! Slots are in order, and each is given as the step from the one before, which is often one byte. Values
-//! are in the [first form](Form::FIRST) until the delta names another.
+//! Slots are in order, and each is given as the step from the one before, which is often one byte.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -19,44 +17,16 @@ use super::Store;
 use super::index::{Index, hash};
 use crate::Data;
 use crate::encoding::{Misfit, put, put_bytes, take};
-use crate::schema::{Codec, Form};
+use crate::read_back::put_readable;
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
 const REMOVE: u64 = 2;
-const FORM: u64 = 3;
 const PAGE_SLOTS: usize = 256;
 /// A key up to this long lies in its slot.
 const INLINE_KEY_BYTES: usize = 22;
 /// A value this many times longer than its key is always logged whole, which saves renewing it.
 const WHOLE_RATIO: usize = 8;
-
-/// What a slot can hold.
-pub(super) trait SlotValue: Sized {
-    /// The form in which it is logged, given the one in which the codec writes.
-    fn form(&self, written: Form) -> Form;
-
-    fn put(&self, codec: &Codec, out: &mut Vec<u8>);
-
-    fn take(codec: &Codec, form: Form, input: &mut &[u8]) -> Result<Self, Misfit>;
-}
-
-impl<V: Data> SlotValue for V {
-    #[inline]
-    fn form(&self, written: Form) -> Form {
-        written
-    }
-
-    #[inline]
-    fn put(&self, codec: &Codec, out: &mut Vec<u8>) {
-        codec.put(out, self);
-    }
-
-    #[inline]
-    fn take(codec: &Codec, form: Form, input: &mut &[u8]) -> Result<Self, Misfit> {
-        codec.take(form, input)
-    }
-}
 
 enum SlotKey {
     Inline(u8, [u8; INLINE_KEY_BYTES]),
@@ -108,7 +78,6 @@ pub(super) struct Slots<V> {
     live_bytes: u64,
     /// How many changes a replay has passed over, for want of their entries.
     pub ignored: u64,
-    pub codec: Codec,
 }
 
 impl<V> Slot<V> {
@@ -128,7 +97,7 @@ fn slot_in<V>(pages: &[Vec<Slot<V>>], slot: u32) -> &Slot<V> {
 }
 
 impl<V> Slots<V> {
-    pub fn new(codec: Codec) -> Self {
+    pub fn new() -> Self {
         Self {
             pages: Vec::new(),
             index: Index::default(),
@@ -138,7 +107,6 @@ impl<V> Slots<V> {
             pending_bytes: 0,
             live_bytes: 0,
             ignored: 0,
-            codec,
         }
     }
 
@@ -262,14 +230,13 @@ impl<V> Slots<V> {
     }
 }
 
-impl<V: SlotValue> Store for Slots<V> {
+impl<V: Data> Store for Slots<V> {
     fn pending_bytes(&self) -> usize {
         self.pending_bytes
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
         let (mut dirty, mut previous) = (std::mem::take(&mut self.dirty), 0);
-        let (codec, written, mut form) = (self.codec.clone(), self.codec.form(), Form::FIRST);
         dirty.sort_unstable();
         for slot in dirty.drain(..) {
             let step = slot - std::mem::replace(&mut previous, slot);
@@ -279,30 +246,22 @@ impl<V: SlotValue> Store for Slots<V> {
                 put(out, &(head | REMOVE));
                 continue;
             };
-            if value.form(written) != form {
-                form = value.form(written);
-                put(out, &(u64::from(form.0) << 2 | FORM));
-            }
             let whole = !it.is_logged || it.bytes as usize > WHOLE_RATIO * key.bytes().len();
             put(out, &(head | if whole { WHOLE } else { CHANGE }));
             if whole {
                 put_bytes(out, key.bytes());
             }
             let start = out.len();
-            value.put(&codec, out);
+            put_readable(out, value);
             self.logged(slot, out.len() - start, whole.then_some(place));
         }
         (self.dirty, self.pending_bytes) = (dirty, 0);
     }
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
-        let (mut slot, mut form) = (0, Form::FIRST);
+        let mut slot = 0;
         while !delta.is_empty() {
             let head: u64 = take(&mut delta)?;
-            if head & 3 == FORM {
-                form = Form((head >> 2).try_into().map_err(|_| Misfit)?);
-                continue;
-            }
             slot = u32::try_from(u64::from(slot) + (head >> 2)).map_err(|_| Misfit)?;
             while self.end() <= slot {
                 self.grow();
@@ -316,7 +275,7 @@ impl<V: SlotValue> Store for Slots<V> {
                 }
             };
             let before = delta.len();
-            let value = V::take(&self.codec, form, &mut delta)?;
+            let value = take(&mut delta)?;
             let known = self.slot(slot).entry.is_some();
             match key {
                 Some(key) if !known || self.key(slot) != key => {

@@ -14,7 +14,6 @@ use super::slots::Slots;
 use super::{SharedStore, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::schema::Codec;
 use crate::{Data, Time};
 
 /// A map that is saved with each of its task's commits. Made by
@@ -25,28 +24,17 @@ pub struct Table<K, V> {
     overflow: Option<Rc<RefCell<Arena>>>,
     /// The last value that was read from there.
     decoded: RefCell<Option<V>>,
-    codec: Codec,
     key: Vec<u8>,
-    value: Vec<u8>,
     keys: PhantomData<K>,
 }
 
 impl<K: Data, V: Data> Table<K, V> {
     pub(crate) fn new() -> Self {
-        Self::of(Rc::new(RefCell::new(Slots::new(Codec::default()))), None)
+        Self::of(Rc::new(RefCell::new(Slots::new())), None)
     }
 
     fn of(slots: Rc<RefCell<Slots<V>>>, overflow: Option<Rc<RefCell<Arena>>>) -> Self {
-        let codec = RefCell::borrow(&slots).codec.clone();
-        Self {
-            slots,
-            overflow,
-            decoded: RefCell::new(None),
-            codec,
-            key: Vec::new(),
-            value: Vec::new(),
-            keys: PhantomData,
-        }
+        Self { slots, overflow, decoded: RefCell::new(None), key: Vec::new(), keys: PhantomData }
     }
 
     /// Gives a new table an overflow.
@@ -69,15 +57,13 @@ impl<K: Data, V: Data> Table<K, V> {
         K: Borrow<Q>,
         Q: Serialize + ?Sized,
     {
-        self.is_ready_for(key);
+        if let (None, Some(arena)) = (self.find_decoded(key), &self.overflow) {
+            arena.borrow_mut().prefetch(&self.key);
+        }
     }
 
     pub(crate) fn store(&self) -> SharedStore {
         self.slots.clone()
-    }
-
-    pub(crate) fn codec(&self) -> Codec {
-        self.codec.clone()
     }
 
     /// Another handle on the same entries.
@@ -102,14 +88,15 @@ impl<K: Data, V: Data> Table<K, V> {
         if arena.is_empty() {
             return None;
         }
-        arena.get(&self.key).map(|entry| self.codec.recall(entry.form, entry.value))
+        arena.get(&self.key).map(|entry| recall(entry.value))
     }
 
     /// Takes that value out of the overflow.
     #[inline]
     fn take_overflow(&self) -> Option<V> {
         let value = self.read_overflow()?;
-        self.overflow.as_ref()?.borrow_mut().write(Entry::removal(&self.key));
+        let removal = Entry { key: &self.key, value: &[], expiry: Time::MIN };
+        self.overflow.as_ref()?.borrow_mut().write(removal);
         Some(value)
     }
 
@@ -121,14 +108,9 @@ impl<K: Data, V: Data> Table<K, V> {
         })
     }
 
-    #[inline]
-    fn encode_key(&mut self, key: &(impl Serialize + ?Sized)) {
+    fn find_decoded(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
         self.key.clear();
         put(&mut self.key, key);
-    }
-
-    fn find_decoded(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
-        self.encode_key(key);
         RefCell::borrow(&self.slots).find(&self.key)
     }
 
@@ -193,74 +175,12 @@ impl<K: Data, V: Data> Table<K, V> {
         }
     }
 
-    /// Adds a key that is known to be absent, which spares looking for it in the overflow.
-    pub(super) fn insert_absent(&mut self, key: &K, value: V) {
-        self.encode_key(key);
-        assert_readable(key, &self.key);
-        self.slots.borrow_mut().insert(&self.key, value);
-    }
-
-    /// Shows `keep` the value of `from`, which must exist. Removes it, or else keeps it: under `to`, if
-    /// there is such a key, which must not be a decoded one. Says whether it was kept.
-    ///
-    /// A value in the overflow stays there, so this takes no memory however often it is done. Such a
-    /// value is also left under `from`, for the caller to overwrite or remove.
-    pub(super) fn shift_if(
-        &mut self,
-        from: &K,
-        to: Option<&K>,
-        keep: impl FnOnce(&mut V) -> bool,
-    ) -> bool {
-        if let Some(slot) = self.find_decoded(from) {
-            let is_kept = keep(self.slots.borrow_mut().value_mut(slot));
-            if !is_kept || to.is_some() {
-                let value = self.slots.borrow_mut().remove(slot);
-                if let (true, Some(to)) = (is_kept, to) {
-                    self.insert(to, value);
-                }
-            }
-            return is_kept;
-        }
-        let mut value = self.read_overflow().expect("the key exists");
-        let is_kept = keep(&mut value);
-        if let (true, Some(to)) = (is_kept, to) {
-            self.encode_key(to);
-        }
-        let mut arena = self.overflow.as_ref().expect("it was read from there").borrow_mut();
-        if !is_kept {
-            arena.write(Entry::removal(&self.key));
-            return false;
-        }
-        self.value.clear();
-        self.codec.put(&mut self.value, &value);
-        let (key, form, value) = (&self.key[..], self.codec.form(), &self.value[..]);
-        if arena.get(key).is_none_or(|old| (old.form, old.value) != (form, value)) {
-            arena.write(Entry { key, form, value, expiry: Time::MAX });
-        }
-        true
-    }
-
-    /// Announces the key, and says whether it can be used without a fetch. Even a decoded key may need
-    /// its block, if it is removed and then looked for.
-    pub(super) fn is_ready_for(&mut self, key: &(impl Serialize + ?Sized)) -> bool {
-        self.encode_key(key);
-        self.overflow.as_ref().is_none_or(|arena| arena.borrow_mut().prefetch(&self.key))
-    }
-
-    /// Whether none of its entries is only in the log.
-    #[inline]
-    pub(super) fn is_all_here(&self) -> bool {
-        self.overflow.as_ref().is_none_or(|arena| RefCell::borrow(arena).is_all_here())
-    }
-
     /// Visits every entry, in no particular order.
     pub fn for_each(&self, mut visit: impl FnMut(K, &V)) {
         let slots = RefCell::borrow(&self.slots);
         slots.occupied().for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot)));
         if let Some(arena) = &self.overflow {
-            arena.borrow_mut().for_each(|Entry { key, form, value, .. }| {
-                visit(recall(key), &self.codec.recall(form, value));
-            });
+            arena.borrow_mut().for_each(|entry| visit(recall(entry.key), &recall(entry.value)));
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::time::floor;
 /// The times of late events are rounded down to this, so a day's backlog notes 1,440 at most.
 const LATE_GRAIN_MS: Time = 60_000;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Backlog {
     /// The records that the task has passed in the log's order, and has not processed.
     pub offsets: Range<u64>,

@@ -57,9 +57,11 @@ impl Task {
     /// What a read of this feed must start with, if it starts at the feed's cursor.
     pub fn overlap(&self, feed: Feed) -> Overlap {
         let mut records = BTreeMap::new();
-        self.inputs.for_each_read(feed, |tag, shard, stamp| {
-            let last = records.entry(shard).or_insert((stamp, tag));
-            *last = (stamp, tag).max(*last);
+        self.inputs.reached.for_each(|(tag, shard), reached| {
+            if self.inputs.is_in(tag, feed) {
+                let last = records.entry(shard).or_insert((reached.stamp, tag));
+                *last = (reached.stamp, tag).max(*last);
+            }
         });
         Overlap(records)
     }
@@ -73,11 +75,8 @@ impl Task {
 
     /// The fault of finding that `shard` lacks what the task has had of an input or its changelog.
     pub fn diverged(&self, tag: Tag, shard: ShardId) -> Fault {
-        let name = match self.inputs.roles.contains_key(&tag) {
-            true => self.name_of(tag),
-            false if tag == self.changelog() => "its changelog".into(),
-            false => "its parent's changelog".into(),
-        };
+        let is_changelog = tag == self.changelog();
+        let name = if is_changelog { "its changelog".into() } else { self.name_of(tag) };
         Fault::Diverged { name, shard }
     }
 }

@@ -3,16 +3,13 @@
 //! Progress is state like any other, so a marker commits it with everything else. It is kept as an
 //! offset for each tag on each shard. A read resumes just before the last record that was touched,
 //! and whatever lies below an offset is skipped, so a commit may fall in the middle of a slice.
-//!
-//! The tags that a task takes over in a rescale were read by several tasks, each to another point. So
-//! each such tag also has a cursor of its own, which counts until that of its feed has passed it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tagline_log::{Cursor, Position, ShardId, Slice, Stamp, Start, Tag};
+use tagline_log::{Cursor, Position, ShardId, Slice, Stamp, Tag};
 
 use crate::flow::Feed;
 use crate::state::SharedStore;
@@ -23,19 +20,18 @@ use crate::{Table, Time};
 pub(super) enum Input {
     /// A partition of a stream.
     Source { lane: usize, inlet: usize },
-    /// The events of the shuffle with this number. `lane` is the first of the stage that receives
-    /// them. An inherited tag is one that the generation before this one writes.
-    Events { lane: usize, shuffle: usize, is_inherited: bool },
+    /// The events of the shuffle with this number.
+    Events { lane: usize, shuffle: usize },
     /// Its senders' watermarks.
-    Watermarks { lane: usize, shuffle: usize, is_inherited: bool },
+    Watermarks { lane: usize, shuffle: usize },
 }
 
 impl Input {
-    pub fn is_inherited(self) -> bool {
-        matches!(
-            self,
-            Self::Events { is_inherited: true, .. } | Self::Watermarks { is_inherited: true, .. }
-        )
+    /// The lane that takes it.
+    pub fn lane(self) -> usize {
+        let (Self::Source { lane, .. } | Self::Events { lane, .. } | Self::Watermarks { lane, .. }) =
+            self;
+        lane
     }
 }
 
@@ -50,20 +46,11 @@ pub(super) struct Reached {
     pub watermark: Option<Time>,
 }
 
-/// For each shard, the stamp through which a tag needs no reading, and how far it has been processed.
-pub(super) type TagProgress = BTreeMap<ShardId, (Stamp, Option<Reached>)>;
-
 pub(super) struct Inputs {
     pub roles: FxHashMap<Tag, (Feed, Input)>,
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<Feed, VecDeque<Slice>>,
     pub reached: Table<(Tag, ShardId), Reached>,
-    /// The stamp through which a tag needs no reading, if that is not known from its feed's cursor.
-    starts: Table<(Tag, ShardId), Stamp>,
-    /// The same, quicker to look up.
-    start_cursors: BTreeMap<Tag, Cursor>,
-    /// Whether it has any [inherited](Input::is_inherited) tag.
-    pub has_inherited: bool,
     /// See [`Progress::consumed`](tagline_control::lag::Progress::consumed).
     pub consumed: u64,
     /// Whether the feeds have changed, and the driver has not heard.
@@ -72,86 +59,13 @@ pub(super) struct Inputs {
 
 impl Inputs {
     pub fn new() -> Self {
-        Self {
-            roles: FxHashMap::default(),
-            queues: BTreeMap::new(),
-            reached: Table::new(),
-            starts: Table::new(),
-            start_cursors: BTreeMap::new(),
-            has_inherited: false,
-            consumed: 0,
-            is_regrouped: false,
-        }
+        let (roles, queues) = Default::default();
+        Self { roles, queues, reached: Table::new(), consumed: 0, is_regrouped: false }
     }
 
     pub fn add(&mut self, tag: Tag, feed: Feed, input: Input) {
         self.roles.insert(tag, (feed, input));
         self.queues.entry(feed).or_default();
-        self.has_inherited |= input.is_inherited();
-    }
-
-    /// Called once its state has been replayed or inherited.
-    pub fn resume(&mut self) {
-        self.starts.for_each(|(tag, shard), &stamp| {
-            self.start_cursors.entry(tag).or_default().advance(Position { stamp, shard });
-        });
-    }
-
-    /// How far it has come in each tag.
-    pub fn progress(&self) -> BTreeMap<Tag, TagProgress> {
-        let mut shards = BTreeSet::new();
-        self.reached.for_each(|(_, shard), _| _ = shards.insert(shard));
-        self.starts.for_each(|(_, shard), _| _ = shards.insert(shard));
-        let cursors = BTreeMap::from_iter(self.queues.keys().map(|&it| (it, self.cursor(it))));
-        let mut all = BTreeMap::new();
-        for (&tag, (feed, _)) in &self.roles {
-            let on = |&shard| (shard, (self.start(tag, shard, &cursors[feed]), None));
-            all.insert(tag, TagProgress::from_iter(shards.iter().map(on)));
-        }
-        self.reached.for_each(|(tag, shard), &reached| {
-            all.entry(tag).or_default().entry(shard).or_default().1 = Some(reached);
-        });
-        all
-    }
-
-    /// Goes on with a tag, if it has it, from where the slowest of the parents that read it stopped.
-    pub fn inherit(&mut self, tag: Tag, parents: &[TagProgress]) {
-        let Some(&(_, input)) = self.roles.get(&tag) else { return };
-        for &shard in parents[0].keys() {
-            let each = || parents.iter().map(|it| it.get(&shard).copied().unwrap_or_default());
-            let start = each().map(|(start, _)| start).min().unwrap_or_default();
-            self.starts.insert(&(tag, shard), start);
-            let slowest = each().map(|(_, it)| it).min_by_key(|it| it.map(|it| it.offset));
-            if let Some(reached) = slowest.flatten() {
-                self.reached.insert(&(tag, shard), reached);
-            }
-        }
-        if let (Input::Source { .. }, Some((reached, _))) = (input, self.furthest(tag)) {
-            self.consumed += reached.offset;
-        }
-    }
-
-    /// Forgets the tags that `is_over` picks, and says whether any had been read. The feeds must be
-    /// [regrouped](Inputs::regroup) after that.
-    pub fn remove(&mut self, is_over: impl Fn(Input) -> bool) -> bool {
-        let mut had_progress = false;
-        self.reached.for_each(|(tag, _), _| had_progress |= is_over(self.roles[&tag].1));
-        // The feeds' cursors may rest on those tags, and the others have been trimmed by them.
-        for (tag, progress) in self.progress().into_iter().filter(|_| had_progress) {
-            for (shard, (start, _)) in progress {
-                if is_over(self.roles[&tag].1) {
-                    self.starts.remove(&(tag, shard));
-                    self.reached.remove(&(tag, shard));
-                } else {
-                    self.starts.insert(&(tag, shard), start);
-                }
-            }
-        }
-        self.roles.retain(|_, &mut (_, input)| !is_over(input));
-        self.has_inherited = self.roles.values().any(|(_, input)| input.is_inherited());
-        self.start_cursors.clear();
-        self.resume();
-        had_progress
     }
 
     /// Empties the feeds, and has a second one for each of these partitions and for no other.
@@ -176,58 +90,19 @@ impl Inputs {
         self.reached.store()
     }
 
-    pub fn starts_store(&self) -> SharedStore {
-        self.starts.store()
-    }
-
     pub fn tags(&self, feed: Feed) -> Vec<Tag> {
         self.roles.keys().copied().filter(|&tag| self.is_in(tag, feed)).collect()
-    }
-
-    /// Shows `visit` the stamp of the last slice that the feed has read of each tag on each shard. What
-    /// another task read says nothing of this one's other tags, and is left out.
-    pub fn for_each_read(&self, feed: Feed, mut visit: impl FnMut(Tag, ShardId, Stamp)) {
-        self.reached.for_each(|(tag, shard), reached| {
-            let start = self.start_cursors.get(&tag).filter(|_| feed != Feed::Apart(tag));
-            // A second feed may be working off a backlog that another task's first feed passed.
-            let is_own = |start: &Cursor| {
-                start.on(shard) < reached.stamp.previous()
-                    && !self.queues.contains_key(&Feed::Apart(tag))
-            };
-            if self.is_in(tag, feed) && start.is_none_or(is_own) {
-                visit(tag, shard, reached.stamp);
-            }
-        });
     }
 
     /// A point in the feed behind which everything has been processed.
     pub fn cursor(&self, feed: Feed) -> Cursor {
         let mut cursor = Cursor::default();
-        self.for_each_read(feed, |_, shard, stamp| {
-            cursor.advance(Position { stamp: stamp.previous(), shard });
+        self.reached.for_each(|(tag, shard), reached| {
+            if self.is_in(tag, feed) {
+                cursor.advance(Position { stamp: reached.stamp.previous(), shard });
+            }
         });
         cursor
-    }
-
-    /// The stamp through which a tag needs no reading on a shard, given the cursor of its usual feed.
-    pub fn start(&self, tag: Tag, shard: ShardId, cursor: &Cursor) -> Stamp {
-        let own = self.start_cursors.get(&tag).map(|start| start.on(shard));
-        cursor.on(shard).max(own.unwrap_or_default())
-    }
-
-    /// Where a read of the feed goes on.
-    pub fn read_start(&self, feed: Feed) -> Start {
-        if self.start_cursors.is_empty() || matches!(feed, Feed::Apart(_)) {
-            return Start::After(self.cursor(feed));
-        }
-        let cursor = |progress: TagProgress| {
-            let mut cursor = Cursor::default();
-            progress
-                .into_iter()
-                .for_each(|(shard, (stamp, _))| cursor.advance(Position { stamp, shard }));
-            cursor
-        };
-        Start::AfterEach(self.progress().into_iter().map(|(tag, it)| (tag, cursor(it))).collect())
     }
 
     /// How far a partition has been processed on any of its homes, and the last of them on which

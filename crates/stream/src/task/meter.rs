@@ -13,8 +13,6 @@ use super::Task;
 
 /// About what a lane takes without any state: its graph, and its share of buffers.
 const LANE_BYTES: usize = 256 << 10;
-/// The same for a key group, which reads no tags of its own.
-const KEY_GROUP_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -61,9 +59,7 @@ impl Task {
 
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> u64 {
-        let readers = self.lanes.chunk_by(|a, b| a.stage == b.stage && a.stage > 0).count();
-        let lanes = readers * LANE_BYTES + (self.lanes.len() - readers) * KEY_GROUP_BYTES;
-        (self.changelog.memory_bytes() + lanes) as u64
+        (self.changelog.memory_bytes() + self.lanes.len() * LANE_BYTES) as u64
     }
 
     /// Brings the report's counters up to date.
@@ -71,7 +67,6 @@ impl Task {
         let Meter { records, markers, latencies, .. } = self.meter;
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
         report.paced = self.markers.progress().paced;
-        report.oldest_changelog = self.oldest_changelog();
         report.state_bytes = self.changelog.live_bytes();
         report.memory_bytes = self.memory_bytes();
         report.counted_at_ms = now.as_millis() as u64;

@@ -5,12 +5,9 @@
 //! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
-mod assembly;
 mod backlog;
-mod closing;
 mod commit;
 mod divergence;
-mod inheritance;
 mod inputs;
 mod marker;
 mod meter;
@@ -27,27 +24,27 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_control::TaskId;
-use tagline_log::{ReadError, ShardId, Slice, Start, Tag};
+use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
-use inheritance::Inheritance;
 use inputs::{Input, Inputs};
 use marker::Markers;
-pub(crate) use marker::{Part, ReplayStart};
+pub(crate) use marker::Part;
 use meter::Meter;
 pub(crate) use outbox::Outbox;
 use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
 pub(crate) use trail::Trail;
-use watermarks::{Announcer, Gatherer};
+use watermarks::{Announcer, Gatherer, stagger};
 
 use crate::encoding::Misfit;
-use crate::flow::{Feed, Graph, NamedStore, Step};
+use crate::flow::{Feed, Graph, NamedStore, Output, Step};
 use crate::plan::Wiring;
 use crate::state::{Changelog, Shown, Viewer};
-use crate::{PlanError, Time};
+use crate::time::Clock;
+use crate::{Definition, PlanError, Time};
 
 const AFTER_A_BAD_RESTORE: &str = "restore every node from backups of one moment, or remove the \
                                    job and start it afresh (see \"Backups\" in docs/operations.md)";
@@ -96,28 +93,27 @@ pub(crate) struct Origin {
 }
 
 /// One copy of the job's graph. The first stage has one for each partition, because event time and
-/// joins are a partition's own affair. A later stage has one for each key group, so that a rescale
-/// can move its state without knowing anything of that state's keys.
+/// joins are a partition's own affair. A later stage has one in all.
 struct Lane {
     graph: Graph,
     stage: usize,
-    /// Which partition or key group of its stage it is.
-    number: u32,
+    /// The partitions that it may write.
+    writable: Rc<[u32]>,
     /// When its operators should next be advanced.
     wake: Option<Duration>,
 }
 
 impl Lane {
-    fn wake_now(&mut self) {
-        self.wake = Some(Duration::ZERO);
-    }
-
-    /// Gets ready for events to be pushed into its graph.
-    #[inline]
-    fn enter(&mut self, step: &mut Step) -> &mut Graph {
-        self.wake_now();
-        step.outbox.lane = self.number;
-        &mut self.graph
+    fn new(
+        definition: &Definition,
+        wiring: &Wiring,
+        stage: usize,
+        writable: &[u32],
+    ) -> Result<Self, Fault> {
+        let mut graph = definition.build(&wiring.job.plan.release.params)?;
+        graph.operators.retain(|&(its_stage, _)| its_stage == stage);
+        graph.stores.retain(|it| it.stage == stage);
+        Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO) })
     }
 }
 
@@ -125,8 +121,6 @@ pub(crate) struct Task {
     id: TaskId,
     wiring: Rc<Wiring>,
     lanes: Vec<Lane>,
-    /// The stage and the number of each, which are in order.
-    lane_numbers: Vec<(usize, u32)>,
     step: Step,
     inputs: Inputs,
     pacing: Pacing,
@@ -136,13 +130,97 @@ pub(crate) struct Task {
     markers: Markers,
     cadence: Cadence,
     pinning: Pinning,
-    inheritance: Inheritance,
     meter: Meter,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
 }
 
 impl Task {
+    /// A task with no state yet.
+    pub fn new(definition: &Definition, wiring: Rc<Wiring>, index: u32) -> Result<Self, Fault> {
+        wiring.check(definition)?;
+        let (stages, number) = wiring.locate(index);
+        let partitions = wiring.layout.stages[stages.start].partitions_of(number);
+        let stage = &wiring.layout.stages[stages.start];
+        let stage_lanes = if stages.start == 0 { stage.partitions() } else { stage.tasks } as usize;
+        let mut lanes = Vec::new();
+        for stage in stages {
+            for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
+                lanes.push(Lane::new(definition, &wiring, stage, writable)?);
+            }
+        }
+
+        let mut inputs = Inputs::new();
+        for (lane, Lane { graph, stage, writable, .. }) in lanes.iter().enumerate() {
+            for (inlet, it) in graph.inlets.iter().enumerate().filter(|_| *stage == 0) {
+                match wiring.job.tag(&it.stream, writable[0]) {
+                    Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
+                    None => it.clock.raise(Time::MAX),
+                }
+            }
+        }
+        let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
+        let mut wait = Duration::ZERO;
+        for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
+            let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
+            if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
+                let events = wiring.events(shuffle, it.to, number);
+                inputs.add(events, it.feed, Input::Events { lane, shuffle });
+                if grain.is_some() {
+                    inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
+                    let senders = wiring.layout.stages[it.from].tasks;
+                    let received = lanes[lane].graph.shuffles[shuffle].received.clone();
+                    gatherers.insert(shuffle, Gatherer::new(senders, received));
+                }
+            }
+            let sending = lanes.iter().filter(|lane| lane.stage == it.from);
+            let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
+            if let (false, Some(grain)) = (sent.is_empty(), grain) {
+                announcers.push(Announcer::new(tag, number, Clock::least(sent), grain));
+                let [senders, receivers] =
+                    [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
+                wait = wait.max(stagger(number, senders, receivers));
+            }
+        }
+
+        let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
+        let jobs =
+            lanes.iter().flat_map(|lane| &lane.graph.stores).flat_map(NamedStore::parts).cloned();
+        let pacing = Pacing::new();
+        let changelog = Changelog::new(own.chain(jobs).chain([pacing.store()]).collect());
+        let streams = &wiring.job.plan.streams;
+        let place =
+            |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
+        let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
+        let outbox = Outbox::new(wiring.clone(), sinks);
+        Ok(Self {
+            id: TaskId { job: wiring.job.id, index },
+            step: Step {
+                time: Time::MIN,
+                origin: None,
+                now: Duration::ZERO,
+                fuel: 0,
+                wake: None,
+                waiting_events: 0,
+                stagger: wait,
+                stage_lanes,
+                outbox,
+            },
+            markers: Markers::new(wiring.changelog(index)),
+            cadence: Cadence::new(lanes[0].graph.marker_interval),
+            pinning: Pinning::default(),
+            meter: Meter::default(),
+            suspect: None,
+            wiring,
+            lanes,
+            inputs,
+            pacing,
+            announcers,
+            gatherers,
+            changelog,
+        })
+    }
+
     pub fn changelog(&self) -> Tag {
         self.markers.tag()
     }
@@ -151,16 +229,20 @@ impl Task {
         self.changelog.live_bytes()
     }
 
+    /// Applies the next slice of the task's changelog.
+    pub fn replay(&mut self, slice: &Slice) -> Result<(), Fault> {
+        if !self.markers.is_next(slice) {
+            return Err(self.diverged(slice.tag, slice.shard));
+        }
+        Ok(self.markers.replay(slice, &mut self.changelog)?)
+    }
+
     /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
     pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), Fault> {
-        self.check_replay()?;
-        self.markers.resume(instance, &self.changelog);
+        self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
         self.inputs.consumed = self.markers.progress().consumed;
-        self.inherit()?;
-        self.inputs.resume();
         self.gatherers.values_mut().for_each(Gatherer::resume);
-        self.leave_parents_tags();
         self.inputs.reached.for_each(|(tag, _), reached| {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =
                 (reached.watermark, self.inputs.roles[&tag])
@@ -170,9 +252,7 @@ impl Task {
         });
         self.inputs.regroup(self.pacing.apart());
         self.suspect = suspect;
-        self.cadence.is_opening = instance == 1 && self.wiring.parents().is_none();
-        self.cadence.is_renewing = self.needs_parents() || self.changelog.is_renewing_inherited();
-        self.review_inheritance();
+        self.cadence.is_opening = instance == 1;
         Ok(())
     }
 
@@ -181,8 +261,8 @@ impl Task {
     }
 
     /// The tags of a feed, and where to go on reading them. Slices may be offered again.
-    pub fn subscription(&self, feed: Feed) -> (Vec<Tag>, Start) {
-        (self.inputs.tags(feed), self.inputs.read_start(feed))
+    pub fn subscription(&self, feed: Feed) -> (Vec<Tag>, Cursor) {
+        (self.inputs.tags(feed), self.inputs.cursor(feed))
     }
 
     /// Whether it has finished all that it was offered of this feed.
@@ -207,27 +287,27 @@ impl Task {
 
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
-        let (stages, _) = self.wiring.current.locate(self.id.index);
+        let (stages, _) = self.wiring.locate(self.id.index);
         let shuffles = self.lanes[0].graph.shuffles.iter().enumerate();
         let events =
             shuffles.filter(|(_, it)| stages.contains(&it.from)).flat_map(|(shuffle, it)| {
-                let tasks = 0..self.wiring.current.stages[it.to].tasks;
-                tasks.map(move |task| self.wiring.current.events(shuffle, it.to, task))
+                let tasks = 0..self.wiring.layout.stages[it.to].tasks;
+                tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
             });
         events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
     }
 
     /// On how many shards the plan puts the tasks of earlier stages.
     pub fn upstream_shards(&self) -> usize {
-        let (_, number) = self.wiring.current.locate(self.id.index);
+        let (_, number) = self.wiring.locate(self.id.index);
         let earlier = &self.wiring.job.plan.tasks[..(self.id.index - number) as usize];
         BTreeSet::from_iter(earlier.iter().map(|task| task.home)).len()
     }
 
     /// Whether it is the first task of its stage that the plan puts on its shard.
     pub fn is_pioneer(&self) -> bool {
-        let ((_, number), index) = (self.wiring.current.locate(self.id.index), self.id.index);
-        let home = |index| self.wiring.current.homes[index as usize];
+        let ((_, number), index) = (self.wiring.locate(self.id.index), self.id.index);
+        let home = |index| self.wiring.changelog(index).anchor();
         (index - number..index).all(|other| home(other) != home(index))
     }
 
@@ -256,7 +336,7 @@ impl Task {
     pub fn watermark(&self) -> Option<(Time, Option<String>)> {
         let clock = |input| match input {
             Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
-            Input::Watermarks { lane, shuffle, .. } => {
+            Input::Watermarks { lane, shuffle } => {
                 Some(&self.lanes[lane].graph.shuffles[shuffle].received)
             }
             Input::Events { .. } => None,

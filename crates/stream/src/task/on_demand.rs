@@ -6,11 +6,13 @@
 //! input and does not commit until the entries have been [supplied](Task::supply). All that one turn's
 //! input lacks is fetched at once, so that costs one round trip to the task's own shard.
 
-use tagline_log::{Slice, Tag};
+use std::time::Duration;
 
-use super::marker::{ReplayStart, examine_last};
+use tagline_log::{Slice, Stamp};
+
+use super::marker::{commits_in, whole_commit};
 use super::{Fault, Task};
-use crate::state::{Fetch, Memory};
+use crate::state::{Changelog, Fetch, Memory};
 
 /// The most blocks that one store moves to the cache in a sweep.
 const SWEEP_SPILL_BLOCKS: usize = 512;
@@ -26,22 +28,14 @@ impl Task {
         self.changelog.arenas().any(|arena| arena.is_on_demand)
     }
 
-    /// Given the last marker of its changelog or of a parent's, gives where the replay of that starts,
-    /// and whether the marker closed its task.
-    pub fn recent_start(
-        &mut self,
-        last: &Slice,
-        reads_all: bool,
-    ) -> Result<(ReplayStart, bool), Fault> {
-        let (start, is_closed) = match examine_last(last)? {
-            (ReplayStart::At(_), is_closed) if reads_all => (ReplayStart::Oldest, is_closed),
-            examined => examined,
-        };
-        self.markers_of(last.tag).is_recent_only = matches!(start, ReplayStart::At(_));
-        if let ReplayStart::At(start) = start {
+    /// Given the changelog's last marker, gives the first that has to be replayed, unless all do.
+    pub fn recent_start(&mut self, last: &Slice) -> Result<Option<Stamp>, Fault> {
+        let start = whole_commit(last)?.map(Changelog::recent_start).transpose()?.flatten();
+        self.markers.is_recent_only = start.is_some();
+        if let Some(start) = start {
             tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
         }
-        Ok((start, is_closed))
+        Ok(start)
     }
 
     /// Asks for the indexes that lie before the start of a replay that has come to the last marker.
@@ -49,21 +43,9 @@ impl Task {
         self.changelog.arenas().for_each(|mut arena| arena.fetch_indexes());
     }
 
-    /// Asks for all state that is still only in the log once it has those. After a replay of its
-    /// whole changelog, that is what it has inherited.
-    pub fn fetch_blocks(&mut self) {
-        self.changelog.arenas().for_each(|mut arena| arena.fetch_blocks());
-    }
-
-    /// The next thing that it wants read, after the changelog that has it. Its ranges count from the
-    /// start of that.
-    pub fn poll_fetch(&mut self) -> Option<(Tag, Fetch)> {
-        let mut fetch = self.changelog.poll_fetch()?;
-        let (lane, ranges) = (&self.lanes[fetch.lane], &mut fetch.location.ranges);
-        let generation = self.wiring.generation_at(ranges.first().map_or(0, |range| range.start));
-        let in_tag = |place: u64| place.saturating_sub(generation.first_place);
-        ranges.iter_mut().for_each(|range| *range = in_tag(range.start)..in_tag(range.end));
-        Some((generation.changelog(generation.owner(lane.stage, lane.number)), fetch))
+    /// The next part of its changelog that it wants read.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.changelog.poll_fetch()
     }
 
     /// Whether it has asked for anything that it has not been given.
@@ -73,8 +55,8 @@ impl Task {
 
     /// Hands it what was read, which is nothing if that has been trimmed. It may no longer need it.
     pub fn supply(&mut self, fetch: Fetch, slices: &[Slice]) -> Result<(), Fault> {
-        self.lanes[fetch.lane].wake_now();
-        let is_enough = self.changelog.supply(&fetch, slices)?;
+        self.lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
+        let is_enough = self.changelog.supply(fetch, &commits_in(slices)?)?;
         is_enough.then_some(()).ok_or(Fault::Lost(self.changelog()))
     }
 
@@ -88,7 +70,6 @@ impl Task {
 #[cfg(test)]
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
-    use std::time::Duration;
 
     use tagline_batch::Unpacker;
 
@@ -125,8 +106,8 @@ mod tests {
 
         turn(&mut task).unwrap();
         assert!(task.step.waiting_events >= 2);
-        while let Some((tag, fetch)) = task.poll_fetch() {
-            let stamps = fetch.location.first.stamp..=fetch.location.last;
+        while let Some(fetch) = task.poll_fetch() {
+            let (tag, stamps) = (task.changelog(), fetch.span.from..=fetch.span.through);
             let wanted = log.iter().filter(|it| it.tag == tag && stamps.contains(&it.mark.stamp));
             task.supply(fetch, &Vec::from_iter(wanted.cloned())).unwrap();
         }

@@ -9,7 +9,7 @@ use tagline_log::Tag;
 
 use super::marker::Part;
 use crate::Time;
-use crate::encoding::put;
+use crate::encoding::partition_hash;
 use crate::plan::Wiring;
 
 /// A task takes no more input once its next marker is about this large.
@@ -25,9 +25,8 @@ pub(crate) struct Outbox {
     sinks: Vec<usize>,
     /// How many partitions each has.
     partitions: u32,
-    /// The number of the lane that is being run. It writes the partition with that number, modulo
-    /// `partitions`, so a key stays in one partition whichever task has it.
-    pub(super) lane: u32,
+    /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
+    pub(super) writable: Rc<[u32]>,
     batches: BTreeMap<Tag, BatchBuilder>,
     shuffled: BTreeMap<Tag, (u32, Vec<u8>)>,
     /// Slices that were full, oldest first.
@@ -44,7 +43,7 @@ impl Outbox {
             partitions: output.map_or(1, |it| it.homes.len() as u32),
             wiring,
             sinks,
-            lane: 0,
+            writable: Rc::new([]),
             batches: BTreeMap::new(),
             shuffled: BTreeMap::new(),
             closed: Vec::new(),
@@ -55,7 +54,7 @@ impl Outbox {
 
     /// A number that stays with the lane that is being run, and differs between lanes.
     pub fn lane(&self) -> u32 {
-        self.lane
+        self.writable[0]
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -69,7 +68,15 @@ impl Outbox {
 
     /// Adds a record to a partition of the stream of sink number `sink`.
     pub fn write(&mut self, sink: usize, time: Time, key: Option<&[u8]>, value: &[u8]) {
-        let partition = self.lane % self.partitions;
+        // A task with several partitions takes the one for the key if it has it, or else another.
+        let partition = match (&self.writable[..], key) {
+            (writable @ [_, _, ..], Some(key)) => {
+                let hash = partition_hash(key);
+                let at = writable.binary_search(&(hash % self.partitions));
+                writable[at.unwrap_or(hash as usize % writable.len())]
+            }
+            (writable, _) => writable[0],
+        } % self.partitions;
         let (job, stream) = (&self.wiring.job, self.sinks[sink]);
         let anchor = job.plan.streams[stream].homes[partition as usize];
         let tag = Tag::local(anchor, job.stream_spaces[stream], partition);
@@ -82,8 +89,8 @@ impl Outbox {
         }
     }
 
-    /// Adds the event that `encode` writes to a shuffle, after the number of the lane of stage
-    /// `to` that has `hash`.
+    /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has
+    /// `hash`.
     pub fn send(
         &mut self,
         shuffle: usize,
@@ -91,13 +98,10 @@ impl Outbox {
         hash: u32,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
-        let stage = &self.wiring.current.stages[to];
-        let lane = hash % stage.lanes();
-        let tag = self.wiring.current.events(shuffle, to, stage.owners[lane as usize]);
+        let tag = self.wiring.events(shuffle, to, self.wiring.layout.stages[to].task_for(hash));
         let (count, events) =
             self.shuffled.entry(tag).or_insert_with(|| (0, Vec::with_capacity(256)));
         let before = events.len();
-        put(events, &lane);
         encode(events);
         *count += 1;
         self.bytes += checked(events.len() - before);

@@ -11,6 +11,7 @@
 //! are late. Any other record blocks its feed until enough of the backlog has been processed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tagline_batch::{Batch, Unpacker};
 use tagline_log::{Slice, Tag};
@@ -56,17 +57,6 @@ impl Pacing {
         self.backlogs.for_each(|tag, _| tags.push(tag));
         self.may_have_backlogs = !tags.is_empty();
         tags
-    }
-
-    pub fn backlogs(&self) -> BTreeMap<Tag, Backlog> {
-        let mut backlogs = BTreeMap::new();
-        self.backlogs.for_each(|tag, backlog| _ = backlogs.insert(tag, backlog.clone()));
-        backlogs
-    }
-
-    /// Goes on with backlogs that another task had.
-    pub fn inherit(&mut self, backlogs: BTreeMap<Tag, Backlog>) {
-        backlogs.into_iter().for_each(|(tag, backlog)| self.backlogs.insert(&tag, backlog));
     }
 
     /// Notes that a tag has been processed up to `offset`.
@@ -233,7 +223,7 @@ impl Task {
         // memory before any of it could expire. It must not expire what a late event in the backlog
         // would have found, and the first stream's watermark could.
         inlet.clock.raise(if paced.is_first { watermark.min(earliest_late) } else { watermark });
-        self.lanes[paced.lane].wake_now();
+        self.lanes[paced.lane].wake = Some(Duration::ZERO);
         Ok(None)
     }
 
@@ -320,10 +310,7 @@ impl Task {
     }
 
     pub(super) fn regroup_if_needed(&mut self) {
-        let has_left_parents = self.leave_parents_tags();
-        // The end of a rescale waits for that to be saved.
-        self.cadence.is_forced |= has_left_parents;
-        if std::mem::take(&mut self.pacing.has_changed_feeds) || has_left_parents {
+        if std::mem::take(&mut self.pacing.has_changed_feeds) {
             self.inputs.regroup(self.pacing.apart());
             self.inputs.is_regrouped = true;
         }

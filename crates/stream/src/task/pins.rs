@@ -99,7 +99,6 @@ impl Task {
         self.cadence.is_wanted = true;
         self.pinning.withheld_until = self.markers.end() + 1;
         self.pinning.watermarks.clear();
-        self.doubt_inheritance();
     }
 
     /// Called when all that the task has done is in markers.
@@ -111,20 +110,16 @@ impl Task {
     }
 
     fn pins(&mut self) -> Pins {
-        let (stages, number) = self.wiring.current.locate(self.id.index);
+        let (stages, number) = self.wiring.locate(self.id.index);
         let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
         let mut pins = Pins::default();
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let apart = cursors.get(&Feed::Apart(tag)).map(|cursor| cursor.on(shard));
-            let stamp = apart.unwrap_or_else(|| self.inputs.start(tag, shard, &cursors[&feed]));
+            let stamp = cursors.get(&Feed::Apart(tag)).unwrap_or(&cursors[&feed]).on(shard);
+            let own = (shard, self.id.holder(), tag, stamp);
             match input {
-                // Its siblings read it too. It is deleted with its generation.
-                _ if input.is_inherited() => {}
                 // The stream's retention trims it, and the hold keeps that behind the job.
-                Input::Source { .. } => {
-                    pins.holds.push((shard, self.wiring.job.input_holder(), tag, stamp))
-                }
+                Input::Source { .. } => pins.holds.push(own),
                 Input::Events { .. } => pins.trims.push((shard, tag, stamp)),
                 // On each shard one reader trims, having made sure that all have a hold, so the
                 // slowest decides.
@@ -133,8 +128,8 @@ impl Task {
                     if before == Some(reached.offset) {
                         return;
                     }
-                    pins.holds.push((shard, self.id.holder(), tag, stamp));
-                    let readers = self.wiring.current.stages[stages.start].tasks;
+                    pins.holds.push(own);
+                    let readers = self.wiring.layout.stages[stages.start].tasks;
                     if u32::from(shard.0) % readers == number {
                         let indices = (self.id.index - number..).take(readers as usize);
                         let holders = indices.map(|index| TaskId { index, ..self.id }.holder());

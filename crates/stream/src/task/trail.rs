@@ -15,8 +15,6 @@ pub(crate) struct Trail {
     markers: Markers,
     changelog: Changelog,
     inputs: Inputs,
-    /// If so, its first commit did not start at the beginning of its inputs.
-    has_parents: bool,
     /// The last commit that was looked at closely.
     stride: Option<Stride>,
 }
@@ -30,10 +28,9 @@ pub(crate) struct Stride {
 }
 
 impl Trail {
-    pub fn new(changelog: Tag, has_parents: bool) -> Self {
-        let (markers, inputs) = (Markers::new(changelog, 0), Inputs::new());
-        let changelog = Changelog::of_first(inputs.store());
-        Self { markers, changelog, inputs, has_parents, stride: None }
+    pub fn new(changelog: Tag) -> Self {
+        let (markers, inputs) = (Markers::new(changelog), Inputs::new());
+        Self { markers, changelog: Changelog::of_first(inputs.store()), inputs, stride: None }
     }
 
     /// Takes a marker that comes before the one in question.
@@ -56,16 +53,15 @@ impl Trail {
     fn examine(&mut self, slice: &Slice) -> Result<(), Misfit> {
         let (before, ignored) = (self.offsets(), self.inputs.reached.ignored());
         let needed_from = self.changelog.needed_from();
-        let is_inheriting = self.has_parents && !self.markers.has_committed();
         self.markers.replay(slice, &mut self.changelog)?;
         // With all that the commit before needed, an input that is not known had not been read.
-        let unread = (self.markers.has_replayed(needed_from) && !is_inheriting).then_some(0);
+        let unread = self.markers.has_replayed(needed_from).then_some(0);
         let after = self.offsets();
         let moves = after.iter().filter_map(|(&input, &to)| {
             // A partition goes on where it ended on the shard that it came from.
             let homes = after.iter().filter(|((tag, _), _)| *tag == input.0 && !tag.is_shared());
             let arrival = || homes.map(|(_, &end)| end).filter(|&end| end < to).max();
-            let from = before.get(&input).copied().max(arrival()).or(unread);
+            let from = before.get(&input).copied().or_else(arrival).or(unread);
             (from != Some(to)).then_some((input, from, to))
         });
         let moves: Vec<_> = moves.collect();

@@ -10,7 +10,6 @@ use super::inputs::{Input, Reached};
 use super::pacing::Admission;
 use super::watermarks::Announcer;
 use super::{Fault, Origin, Task};
-use crate::encoding::{Misfit, take};
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -23,9 +22,6 @@ const BATCH_TURNS: usize = 4;
 impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), Fault> {
-        if self.markers.bequest().is_some() {
-            return Ok(());
-        }
         self.step.now = now;
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
         let (mut events, mut served) = (0, None);
@@ -57,10 +53,8 @@ impl Task {
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
-        let lanes = self.lanes.iter_mut().enumerate();
-        for (at, lane) in lanes.filter(|(_, lane)| lane.wake.is_some_and(|wake| wake <= now)) {
-            self.changelog.touch(at);
-            self.step.outbox.lane = lane.number;
+        for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
+            self.step.outbox.writable.clone_from(&lane.writable);
             for (_, operator) in &lane.graph.operators {
                 operator.borrow_mut().advance(&mut self.step);
             }
@@ -82,10 +76,7 @@ impl Task {
 
     /// Whether markers have to go out before it does any more.
     pub(super) fn is_blocked(&self) -> bool {
-        self.step.outbox.is_full()
-            || self.markers.has_queued()
-            || self.cadence.is_forced
-            || self.cadence.is_closing
+        self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
     }
 
     /// Processes the part of a slice that is new, or a start of that, and nothing from offset
@@ -100,8 +91,6 @@ impl Task {
         let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });
         let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
-        // A partition that has returned to this shard goes on from where it was on the last.
-        let here = here.filter(|here| !is_source || here.offset >= mark.offset);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
         let start = match reached {
             Some(reached) if reached.fits(&mark) => reached.offset,
@@ -126,13 +115,15 @@ impl Task {
             (end, self.cadence.is_forced) = (suspect.offset, true);
         }
 
+        let lane = &mut self.lanes[input.lane()];
+        lane.wake = Some(Duration::ZERO);
         let step = &mut self.step;
+        step.outbox.writable.clone_from(&lane.writable);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         step.origin = Some(Origin { tag, shard, offset });
         match input {
-            Input::Source { lane, inlet } => {
-                self.changelog.touch(lane);
-                let inlet = &mut self.lanes[lane].enter(step).inlets[inlet];
+            Input::Source { inlet, .. } => {
+                let inlet = &mut lane.graph.inlets[inlet];
                 let (partition, logged) = (tag.index(), mark.logged_ms as Time);
                 let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
                 records
@@ -148,41 +139,26 @@ impl Task {
                 }
                 watermark = Some(inlet.clock.get()).filter(|&time| time > Time::MIN);
             }
-            Input::Events { lane: first, shuffle, is_inherited } => {
-                let (mut events, stage) = (&slice.data[..], self.lanes[first].stage);
-                for _ in mark.offset..start {
-                    take::<u32>(&mut events)?;
-                    (self.lanes[first].graph.shuffles[shuffle].receive)(None, &mut events)?;
-                }
+            Input::Events { shuffle, .. } => {
+                let (shuffle, mut events) = (&mut lane.graph.shuffles[shuffle], &slice.data[..]);
+                (mark.offset..start).try_for_each(|_| (shuffle.receive)(None, &mut events))?;
                 while offset < end && !step.outbox.is_full() {
                     step.origin = Some(Origin { tag, shard, offset });
-                    let lane = (stage, take::<u32>(&mut events)?);
-                    if let Ok(lane) = self.lane_numbers.binary_search(&lane) {
-                        self.changelog.touch(lane);
-                        let receive = &mut self.lanes[lane].enter(step).shuffles[shuffle].receive;
-                        receive(Some(step), &mut events)?;
-                    } else {
-                        is_inherited.then_some(()).ok_or(Misfit)?;
-                        (self.lanes[first].graph.shuffles[shuffle].receive)(None, &mut events)?;
-                    }
+                    (shuffle.receive)(Some(step), &mut events)?;
                     offset += 1;
                 }
             }
-            Input::Watermarks { shuffle, is_inherited, .. } => {
-                if !self.receive_watermark(shuffle, is_inherited, &slice.data)? {
-                    return Ok((0, false));
-                }
+            Input::Watermarks { shuffle, .. } => {
+                self.gatherers.get_mut(&shuffle).expect("made together").receive(&slice.data)?;
                 offset += 1;
             }
         }
         self.meter.note_slice();
         if !matches!(input, Input::Watermarks { .. }) {
             self.meter.note_records(offset - start);
-        }
-        if matches!(input, Input::Source { .. } | Input::Events { is_inherited: false, .. }) {
             self.inputs.consumed += offset - reached.map_or(0, |reached| reached.offset);
         }
-        if !had_output && !self.step.outbox.is_empty() {
+        if !had_output && !step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);
         }
         self.pacing.note_processed(tag, offset);

@@ -110,8 +110,8 @@ impl Live {
 }
 
 fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> Reading {
-    let (tags, start) = task.subscription(feed);
-    let from = if is_resumed { start } else { Start::Earliest };
+    let (tags, cursor) = task.subscription(feed);
+    let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
     let spec =

@@ -14,7 +14,6 @@ mod replay;
 mod rota;
 mod runner;
 mod supervisor;
-mod tail;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -26,8 +25,6 @@ use tagline_control::{Duties, JobId, TaskId, TaskReport};
 use tagline_log::{Event, Session};
 
 use cpu::ThreadCpu;
-use fetcher::IndexPace;
-pub(crate) use fetcher::fetch_spec;
 use janitor::Janitor;
 use link::{Link, Owners};
 pub use pulse::Pulse;
@@ -61,7 +58,6 @@ pub struct Worker {
     /// at a time, when nothing else is ready.
     building: VecDeque<TaskId>,
     built_at: Duration,
-    index_pace: IndexPace,
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
     janitor: Janitor,
     next_sweep: Duration,
@@ -86,7 +82,6 @@ impl Worker {
             ready: Rota::default(),
             building: VecDeque::new(),
             built_at: Duration::ZERO,
-            index_pace: IndexPace::default(),
             alarms: BinaryHeap::new(),
             janitor: Janitor::default(),
             next_sweep: Duration::ZERO,
@@ -138,19 +133,13 @@ impl Worker {
                     let code = &job.plan.release.code;
                     let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
                     let revision = found.map_or(0, |_| job.revision);
-                    let (memory, pace) = (self.memory.clone(), self.index_pace.clone());
-                    let runner = Runner::new(recipe, revision, duty, memory, pace);
+                    let runner = Runner::new(recipe, revision, duty, self.memory.clone());
                     self.runners.insert(task, runner);
                 }
             }
             self.reported.remove(&task);
             self.reports.remove(&task);
             self.wake(task);
-        }
-        for &task in &duties.closing {
-            if self.runners.get_mut(&task).is_some_and(Runner::close) {
-                self.wake(task);
-            }
         }
         // One of them may have been told to take over.
         self.building.drain(..).for_each(|task| self.ready.push(task, false));

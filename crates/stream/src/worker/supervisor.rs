@@ -82,7 +82,6 @@ impl Supervisor {
         let share = |thread: &Thread| Duties {
             tasks: thread.tasks.clone(),
             jobs: self.duties.jobs.clone(),
-            closing: self.duties.closing.clone(),
             ..Duties::default()
         };
         self.threads.iter().map(|(&id, thread)| (id, share(thread))).collect()

@@ -1,11 +1,7 @@
 //! The job API and the engine under it, in memory.
 
-mod evolving_state;
-mod evolving_types;
-mod on_demand;
 mod operators;
 mod planning;
-mod rescaling;
 mod state;
 mod stored_types;
 mod upgrades;

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Settings};
 use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
-use tagline_stream::{
-    Definition, Job, JobSpec, PlanError, Priority, Sink, Source, Worker, plan_rescale,
-};
+use tagline_stream::{Definition, Job, JobSpec, PlanError, Priority, Sink, Source, Worker};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -339,30 +337,4 @@ fn in_a_large_cluster_later_stages_have_a_quarter_of_the_shards_to_themselves() 
 fn inputs_that_are_already_on_every_shard_keep_their_tasks_beside_them() {
     let mut catalog = cluster(72, &[("a", 72), ("b", 72)]);
     assert_eq!(shards_of_stages(&spec(None, None), &mut catalog), [72, 71, 71]);
-}
-
-#[test]
-fn a_rescale_to_any_size_keeps_each_partition_on_its_shard_and_gives_each_task_a_fair_share() {
-    for (shards, partitions, start) in [(1, 5, 1), (3, 12, 6), (4, 88, 24), (8, 352, 100)] {
-        let mut catalog = cluster(shards, &[]);
-        let plan = JOIN.plan(&spec(Some(partitions), Some(start)), &catalog).unwrap();
-        let (input_retention, keeps_standbys, reprocess) = (None, false, false);
-        edit(&mut catalog, Edit::StartJob { plan, input_retention, keeps_standbys, reprocess });
-        let old = catalog.job("join").unwrap().clone();
-        for tasks in (2 * u32::from(shards)..=4 * start).step_by(1 + start as usize / 10) {
-            let (mut catalog, next) = (catalog.clone(), plan_rescale(&old, tasks, &catalog, 0));
-            edit(&mut catalog, Edit::RescaleJob("join".into(), next.unwrap()));
-            let job = catalog.job("join").unwrap();
-            assert_eq!(job.plan.tasks.len(), tasks as usize);
-            for (task, plan) in job.tasks() {
-                assert!(job.partitions(task, Access::Write).all(|tag| tag.anchor() == plan.home));
-            }
-            let readers = job.plan.tasks.iter().filter(|task| task.name.starts_with("read"));
-            let shares = Vec::from_iter(readers.map(|task| task.partitions.len()));
-            assert_eq!(shares.iter().sum::<usize>(), partitions as usize);
-            assert!(*shares.iter().max().unwrap() <= 2 * shares.iter().min().unwrap() + 1);
-            // It resumes as it is, although no job would be started so.
-            assert_eq!(JOIN.plan(&JobSpec::default(), &catalog).unwrap(), job.plan);
-        }
-    }
 }

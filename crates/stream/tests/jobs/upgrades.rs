@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_stream::{Data, Definition, Job, Out, Params, Process, Rehearsal, Sink, Source, Time};
+use tagline_stream::{Data, Definition, Job, Out, Params, Process, Sink, Source, Time};
 
 #[test]
 fn a_release_fits_unless_what_is_stored_would_mean_something_else() {
@@ -15,24 +15,23 @@ fn a_release_fits_unless_what_is_stored_would_mean_something_else() {
         windows.aggregate(name, |_: &mut V, _| {}, |_, _| {}).write(Sink::json("b"));
     }
     let release = |define, param: Option<&str>| {
-        let params: Params = param.into_iter().map(|name| (name.into(), "2".into())).collect();
+        let params = param.into_iter().map(|name| (name.into(), "2".into())).collect();
         Definition::new("counts", define).release(&params).unwrap()
     };
     let usual: fn(&mut Job) = |job| counts::<(u8, String)>(job, "n", 60);
-    let with = |param| release(usual, None).check_successor(&release(usual, Some(param)));
-    assert_eq!(with("label"), Ok(()));
-    assert_eq!(verdict(usual, |job| counts::<(u8, Box<str>)>(job, "n", 60)), Ok(()));
+    let verdict = |define, param| release(usual, None).check_successor(&release(define, param));
+    assert_eq!(verdict(|job| counts::<(u8, Box<str>)>(job, "n", 60), Some("label")), Ok(()));
     let cases = [
-        (with("scale"), "parameter scale was 1 and would be 2"),
+        (verdict(usual, Some("scale")), "parameter scale was 1 and would be 2"),
         (
-            verdict(usual, |job| counts::<(i8, String)>(job, "n", 60)),
+            verdict(|job| counts::<(i8, String)>(job, "n", 60), None),
             "value.0 was u8 and would be i8",
         ),
         (
-            verdict(usual, |job| counts::<(u8, String)>(job, "m", 60)),
-            "state \"n panes\" would be gone",
+            verdict(|job| counts::<(u8, String)>(job, "m", 60), None),
+            "state \"m panes\" would be new",
         ),
-        (verdict(usual, |job| counts::<(u8, String)>(job, "n", 30)), "would be panes of 30000 ms"),
+        (verdict(|job| counts::<(u8, String)>(job, "n", 30), None), "would be panes of 30000 ms"),
     ];
     for (verdict, reason) in cases {
         assert!(verdict.as_ref().is_err_and(|it| it.contains(reason)), "{verdict:?}");
@@ -40,8 +39,8 @@ fn a_release_fits_unless_what_is_stored_would_mean_something_else() {
 }
 
 fn verdict(old: fn(&mut Job), new: fn(&mut Job)) -> Result<(), String> {
-    let mut job = Rehearsal::new(Definition::new("job", old));
-    job.upgrade(Definition::new("job", new).version(2)).map(drop).map_err(|it| it.to_string())
+    let release = |define| Definition::new("job", define).release(&Params::new()).unwrap();
+    release(old).check_successor(&release(new))
 }
 
 #[test]

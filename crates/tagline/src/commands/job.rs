@@ -1,8 +1,8 @@
-//! `tagline job`: starting, upgrading, rescaling, watching and stopping jobs.
+//! `tagline job`: starting, upgrading, watching and stopping jobs.
 
-use tagline_control::status::{JobStatus, RescaleStatus};
+use tagline_control::status::JobStatus;
 use tagline_control::{Admin, AdminError, Edit};
-use tagline_stream::program::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
+use tagline_stream::program::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
 use crate::output::{self, line, list, table, time};
@@ -17,10 +17,6 @@ pub enum Action {
     Upgrade(UpgradeArgs),
     /// Have a job go on with the code and parameters that it had before its last upgrade
     Rollback(RolloutArgs),
-    /// End the possibility of a rollback, so that a job can let go of what only that would need
-    Finalize(RolloutArgs),
-    /// Give a job more tasks or fewer while it runs, and wait until they have taken over
-    Rescale(RescaleArgs),
     /// List the jobs
     List {
         /// Print a JSON array
@@ -49,8 +45,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
         Action::Upgrade(job) => line(job.upgrade(&admin, JOBS).await?)?,
         Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
-        Action::Finalize(job) => line(job.finalize(&admin).await?)?,
-        Action::Rescale(job) => line(job.rescale(&admin).await?)?,
         Action::List { json } => match admin.status().await {
             status if !status.has_catalog => return Err(AdminError::Unavailable.into()),
             status if json => output::json(&status.jobs)?,
@@ -78,12 +72,6 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             match job.tasks_running - job.tasks_current {
                 _ if !job.running => "stopped".into(),
                 _ if job.tasks_stalled > 0 => format!("STALLED ({} tasks)", job.tasks_stalled),
-                _ if let Some(rescale) = job.rescale => {
-                    format!(
-                        "rescaling from {} ({} left)",
-                        rescale.from_tasks, rescale.old_tasks_left
-                    )
-                }
                 0 => "running".into(),
                 left => format!("upgrading ({left} left)"),
             },
@@ -150,15 +138,7 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
     if let Some(before) = job.previous_version {
         let (now, version) = (job.revision, job.version);
         line(format_args!(
-            "\nrevision {now} is of version {version}; the one before was of {before}, and \
-             `tagline job rollback {name}` returns to it until `tagline job finalize {name}`"
-        ))?;
-    }
-    if let Some(RescaleStatus { from_tasks, old_tasks_left, tasks_settled }) = job.rescale {
-        let (tasks, running) = (job.tasks, job.tasks_running);
-        line(format_args!(
-            "\nit is being rescaled from {from_tasks} tasks to {tasks}: {old_tasks_left} old ones have \
-             yet to hand over, {running} new ones run, and {tasks_settled} of those have settled"
+            "\nrevision {now} is of version {version}; the one before was of {before}"
         ))?;
     }
     if let Some(failure) = &job.rollout_failure {

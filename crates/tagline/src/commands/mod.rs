@@ -1,16 +1,13 @@
 //! The subcommands, a file each.
 
 mod arguments;
-mod backup;
 mod certs;
 mod clock;
 mod drain;
-mod format;
 mod job;
 mod log;
 mod node;
 mod remove;
-mod restore;
 mod settings;
 mod shard;
 mod skip;
@@ -41,7 +38,7 @@ pub enum Command {
     Stream(stream::Args),
     /// Append to and read the raw tagged log
     Log(log::Args),
-    /// Add and retire shards, and move partitions and tasks between them
+    /// Add shards, and move partitions and tasks onto them
     Shard(shard::Args),
     /// Move everything off a log node or a worker, so that it can be switched off
     Drain(drain::Args),
@@ -49,12 +46,6 @@ pub enum Command {
     Remove(remove::Args),
     /// Wait until all is up and has caught up, so that the next process can be restarted
     Wait(wait::Args),
-    /// Show the cluster's format, or switch on a new one once every process runs a new build
-    Format(format::Args),
-    /// Copy the whole cluster as of one position, while it runs
-    Backup(backup::Args),
-    /// Make a new cluster's folders from a backup
-    Restore(restore::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
     /// Have the log take its nodes' time, after a jump of their clocks or a long outage
@@ -89,9 +80,6 @@ impl Command {
             Self::Drain(args) => drain::run(args).await,
             Self::Remove(args) => remove::run(args).await,
             Self::Wait(args) => wait::run(args).await,
-            Self::Format(args) => format::run(args).await,
-            Self::Backup(args) => backup::run(args).await,
-            Self::Restore(args) => restore::run(&args),
             Self::Settings(args) => settings::run(args).await,
             Self::Clock(args) => clock::run(args).await,
             Self::Certs(args) => certs::run(&args),

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use tagline_control::startup::{SAMPLE, Startup};
+use tagline_control::startup::Startup;
 use tagline_control::{
-    Admin, AdminError, Agent, Edit, Founder, Node, SurveyRequest, WorkerId, default_shards, genesis,
+    Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, default_shards, genesis,
 };
-use tagline_kafka::{Door, Host, Redirects};
+use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
@@ -53,7 +53,7 @@ struct Serve {
     /// Listen beyond this machine although anyone who can connect can then do anything
     #[arg(long, conflicts_with = "tls")]
     insecure: bool,
-    /// Where others reach it. It may change between starts [default: as in --create, or else --listen]
+    /// Where others reach it [default: as in --create, or else --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Where Kafka clients reach it [default: as --advertise]
@@ -71,7 +71,7 @@ struct Serve {
     #[arg(long, value_name = "ID")]
     cluster_id: Option<ClusterId>,
     /// On an empty folder, join although most other nodes are empty too, or do not answer. Records
-    /// that only they held are lost. It also lets an empty node take over its id at a new address
+    /// that only they held are lost
     #[arg(long)]
     force_join: bool,
     /// Create a cluster of these nodes, each written `ID=HOST:PORT[@RACK]`, with commas between.
@@ -125,7 +125,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Serve) -> anyhow::Result<()> {
-    super::restore::check_complete(&args.dir)?;
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let (id, node) = (NodeId(args.id), args.describe()?);
@@ -134,6 +133,9 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let (cluster, topology) =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
+    if let Some(address) = topology.as_ref().and_then(|it| it.nodes.get(&id)) {
+        ensure!(*address == node.address, "node {id} is at {address}, not {}", node.address);
+    }
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
     let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
@@ -152,8 +154,6 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
-    let seeds = startup.given_addresses().take(SAMPLE).cloned().collect();
-    let announced = server.announce(node.address.clone(), seeds);
     let mut agent = Agent::start(server, &cluster.name, node.clone());
     let gatekeeper = args.tls.is_some().then(|| Gatekeeper::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
@@ -166,28 +166,18 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         is_local,
         gatekeeper: gatekeeper.clone(),
     };
-    let (catalog, redirects) = (agent.catalog(), Redirects::default());
-    let host = Host {
-        node: id,
-        client,
-        leading,
-        catalog,
-        admin: admin.clone(),
-        gatekeeper,
-        redirects: redirects.clone(),
-    };
+    let catalog = agent.catalog();
+    let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
     let site = Site::start(tagline_console::routes(console))?;
-    let survey_requests = agent.take_survey_requests().expect("a new agent has them");
-    kafka.spawn(serve_foreigners(host, survey_requests, site, connections));
+    kafka.spawn(serve_foreigners(host, site, connections));
 
     let mut terminate = signal(SignalKind::terminate())?;
     let outcome = tokio::select! {
         reason = failed => Err(anyhow!(reason)),
-        duplicate = announced => Err(duplicate.into()),
         crash = agent.failed() => Err(crash.into()),
         Err(error) = enrol(&admin, id, node) => Err(error),
         _ = terminate.recv() => {
-            admin.step_down(id, redirects.subsided()).await;
+            admin.step_down(id).await;
             Ok(())
         }
     };
@@ -195,13 +185,8 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve_foreigners(
-    host: Host,
-    survey_requests: mpsc::Receiver<SurveyRequest>,
-    site: Site,
-    mut connections: mpsc::Receiver<Foreign>,
-) {
-    let door = Door::open(host, survey_requests);
+async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receiver<Foreign>) {
+    let door = Door::open(host);
     while let Some(client) = connections.recv().await {
         match Site::recognises(client.first_byte) {
             true => site.serve(client.from.ip(), Some(client.slot), async { Ok(client.socket) }),
@@ -237,7 +222,6 @@ impl Serve {
             host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir)?.display().to_string(),
-            format: tagline_log::format::newest(),
         })
     }
 

@@ -1,7 +1,7 @@
-//! `tagline shard`: adding and retiring shards, and moving partitions and tasks between them.
+//! `tagline shard`: adding shards, and moving partitions and tasks between them.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use indicatif::ProgressBar;
@@ -13,7 +13,6 @@ use tagline_log::{NodeId, ShardId};
 use crate::output::{self, line, list, table};
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
-const STALL_LIMIT: Duration = Duration::from_secs(60);
 
 pub type Args = super::arguments::OnClusterWithJson<Action>;
 
@@ -25,16 +24,6 @@ pub enum Action {
     Add {
         #[arg(default_value_t = 1)]
         count: u16,
-    },
-    /// Move every partition and task off a shard, and give it nothing new
-    ///
-    /// It stays in the cluster, nearly idle, to serve its old records and to say where things went.
-    #[command(visible_alias = "remove")]
-    Retire {
-        shard: u16,
-        /// Let it be used again
-        #[arg(long)]
-        undo: bool,
     },
     /// Move partitions and tasks, one at a time, until all shards have a like share
     Rebalance {
@@ -62,7 +51,7 @@ pub struct Choice {
     /// Its name, as `job show` gives it
     #[arg(long, requires = "job")]
     task: Option<String>,
-    /// The shard to move it to
+    /// The shard to move it to, where it must not have been before
     #[arg(long, value_name = "SHARD")]
     to: u16,
 }
@@ -73,7 +62,6 @@ struct Holdings {
     replicas: Vec<NodeId>,
     partitions: usize,
     tasks: usize,
-    retired: bool,
 }
 
 #[derive(Serialize)]
@@ -93,9 +81,6 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
         Action::Skip(_) => unreachable!("it needs no catalog, and was run above"),
         Action::List => return print_shards(&catalog, json),
         Action::Add { count } => return print_shards(&add(&admin, catalog, count).await?, json),
-        Action::Retire { shard, undo } => {
-            return print_shards(&retire(&admin, ShardId(shard), undo).await?, json);
-        }
         Action::Rebalance { dry_run } => (catalog.rebalancing(), dry_run),
         Action::Move(Choice { stream, partition, job, task, to }) => {
             let what = match (stream.zip(partition), job.zip(task)) {
@@ -142,32 +127,6 @@ async fn add(admin: &Admin, mut catalog: Catalog, count: u16) -> anyhow::Result<
     Ok(catalog)
 }
 
-/// Returns once the shard is empty. The controller goes on with that if this is interrupted.
-async fn retire(admin: &Admin, shard: ShardId, undo: bool) -> anyhow::Result<Catalog> {
-    let version = admin.edit(Edit::RetireShard(shard, !undo)).await?;
-    let (bar, mut progress) = (ProgressBar::new(0), (0, Instant::now()));
-    loop {
-        let catalog = admin.catalog_with(version).await?;
-        let leaving = catalog.evacuation().into_iter().filter(|&(_, from, _)| from == shard);
-        let left = leaving.count() + catalog.moves().filter(|(_, it)| it.to == shard).count();
-        ensure!(undo || catalog.is_retired(shard), "shard {shard} was opened again meanwhile");
-        if undo || left == 0 {
-            bar.finish_and_clear();
-            return Ok(catalog);
-        } else if catalog.moves_made() != progress.0 {
-            progress = (catalog.moves_made(), Instant::now());
-        }
-        ensure!(
-            progress.1.elapsed() < STALL_LIMIT,
-            "shard {shard} is retired, but nothing has left it for {STALL_LIMIT:?}. The controller \
-             keeps trying; `tagline status` and its log say what is in the way"
-        );
-        bar.set_length(bar.length().unwrap_or(0).max(left as u64));
-        bar.set_position(bar.length().unwrap_or(0) - left as u64);
-        tokio::time::sleep(5 * POLL_PAUSE).await;
-    }
-}
-
 /// The controller goes on with a move if this is interrupted.
 async fn make(admin: &Admin, Step { what, to, .. }: &Step) -> anyhow::Result<()> {
     let version = admin.edit(Edit::Move(what.clone(), *to)).await?;
@@ -185,13 +144,13 @@ async fn make(admin: &Admin, Step { what, to, .. }: &Step) -> anyhow::Result<()>
 fn print_shards(catalog: &Catalog, json: bool) -> anyhow::Result<()> {
     let empty = |id| {
         let replicas = catalog.shards[&id].replicas.clone();
-        (id, Holdings { id, replicas, partitions: 0, tasks: 0, retired: catalog.is_retired(id) })
+        (id, Holdings { id, replicas, partitions: 0, tasks: 0 })
     };
     let mut shards: BTreeMap<_, _> = catalog.data_shards().into_iter().map(empty).collect();
     for tag in catalog.streams.values().flat_map(|stream| stream.tags()) {
         shards.entry(catalog.home(tag)).and_modify(|it| it.partitions += 1);
     }
-    for job in catalog.current_jobs() {
+    for job in catalog.jobs.values() {
         for (task, _) in job.tasks() {
             shards.entry(catalog.home(job.changelog(task.index))).and_modify(|it| it.tasks += 1);
         }
@@ -200,14 +159,7 @@ fn print_shards(catalog: &Catalog, json: bool) -> anyhow::Result<()> {
         return Ok(output::json(&Vec::from_iter(shards.values()))?);
     }
     let row = |it: &Holdings| {
-        let state = if it.retired { "retired" } else { "open" }.into();
-        [
-            it.id.to_string(),
-            list(&it.replicas),
-            it.partitions.to_string(),
-            it.tasks.to_string(),
-            state,
-        ]
+        [it.id.to_string(), list(&it.replicas), it.partitions.to_string(), it.tasks.to_string()]
     };
-    Ok(table(["SHARD", "REPLICAS", "PARTITIONS", "TASKS", "STATE"], shards.values().map(row))?)
+    Ok(table(["SHARD", "REPLICAS", "PARTITIONS", "TASKS"], shards.values().map(row))?)
 }

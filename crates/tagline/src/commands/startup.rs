@@ -45,12 +45,8 @@ pub async fn find_cluster(
     {
         bail!(OpenError::Foreign { folder: disk.location(), owner });
     }
-    let (own, shown) = watch::channel(Introduction {
-        node: startup.node,
-        folder,
-        is_running: false,
-        moved: [].into(),
-    });
+    let (own, shown) =
+        watch::channel(Introduction { node: startup.node, folder, is_running: false });
     let credentials = membership.map(Membership::credentials).unwrap_or_default();
     tokio::select! {
         Err(error) = Introduction::serve(shown, listener, membership.cloned()) => Err(error.into()),
@@ -71,9 +67,6 @@ async fn take_steps(
         let folder = own.borrow().folder.clone();
         let deadline = Instant::now() + began.elapsed().clamp(FIRST_ROUND, LONGEST_ROUND);
         let (answers, failure) = ask_around(startup, &folder, credentials, deadline).await;
-        if let Some(error @ ConnectError::TooOld(..)) = failure {
-            bail!("{error}. {} is unchanged", disk.location());
-        }
         let reason = match startup.decide(&folder, &answers, rand::random()) {
             Step::Start(cluster, topology) => return Ok((cluster, topology)),
             Step::Refuse(reason) => bail!(reason),
@@ -123,7 +116,6 @@ async fn ask_around(
         (address, answer)
     };
     let (mut answers, mut failure) = (Answers::new(), None);
-    let own_id = folder.owner().map(|owner| owner.cluster.id).or(startup.id);
     let mut asked = startup.addresses(folder, &answers);
     let mut pending = FuturesUnordered::from_iter(asked.iter().cloned().map(ask));
     while !startup.has_majority(folder, &answers, asked.len())
@@ -138,8 +130,6 @@ async fn ask_around(
                 pending.extend(named.filter(|it| asked.insert(it.clone())).map(ask));
                 answers.extend(answer);
             }
-            Err(ConnectError::TooOld(_, id, _)) if own_id.is_some_and(|own| own != id) => {}
-            Err(error @ ConnectError::TooOld(..)) => return (answers, Some(error)),
             Err(error) => failure = Some(error),
         }
     }

@@ -23,8 +23,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 fn print(status: &Status) -> std::io::Result<()> {
     let (name, id, controller) = (&status.cluster, &status.cluster_id, list(status.controller));
-    let format = status.format;
-    line(format_args!("cluster {name}, id {id}, controller {controller}, format {format}\n"))?;
+    line(format_args!("cluster {name}, id {id}, controller {controller}\n"))?;
     let nodes = status.nodes.iter().map(|node| {
         let tasks =
             status.tasks.iter().filter(|task| task.worker.is_some_and(|it| it.0 == node.id));

@@ -244,37 +244,3 @@ async fn a_worker_and_a_client_refuse_another_cluster_and_go_on_when_theirs_is_b
     eventually("both workers are up", async || (processes_up() == 5).then_some(())).await;
     eventually("the client is served", async || client.status(NodeId(1)).await.ok()).await;
 }
-
-#[tokio::test]
-async fn each_machine_restores_its_own_folder_and_no_old_node_or_worker_gets_in() {
-    let mut machines = Machines::new();
-    let old = machines.start_all("old").await;
-    machines.create_stream_of_hundred();
-    machines.spawn("worker", &format!("worker --cluster {}", machines.address(1)));
-    let (cli, backups) =
-        (machines.cli(1), machines.home.path().join("backups").display().to_string());
-    eventually("the worker is listed", async || cli.status().ok().filter(|it| it.nodes.len() == 4))
-        .await;
-    cli.run(&["backup", "--to", &backups]).unwrap();
-    machines.write_hundred();
-
-    machines.kill_nodes();
-    let founders = NODES.map(|id| format!("{id}={}", machines.address(id))).join(",");
-    for node in NODES {
-        let dir = machines.folder(node, "machine");
-        let place = format!("--dir {} --node {node} --token first", dir.display());
-        let line = format!("restore --from {backups} --create {founders} {place}");
-        cli.run(&Vec::from_iter(line.split(' '))).unwrap();
-        fs::rename(dir.join(format!("node-{node}")), machines.folder(node, "new")).unwrap();
-    }
-    assert_ne!(machines.start_all("new").await, old);
-    assert_eq!(machines.count_records().await, 100);
-    machines.await_log("worker", "cannot connect").await;
-    assert_eq!(cli.status().unwrap().nodes.len(), 3);
-
-    machines.start(3, "old", "");
-    machines.await_log("3", "this node's folder is of cluster").await;
-    machines.start(3, "empty", "");
-    machines.await_cluster().await;
-    assert_eq!(machines.count_records().await, 100);
-}

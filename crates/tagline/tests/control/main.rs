@@ -1,8 +1,6 @@
 //! The control plane and the command line, on real processes.
 
-mod addresses;
 mod clocks;
-mod formats;
 mod halts;
 mod hangs;
 mod identity;

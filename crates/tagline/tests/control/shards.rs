@@ -26,17 +26,16 @@ fn a_partition_keeps_its_records_and_offsets_wherever_it_is_moved() {
     let shards = json(&cluster, "shard add 2");
     assert_eq!(shards[3]["id"], 4);
     assert_eq!(shards[3]["replicas"].as_array().unwrap().len(), 3);
-    for (to, records) in [(4, "c d"), (2, "e"), (4, "f"), (1, "g"), (2, "h")] {
+    for (to, records) in [(4, "c d"), (2, "e")] {
         ok(&format!("shard move --stream notes --partition 0 --to {to}"));
         ok(&format!("stream write notes -p 0 {records}"));
     }
 
-    assert_eq!(ok("stream read notes"), "a\nb\nc\nd\ne\nf\ng\nh\n");
-    assert_eq!(ok("stream read notes -p 0 --offset 3"), "d\ne\nf\ng\nh\n");
-    assert_eq!(ok("stream read notes -p 0 --offset 4 --limit 2"), "e\nf\n");
+    assert_eq!(ok("stream read notes"), "a\nb\nc\nd\ne\n");
+    assert_eq!(ok("stream read notes -p 0 --offset 3"), "d\ne\n");
     let extent = &json(&cluster, "stream describe notes")["offsets"][0];
-    assert_eq!(json!([extent["shard"], extent["start"], extent["end"]]), json!([2, 0, 8]));
-    for (to, reason) in [(2, "already"), (9, "no data shard 9")] {
+    assert_eq!(json!([extent["shard"], extent["start"], extent["end"]]), json!([2, 0, 5]));
+    for (to, reason) in [(2, "already"), (4, "nothing can return"), (9, "no data shard 9")] {
         let line = format!("shard move --stream notes --partition 0 --to {to}");
         assert!(run(&cluster, &line).unwrap_err().contains(reason));
     }
@@ -121,73 +120,4 @@ async fn a_node_that_joins_gets_replicas_of_the_shards_that_are_added() {
 
     let shards = json(&cluster, "shard add");
     assert!(shards[2]["replicas"].as_array().unwrap().contains(&json!(4)), "{shards}");
-}
-
-#[tokio::test]
-async fn a_retired_shard_is_emptied_by_whoever_is_the_controller_and_gets_nothing_new() {
-    let cluster = cluster(3, &[]);
-    let admin = connect(&cluster).await;
-    let ok = |line: &str| run(&cluster, line).unwrap();
-    ok("stream create notes --partitions 40");
-    ok("stream write notes -p 0 a");
-    admin.edit(Edit::RetireShard(ShardId(1), true)).await.unwrap();
-    let controller = admin.status().await.controller.unwrap().0;
-    let command = kill(log_node(&cluster, controller)).await;
-    let is_empty = async || admin.catalog().await.ok()?.evacuation().is_empty().then_some(());
-    eventually("the shard is empty", is_empty).await;
-
-    let mut cluster = cluster;
-    cluster.spawn(&command).unwrap();
-    let ok = |line: &str| run(&cluster, line).unwrap();
-    ok("wait");
-    ok("stream create more --partitions 4");
-    ok("stream write notes -p 0 b");
-    let shards = json(&cluster, "shard retire 1");
-    assert_eq!(
-        json!([shards[0]["retired"], shards[0]["partitions"], shards[1]["partitions"]]),
-        json!([true, 0, 44])
-    );
-    assert!(run(&cluster, "shard retire 2").unwrap_err().contains("the last that is open"));
-    let back = "shard move --stream notes --partition 0 --to 1";
-    assert!(run(&cluster, back).unwrap_err().contains("is retired"));
-
-    ok("shard retire 1 --undo");
-    ok(back);
-    ok("stream write notes -p 0 c");
-    assert_eq!(ok("stream read notes"), "a\nb\nc\n");
-}
-
-#[tokio::test]
-async fn retention_counts_a_partition_that_has_returned_as_one_and_clears_all_its_homes() {
-    let cluster = cluster(1, &[]);
-    let admin = connect(&cluster).await;
-    let limits = vec![Limit::StreamBytes(Some(1_000))];
-    let create = Edit::CreateStream { name: "notes".into(), partitions: Some(1), limits };
-    let catalog = admin.catalog_with(admin.edit(create).await.unwrap()).await.unwrap();
-    let (client, tag) = (admin.client(), catalog.stream("notes").unwrap().tag(0).unwrap());
-    let (first, other) = (tag.anchor(), ShardId(3 - tag.anchor().0));
-    let write = async |slices| {
-        for _ in 0..slices {
-            client.call(first, Command::Publish(vec![hundred_bytes(tag)])).await.unwrap();
-        }
-    };
-    let start = async || {
-        client.first(&client.survey(&[tag]).await.unwrap()[0]).await.unwrap().unwrap().offset
-    };
-    for to in [other, first] {
-        write(3).await;
-        run(&cluster, &format!("shard move --stream notes --partition 0 --to {to}")).unwrap();
-    }
-    // Ten slices fit. The first kept is in the first visit, then in the second, then in the third.
-    for (slices, first_kept) in [(5, 1), (3, 4), (4, 8)] {
-        write(slices).await;
-        eventually("it is trimmed", async || (start().await >= first_kept.min(3)).then_some(()))
-            .await;
-        assert!(start().await <= first_kept);
-    }
-    eventually("all three are trimmed", async || (start().await == 8).then_some(())).await;
-    eventually("the other home is cleared", async || {
-        client.list(other).await.unwrap().is_empty().then_some(())
-    })
-    .await;
 }

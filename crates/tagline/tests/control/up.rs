@@ -82,16 +82,16 @@ async fn up_resumes_although_both_manifests_of_a_node_are_damaged_and_the_node_h
 
 #[test]
 fn a_folder_in_use_or_of_another_shape_is_refused() {
-    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(3).unwrap());
-    let complaint = |options: &[&str]| {
-        let output = Up::command(dir.path(), port).args(options).output().unwrap();
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(4).unwrap());
+    let complaint = |port| {
+        let output = Up::command(dir.path(), port).output().unwrap();
         assert!(!output.status.success());
         String::from_utf8(output.stderr).unwrap()
     };
     let up = Up::start(dir.path(), port);
-    assert!(complaint(&[]).contains("in use by another `tagline up`"));
+    assert!(complaint(port).contains("in use by another `tagline up`"));
     drop(up);
-    assert!(complaint(&["--racks", "2"]).contains("a cluster with --racks 3"));
+    assert!(complaint(port + 1).contains(&format!("a cluster with --port {port}")));
 }
 
 #[test]
@@ -129,22 +129,4 @@ fn up_says_why_it_waits_when_most_folders_are_gone_and_goes_on_if_told_to() {
 
     up.0 = command.env("TAGLINE_FORCE_JOIN", "true").spawn().unwrap();
     up.1.wait_until("nothing is amiss", PATIENCE, |status| status.ailments().is_empty()).unwrap();
-}
-
-#[test]
-fn up_resumes_on_other_ports_even_if_they_overlap_the_old_or_another_cluster_has_those() {
-    let ([dir, other], port) =
-        ([(); 2].map(|()| tempfile::tempdir().unwrap()), free_ports(7).unwrap());
-    let mut _stranger = None;
-    for (round, first_port) in [port + 1, port, port + 4].into_iter().enumerate() {
-        if round == 2 {
-            _stranger = Some(Up::start(other.path(), port));
-        }
-        let up = Up::start(dir.path(), first_port);
-        up.1.run(&["log", "append", "--tag", "rounds", "one more"]).unwrap();
-        let rounds = up.1.run(&["log", "read", "--tag", "rounds"]).unwrap();
-        assert_eq!(rounds.lines().count(), round + 1);
-        let last_address = format!("127.0.0.1:{}", first_port + 2);
-        assert!(up.1.run(&["status"]).unwrap().contains(&last_address));
-    }
 }

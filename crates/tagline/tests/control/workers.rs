@@ -40,10 +40,7 @@ fn worker_that_reports(
     };
     tokio::spawn(async move {
         let (_, hangs) = watch::channel(Default::default());
-        _ = tokio::join!(
-            Attendant::attend(&address, worker, publisher, inbox, hangs, pending()),
-            work
-        );
+        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, hangs, pending()), work);
     })
 }
 

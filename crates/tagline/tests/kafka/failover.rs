@@ -47,16 +47,6 @@ fn depose(cluster: &Cluster, leader: usize) -> usize {
 }
 
 #[test]
-fn a_request_cannot_be_written_to_a_connection_whose_node_has_ended() {
-    let cluster = Cluster::start(&[]);
-    let (mut wire, [process]) = (cluster.leader(), leader(&cluster));
-    wire.call(&ApiVersionsRequest::default()).unwrap();
-    process.kill().unwrap();
-    until(|| Ok(process.has_ended()));
-    assert!(wire.send(&ApiVersionsRequest::default()).is_err());
-}
-
-#[test]
 fn a_retry_is_stored_once_across_a_leader_change_and_a_full_restart() {
     let cluster = Cluster::start(&[]);
     let producer = cluster.with_leader(Wire::new_producer);

@@ -51,15 +51,3 @@ fn records_expire_on_a_shard_that_has_gone_quiescent() {
     cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "6s"]).unwrap();
     until(|| Ok(cluster.with_leader(|wire| wire.list_offset(EARLIEST)) == 1));
 }
-
-#[test]
-fn asking_for_the_lag_of_an_idle_job_commits_nothing() {
-    let cluster = Cluster::with_workers(1, &[]);
-    cluster.cli().run(&["job", "start", "billing", "--partitions", "2"]).unwrap();
-    // Each look at the applied index asks for the status, which measures the lag.
-    until(|| {
-        let before = applied(&cluster);
-        sleep(Duration::from_secs(3));
-        Ok(applied(&cluster) == before)
-    });
-}

@@ -1,7 +1,6 @@
 //! The Kafka front door of a cluster of real processes, spoken to request by request.
 //! Real client libraries are tested by `.ci/suites/kafka-clients`.
 
-mod backups;
 mod commands;
 mod configs;
 mod failover;
@@ -10,7 +9,6 @@ mod fuzz;
 mod harness;
 mod hogs;
 mod idle;
-mod large_cluster;
 mod leaders;
 mod outputs;
 mod produce;

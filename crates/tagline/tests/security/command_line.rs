@@ -5,9 +5,8 @@ use std::process::Stdio;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tagline_testbed::cluster::{Layout, LocalCluster};
 
-use crate::rig::{Rig, TAGLINE, assert_refused, eventually, run};
+use crate::rig::{Rig, assert_refused, eventually, run};
 
 #[test]
 fn every_node_refuses_a_wrong_password_a_foreign_certificate_and_plain_text() {
@@ -122,21 +121,4 @@ fn billing_charges_each_click_once_on_a_secured_cluster_that_loses_a_node_and_a_
         Vec::from_iter(charges.lines().map(total)),
         Vec::from_iter((1..=10).map(|it| 7 * it))
     );
-}
-
-#[test]
-fn only_an_administrator_takes_a_backup_and_its_users_log_in_to_the_restored_cluster() {
-    let rig = Rig::start(1, 0);
-    let line = format!("backup --json --to {}", rig.cluster.home().join("backups").display());
-    assert_refused(run(&mut rig.as_user("ann"), &line), "--admin '*'");
-    let backup = serde_json::from_str(&run(&mut rig.as_user("root"), &line).unwrap()).unwrap();
-
-    let layout = Layout { log_nodes: 4, workers: 0, ..Layout::default() };
-    let restored = LocalCluster::restore(TAGLINE.as_ref(), &backup, &layout).unwrap();
-    let line = &format!("stream read payroll --cluster {}", restored.address());
-    let tls = restored.home().join("cluster/tls/localhost");
-    let by = |user| run(rig.as_user(user).env("TAGLINE_TLS", &tls), line);
-    assert_eq!(by("root").unwrap(), "secret\n");
-    assert_refused(by("rob"), "no stream named");
-    assert_refused(run(&mut rig.as_member(), line), "handshake failed");
 }

@@ -24,7 +24,6 @@ fn main() -> ExitCode {
         scope.spawn(billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback);
         scope.spawn(new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs);
     });
-    ledgers_go_on_through_a_release_with_one_more_field_its_rollback_and_its_finalizing();
     ExitCode::SUCCESS
 }
 
@@ -118,46 +117,6 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
         assert_eq!(fleet.tasks_on(new[1]), 0);
         assert_eq!(serde_json::from_str::<Value>(&load.join().unwrap()).unwrap()["correct"], true);
     });
-}
-
-fn ledgers_go_on_through_a_release_with_one_more_field_its_rollback_and_its_finalizing() {
-    let mut fleet = Fleet::new(2);
-    let times = "attribution=1s --param lateness=500ms";
-    fleet.tagline(&format!("job start billing --tasks 8 --standbys 1 --param {times}"));
-    let [victim, _, _] = [(); 3].map(|()| fleet.add_worker("billing-evolved"));
-    let load =
-        "bench billing --json --audit --rate 3000 --seconds 8 --attribution 1s --lateness 500ms";
-    let accounts = |build| {
-        let words = fleet.words(build, "state billing --json");
-        let output = Command::new("env").args(&words[1..]).output().unwrap();
-        let view: Value = serde_json::from_slice(&output.stdout).unwrap();
-        let entries = view["entries"].as_array().unwrap().iter();
-        Vec::from_iter(entries.filter(|it| it["store"] == "accounts").map(|it| it["value"].clone()))
-    };
-    thread::scope(|scope| {
-        let load =
-            scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
-        while !fleet.tagline("job state billing").contains("\"seq\":2") {
-            thread::sleep(Duration::from_millis(50));
-        }
-        fleet.run("billing-evolved", "upgrade billing").unwrap();
-        while !accounts("billing-evolved").iter().any(|account| account["last_charged"].is_i64()) {
-            assert!(!load.is_finished(), "no account got the new field");
-        }
-        let answer = fleet.tagline("job rollback billing");
-        assert!(answer.contains("state \"accounts\" value.last_charged is added"), "{answer}");
-        fleet.run("billing-evolved", "upgrade billing").unwrap();
-        victim.kill().unwrap();
-        fleet.tagline("job finalize billing");
-        assert_eq!(serde_json::from_str::<Value>(&load.join().unwrap()).unwrap()["correct"], true);
-    });
-    let refusal = fleet.0.cli().run(&["job", "rollback", "billing"]).unwrap_err().to_string();
-    assert!(refusal.contains("has been finalized"), "{refusal}");
-
-    let before = accounts("billing-evolved");
-    fleet.tagline("job stop billing");
-    fleet.run("billing-evolved", "start billing").unwrap();
-    assert_eq!(accounts("billing-evolved"), before);
 }
 
 fn new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs() {

@@ -79,7 +79,6 @@ impl Scene<'_> {
             Fault::Hang => self.hang(),
             Fault::RestartBesideDead => self.restart_beside_a_dead_peer(),
             Fault::Upgrade => self.upgrade(),
-            Fault::Release { is_final } => self.release(is_final),
         }
     }
 

@@ -1,4 +1,4 @@
-//! An operator who adds and retires shards, and moves billing about, whatever else is going on.
+//! An operator who adds shards and moves billing about, whatever else is going on.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -14,14 +14,11 @@ const STREAMS: [&str; 6] = ["bids", "impressions", "clicks", "budgets", "charges
 const MAX_SHARDS: usize = 9;
 /// One command in so many adds a shard.
 const COMMANDS_PER_SHARD: u32 = 25;
-/// One in so many retires a shard, or opens it again.
-const COMMANDS_PER_RETIREMENT: u32 = 12;
 
 impl Stage {
     /// Gives commands for as long as `goes_on`. Faults and the catalog may refuse any, but not all.
     pub fn grow(&self, seed: u64, goes_on: impl Fn() -> bool, tell: impl Fn(&str)) -> Result<()> {
         let (mut dice, mut moves) = (Xoshiro256PlusPlus::seed_from_u64(seed), 0);
-        let mut retired = None;
         for turn in (0..).take_while(|_| goes_on()) {
             sleep(Duration::from_millis(dice.random_range(0..500)));
             let Ok(status) = self.cli().status() else { continue };
@@ -30,12 +27,6 @@ impl Stage {
             let to = dice.random_range(1..status.shards.len());
             let command = if turn % COMMANDS_PER_SHARD == 0 && status.shards.len() < MAX_SHARDS {
                 "shard add".into()
-            } else if turn % COMMANDS_PER_RETIREMENT == COMMANDS_PER_RETIREMENT / 2 {
-                // Only one is retired at a time, so that most moves are still allowed.
-                match retired.take() {
-                    Some(shard) => format!("shard retire {shard} --undo"),
-                    None => format!("shard retire {}", retired.insert(to)),
-                }
             } else if dice.random() {
                 format!("shard move --job {} --task {} --to {to}", task.job, task.name)
             } else {

@@ -3,16 +3,13 @@
 //! Any number of processes may be down or cut off at once. Disks are harmed within the fault
 //! model: one node's at a time, and no other's until that one is known to be whole again.
 
-mod backups;
 mod caller;
 mod disk;
 mod faults;
-mod formats;
 mod growth;
 mod healing;
 mod network;
 mod planned;
-mod rescaling;
 mod schedule;
 mod slow_sync;
 mod stage;

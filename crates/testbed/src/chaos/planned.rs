@@ -4,11 +4,10 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::faults::Scene;
 use super::network::Member;
-use crate::cluster::Cli;
 
 const PATIENCE: Duration = Duration::from_secs(90);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -43,32 +42,13 @@ impl Scene<'_> {
         self.insist(&["job", "upgrade", "billing", "--param", &history, "--wait", "10s"])
     }
 
-    /// Has the job go on with the next release, and after a while either return or stay for good.
-    pub fn release(&self, is_final: bool) -> Result<()> {
-        let next = self.stage.next_release.as_ref().context("no worker has another release")?;
-        (self.announce)(next.executable().display().to_string());
-        insist(next, &["upgrade", "billing", "--wait", "10s"])?;
-        sleep(self.lasts / 4);
-        if is_final {
-            return self.insist(&["job", "finalize", "billing", "--wait", "10s"]);
-        }
-        // A rollback that got no answer may have been made, so the version is named when trying again.
-        let rollback = self.stage.cli().run(&["job", "rollback", "billing", "--wait", "10s"]);
-        let again = |_| self.insist(&["job", "upgrade", "billing", "--to", "1", "--wait", "10s"]);
-        rollback.map(drop).or_else(again)
-    }
-
     fn insist(&self, arguments: &[&str]) -> Result<()> {
-        insist(self.stage.cli(), arguments)
-    }
-}
-
-fn insist(cli: &Cli, arguments: &[&str]) -> Result<()> {
-    let start = Instant::now();
-    loop {
-        match cli.run(arguments) {
-            Err(_) if start.elapsed() < PATIENCE => sleep(RETRY_PAUSE),
-            outcome => return outcome.map(drop),
+        let start = Instant::now();
+        loop {
+            match self.stage.cli().run(arguments) {
+                Err(_) if start.elapsed() < PATIENCE => sleep(RETRY_PAUSE),
+                outcome => return outcome.map(drop),
+            }
         }
     }
 }

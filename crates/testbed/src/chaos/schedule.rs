@@ -91,10 +91,6 @@ pub(crate) enum Fault {
     Restart(Victim),
     Drain(Victim),
     Upgrade,
-    /// A release that changes what is stored is rolled out, and then back unless it is final.
-    Release {
-        is_final: bool,
-    },
     /// A worker's task threads stop, and its beats go on.
     Hang,
     /// With one replica of a shard dead, the other two are restarted in turn by SIGTERM.
@@ -132,19 +128,6 @@ impl Schedule {
     /// Its other faults must know where things are, and that they will stay there.
     pub fn planned(seed: u64, duration: Duration, layout: &Layout) -> Self {
         Self::beside_plain_faults(seed, duration, layout, changes)
-    }
-
-    /// The same with a track of releases, of which the last stays.
-    pub fn releases(seed: u64, duration: Duration, layout: &Layout) -> Self {
-        let deal = |_: &mut _, _: &_| vec![Fault::Release { is_final: false }];
-        let mut schedule = Self::beside_plain_faults(seed, duration, layout, deal);
-        let releases = schedule.tracks.last_mut().expect("it was just added");
-        // Rollouts wait for other faults to end, so those that are planned late might never start.
-        releases.retain(|step| step.at < duration * 2 / 3);
-        if let Some(last) = releases.last_mut() {
-            last.fault = Fault::Release { is_final: true };
-        }
-        schedule
     }
 
     /// The same with a track of sick log nodes.
@@ -344,8 +327,6 @@ impl fmt::Display for Fault {
             Self::Drain(victim) => write!(f, "drain {victim}"),
             Self::Hang => write!(f, "hang a worker's task threads"),
             Self::RestartBesideDead => write!(f, "restart log nodes beside a dead one"),
-            Self::Release { is_final: false } => write!(f, "roll a release out and back"),
-            Self::Release { is_final: true } => write!(f, "roll a release out and finalize it"),
             Self::Upgrade => write!(f, "upgrade the job"),
         }
     }

@@ -27,24 +27,19 @@ pub(crate) struct Stage {
     processes: Mutex<Vec<Option<Process>>>,
     /// Those that were asked to stop.
     terminated: Mutex<BTreeSet<Process>>,
-    /// Those that are started with this build, if the cluster was created by an older one.
-    upgraded: Mutex<BTreeSet<Member>>,
     cluster: Mutex<LocalCluster>,
     pub(super) network: Network,
     slow_sync: Option<SlowSync>,
-    /// The program that some workers run instead of `tagline`.
-    pub(super) next_release: Option<Cli>,
 }
 
 impl Stage {
-    /// Its processes are of the program `first`, until they are [upgraded](Self::upgrade_all).
-    pub fn start(first: &Path, tagline: &Path, mut layout: Layout) -> Result<Self> {
+    pub fn start(tagline: &Path, mut layout: Layout) -> Result<Self> {
         let back = free_ports(layout.ports() + layout.log_nodes)?;
         let front = back + layout.ports();
         let network = Network::start(front, back, layout.log_nodes)?;
         (layout.port, layout.restart) = (Some(back), false);
         layout.arguments.extend(["--advertise-port".into(), front.to_string()]);
-        let cluster = LocalCluster::start(first, &layout)?;
+        let cluster = LocalCluster::start(tagline, &layout)?;
 
         let mut nodes = cluster.cli().status()?.nodes;
         nodes.sort_by_key(|node| (node.role, node.dir.as_os_str().len(), node.dir.clone()));
@@ -59,12 +54,10 @@ impl Stage {
             cli: Cli::new(tagline, addresses.collect::<Vec<_>>().join(",")),
             processes: Mutex::new(cast.iter().map(|(node, _)| Some(node.process())).collect()),
             terminated: Mutex::default(),
-            upgraded: Mutex::default(),
             cast,
             cluster: Mutex::new(cluster),
             network,
             slow_sync: None,
-            next_release: None,
         })
     }
 
@@ -74,17 +67,6 @@ impl Stage {
         self.slow_sync = Some(slow_sync);
         self.kill(&self.members(Role::Log))?;
         self.revive(&self.members(Role::Log), &[])?;
-        self.wait_for_everything()?;
-        Ok(self)
-    }
-
-    /// Starts every other worker again, as a program that has only a later release of billing.
-    pub fn with_next_release(mut self, program: &Path) -> Result<Self> {
-        let members = Vec::from_iter(self.members(Role::Worker).into_iter().skip(1).step_by(2));
-        members.iter().for_each(|&member| self.cast[member].1[0] = program.display().to_string());
-        self.next_release = Some(Cli::new(program, self.cli.address()));
-        self.kill(&members)?;
-        self.revive(&members, &[])?;
         self.wait_for_everything()?;
         Ok(self)
     }
@@ -201,12 +183,6 @@ impl Stage {
         living.map(|process| process.terminate().map(|()| process)).transpose()
     }
 
-    /// Says which build it is started with from now on.
-    pub(super) fn install(&self, member: Member, is_new: bool) {
-        let mut upgraded = self.upgraded.lock();
-        _ = if is_new { upgraded.insert(member) } else { upgraded.remove(&member) };
-    }
-
     /// Starts those that are dead, with `arguments` after their own.
     pub(super) fn revive(&self, members: &[Member], arguments: &[String]) -> Result<()> {
         let mut processes = self.processes.lock();
@@ -232,12 +208,7 @@ impl Stage {
             super::disk::wipe(&node.dir)?;
         }
         let prefix = self.slow_sync.as_ref().map(SlowSync::prefix).unwrap_or_default();
-        let mut command_line = command_line.clone();
-        if self.upgraded.lock().contains(&member) {
-            command_line[0] = self.cli.executable().display().to_string();
-            command_line.retain(|argument| !argument.starts_with("--max-format"));
-        }
-        let command_line = [&prefix, &command_line, arguments].concat();
+        let command_line = [&prefix, command_line, arguments].concat();
         let process = self.cluster.lock().spawn_into(&command_line, &self.log(member))?;
         self.network.introduce(process, member);
         Ok(process)

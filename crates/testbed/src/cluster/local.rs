@@ -12,9 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use tempfile::TempDir;
 
-use super::{BackupReport, Cli, Process};
+use super::{Cli, Process};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -84,38 +83,13 @@ impl LocalCluster {
         Self::start_with(executable.as_ref(), port, options)
     }
 
-    /// The same for a cluster that is restored from a backup, which decides how many shards it has.
-    /// Any nodes beyond the third join it at its first start.
-    pub fn restore(executable: &Path, backup: &BackupReport, layout: &Layout) -> Result<Self> {
-        let port = layout.port.map_or_else(|| free_ports(layout.ports()), Ok)?;
-        let (home, Layout { log_nodes, racks, .. }) = (new_home()?, layout);
-        let founders = log_nodes.min(&3);
-        let dir = home.path().join("cluster").display().to_string();
-        let shape = format!("--json --log-nodes {founders} --racks {racks}");
-        let mut arguments = vec!["restore", "--from", &backup.backup, "--dir", &dir];
-        arguments.extend(shape.split(' '));
-        let listed: BackupReport =
-            serde_json::from_str(&Cli::new(executable, "").run(&arguments)?)?;
-        ensure!(listed == *backup, "the restore lists other offsets than the backup did");
-        let shape = format!("--log-nodes {log_nodes} --workers {}", layout.workers);
-        Self::start_in(home, executable, port, shape.split(' '))
-    }
-
     /// The same, with only these options for `tagline up`, so that it decides the rest.
     pub(crate) fn start_with<'a>(
         executable: &Path,
         port: u16,
         options: impl Iterator<Item = &'a str>,
     ) -> Result<Self> {
-        Self::start_in(new_home()?, executable, port, options)
-    }
-
-    fn start_in<'a>(
-        home: TempDir,
-        executable: &Path,
-        port: u16,
-        options: impl Iterator<Item = &'a str>,
-    ) -> Result<Self> {
+        let home = tempfile::Builder::new().prefix("tagline-").tempdir()?;
         let output = File::options().create(true).append(true).open(home.path().join(OUTPUT))?;
         let up = Command::new(executable)
             .args(["up", "--dir"])
@@ -215,10 +189,6 @@ impl Drop for LocalCluster {
 }
 
 const OUTPUT: &str = "output.log";
-
-fn new_home() -> Result<TempDir> {
-    Ok(tempfile::Builder::new().prefix("tagline-").tempdir()?)
-}
 
 /// The first of `count` consecutive ports that are free now.
 ///

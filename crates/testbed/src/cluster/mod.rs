@@ -9,13 +9,11 @@
 //! # anyhow::Ok(())
 //! ```
 
-mod backup;
 mod cli;
 mod local;
 mod process;
 mod status;
 
-pub use backup::BackupReport;
 pub use cli::Cli;
 pub use local::{Layout, LocalCluster, free_ports};
 pub use process::{Process, Usage};

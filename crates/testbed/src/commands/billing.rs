@@ -121,7 +121,6 @@ impl BenchBilling {
 
         let start = self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
         let plan = Plan {
-            resumes: None,
             lingers: self.lingers,
             producers: self.producers,
             login,

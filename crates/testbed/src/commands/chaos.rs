@@ -1,7 +1,7 @@
 //! `tagline chaos`: billing under load and faults, with what clients saw judged against P1-P6.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use indicatif::HumanBytes;
 
 use super::setup::{Setup, cores, fresh_seed, group};
 use crate::chaos::{Schedule, Stage, Step};
-use crate::cluster::{BackupReport, Layout, LocalCluster, Role, Status};
+use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess};
 use crate::oracle::Rule;
 use crate::stream::Stream;
@@ -52,27 +52,9 @@ pub struct Chaos {
     /// It needs a C compiler
     #[arg(long, conflicts_with_all = ["zombies", "planned"])]
     sick: bool,
-    /// Roll this program's release of billing out and back, and at last finalize it, amid kills,
-    /// pauses and partitions. The example billing-2 is such a program
-    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["zombies", "healing", "planned", "sick"])]
-    releases: Option<std::path::PathBuf>,
-    /// With --planned: create the cluster in the format before this one, restart its processes with
-    /// this build in any order, and raise the format
-    #[arg(long, requires = "planned")]
-    formats: bool,
-    /// With --formats: the older build [default: this one, limited to that format]
-    #[arg(long, requires = "formats", value_name = "PROGRAM")]
-    old_build: Option<std::path::PathBuf>,
-    /// Also add and retire shards, and move partitions and tasks between them, a few times a second
+    /// Also add shards, and move partitions and tasks between shards, a few times a second
     #[arg(long, conflicts_with = "zombies")]
     grow: bool,
-    /// Also take one backup after another. At the end, restore one from the middle of the run on
-    /// another number of nodes, send the input after its cut again, and judge all of that cluster's output
-    #[arg(long, conflicts_with_all = ["zombies", "output_retention"])]
-    backup: bool,
-    /// Also rescale the job, up or down, as soon as the last rescale is over
-    #[arg(long, conflicts_with_all = ["zombies", "healing"])]
-    rescale: bool,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -117,8 +99,6 @@ impl Chaos {
             schedule = Schedule::planned(seed, duration, &layout);
         } else if self.sick {
             schedule = Schedule::sick(seed, duration, &layout);
-        } else if self.releases.is_some() {
-            schedule = Schedule::releases(seed, duration, &layout);
         }
         let load = Load {
             rate: self.rate.unwrap_or((2_500 * cores()).min(20_000)),
@@ -133,15 +113,8 @@ impl Chaos {
             load.rate
         );
 
-        if self.formats {
-            layout.arguments.push(format!("--max-format={}", tagline_log::FORMAT - 1));
-        }
-        let stage = Stage::start(self.old_build.as_deref().unwrap_or(tagline), tagline, layout)?;
+        let stage = Stage::start(tagline, layout)?;
         let stage = if self.sick { stage.with_slow_disks()? } else { stage };
-        let stage = match &self.releases {
-            Some(program) => stage.with_next_release(program)?,
-            None => stage,
-        };
         setup.start_billing(stage.cli(), &load)?;
         let output_retention = self.output_retention;
         if let Some(retention) = output_retention.map(|it| format!("{}ms", it.as_millis())) {
@@ -151,27 +124,10 @@ impl Chaos {
         }
         let plan = Plan { audits: true, output_retention, ..Plan::new(load) };
         let mut trial = Trial::start(stage.cli().address(), plan)?;
-        let run = Run {
-            stage: &stage,
-            trial: &trial,
-            strict: self.zombies,
-            faults: 0.into(),
-            is_upgrading: false.into(),
-        };
-        let folder = tempfile::Builder::new().prefix("tagline-backups-").tempdir()?;
-        let mut backups = Vec::new();
+        let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
         thread::scope(|scope| {
-            if self.backup {
-                scope.spawn(|| backups = run.take_backups(folder.path(), seed));
-            }
-            if self.formats {
-                scope.spawn(|| run.upgrade(seed, duration / 2));
-            }
             if self.grow {
                 scope.spawn(|| run.grow(seed));
-            }
-            if self.rescale {
-                scope.spawn(|| run.rescale(seed, setup.tasks));
             }
             run.play(&schedule);
         });
@@ -196,29 +152,8 @@ impl Chaos {
         }
         ensure!(faults > 0, "the run proves nothing, as it made no fault; give it more --seconds");
         ensure!(!stage.has_partitioned_in_vain(), "no partition held back any traffic");
-        drop(stage);
-        backups
-            .get(backups.len() / 2)
-            .map_or(Ok(true), |it| judge_backup(tagline, &trial, it, seed))
+        Ok(true)
     }
-}
-
-fn judge_backup(tagline: &Path, trial: &Trial, backup: &BackupReport, seed: u64) -> Result<bool> {
-    let log_nodes = [1, 3, 5][(seed % 3) as usize];
-    println!("\nRestoring {} on {log_nodes} log nodes", backup.backup);
-    let cluster =
-        LocalCluster::restore(tagline, backup, &Layout { log_nodes, ..Layout::default() })?;
-    let report = trial.resume(cluster.address(), backup)?;
-    let (charges, before): (_, i64) = (report.rows.charges, backup.offsets("charges").iter().sum());
-    if report.correct && report.complete {
-        println!("every answer was right: {charges} charges, {before} of them from before the cut");
-    } else {
-        println!(
-            "{report}\nThe seed was {seed}. The restored cluster printed:\n{}",
-            cluster.output()
-        );
-    }
-    Ok(report.correct && report.complete)
 }
 
 struct Run<'a> {
@@ -227,8 +162,6 @@ struct Run<'a> {
     /// Whether faults come one at a time, so that what each must cause can be demanded.
     strict: bool,
     faults: AtomicU64,
-    /// While it is, processes that have stopped must still be started again.
-    is_upgrading: AtomicBool,
 }
 
 impl Run<'_> {
@@ -238,10 +171,7 @@ impl Run<'_> {
             let follow = |track| scope.spawn(move || self.or_object(self.follow(track)));
             let tracks: Vec<_> = schedule.tracks.iter().map(|track| follow(track)).collect();
             let mut weigh_at = MINUTE;
-            while self.trial.is_sending()
-                || self.is_upgrading.load(Ordering::Relaxed)
-                || !tracks.iter().all(|track| track.is_finished())
-            {
+            while self.trial.is_sending() || !tracks.iter().all(|track| track.is_finished()) {
                 self.or_object(self.tend());
                 if self.trial.now() > weigh_at {
                     weigh_at += MINUTE;
@@ -254,27 +184,9 @@ impl Run<'_> {
         self.or_object(self.tend());
     }
 
-    fn upgrade(&self, seed: u64, time: Duration) {
-        let tell = |what: &str| println!("{:7.2} s  {what}", self.trial.now().as_secs_f64());
-        self.is_upgrading.store(true, Ordering::Relaxed);
-        self.or_object(self.stage.upgrade_all(seed, time, tell));
-        self.is_upgrading.store(false, Ordering::Relaxed);
-    }
-
     fn grow(&self, seed: u64) {
         let tell = |command: &str| println!("{:7.2} s  {command}", self.trial.now().as_secs_f64());
         self.or_object(self.stage.grow(seed, || self.trial.is_sending(), tell));
-    }
-
-    fn take_backups(&self, folder: &Path, seed: u64) -> Vec<BackupReport> {
-        let tell = |what: &str| println!("{:7.2} s  {what}", self.trial.now().as_secs_f64());
-        let taken = self.stage.take_backups(folder, seed, || self.trial.is_sending(), tell);
-        taken.map_err(|error| self.or_object::<()>(Err(error))).unwrap_or_default()
-    }
-
-    fn rescale(&self, seed: u64, tasks: u32) {
-        let tell = |answer: &str| println!("{:7.2} s  {answer}", self.trial.now().as_secs_f64());
-        self.or_object(self.stage.rescale(seed, tasks, || self.trial.is_sending(), tell));
     }
 
     fn follow(&self, track: &[Step]) -> Result<()> {

@@ -125,12 +125,6 @@ impl Producer {
         Self { is_only_writer: false, ..self }
     }
 
-    /// Has it expect that each partition has so many records already.
-    pub fn after(mut self, counts: &[i64]) -> Self {
-        self.partitions.iter_mut().zip(counts).for_each(|(it, &count)| it.others = count);
-        self
-    }
-
     /// Whether more may be pushed. If not, the cluster is far behind.
     pub fn has_room(&self) -> bool {
         self.queued_bytes < MAX_QUEUED_BYTES

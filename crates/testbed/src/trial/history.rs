@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
 use super::Shared;
-use crate::cluster::BackupReport;
 use crate::kafka::{self, Consumer, Delivery, Directory, Edge, Record};
 use crate::load::{Encoder, Script};
 use crate::oracle::{Findings, Rule};
@@ -78,27 +77,6 @@ impl History {
             }
         }
         count
-    }
-
-    /// Reads the outputs of a restored cluster. Up to the cut they must be what was read here.
-    pub fn compare_before_cut(
-        &self,
-        backup: &BackupReport,
-        restored: &Directory,
-        findings: &mut Findings,
-    ) {
-        for (&stream, before) in &self.prints {
-            let ends = backup.offsets(stream.name());
-            let after = read(restored, stream, &vec![0; ends.len()], &ends).unwrap_or_default();
-            for (partition, &end) in (0..).zip(&ends) {
-                let [before, after] =
-                    [before, &after].map(|it| it.of(partition).get(..end as usize));
-                if before.is_none() || before != after {
-                    let what = format!("{stream}/{partition} is not as it was before offset {end}");
-                    findings.add(Rule::Permanence, what);
-                }
-            }
-        }
     }
 
     fn ends(&self, directory: &Directory) -> Offsets {

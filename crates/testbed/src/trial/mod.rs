@@ -23,7 +23,7 @@ use self::meter::Meter;
 pub(crate) use self::report::{Report, thousands};
 use self::sender::Sender;
 pub(crate) use self::sender::{Lingers, Share};
-use crate::cluster::{BackupReport, Process};
+use crate::cluster::Process;
 use crate::kafka::{self, Consumer, Directory, Edge, Login};
 use crate::load::{Load, Script};
 use crate::oracle::{Oracle, Rule};
@@ -56,9 +56,6 @@ pub(crate) struct Plan {
     pub audits: bool,
     /// How long the outputs are kept, if that may end before the audit.
     pub output_retention: Option<Duration>,
-    /// For a cluster that was restored from this backup of a trial that began at this Unix time. The
-    /// input after the cut is sent at once, and all of the output is judged.
-    pub resumes: Option<(BackupReport, u64)>,
 }
 
 impl Plan {
@@ -73,7 +70,6 @@ impl Plan {
             relay: None,
             audits: false,
             output_retention: None,
-            resumes: None,
         }
     }
 
@@ -135,12 +131,6 @@ impl Trial {
             Directory::open_as(plan.login.clone(), bootstrap, Stream::all().map(Stream::name))?;
         for stream in Stream::all() {
             let ends = kafka::offsets(&directory, stream.name(), Edge::Latest)?;
-            if let Some((backup, _)) = &plan.resumes {
-                let listed = backup.offsets(stream.name());
-                let is_input = Stream::INPUTS.contains(&stream);
-                ensure!(!is_input || ends == listed, "{stream} ends at {ends:?}, not {listed:?}");
-                continue;
-            }
             ensure!(
                 ends.iter().all(|&end| end == 0),
                 "{stream} has records already. The oracle must know the job's whole input, so it \
@@ -158,8 +148,6 @@ impl Trial {
         let start_ms = wanted.duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let wait = (UNIX_EPOCH + Duration::from_millis(start_ms)).duration_since(SystemTime::now());
         let start = Instant::now() + wait.context("the time to start at has passed")?;
-        let earlier_ms = plan.resumes.as_ref().map_or(0, |&(_, began_ms)| start_ms - began_ms);
-        let (start, start_ms) = (start - Duration::from_millis(earlier_ms), start_ms - earlier_ms);
         let script =
             Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64)
                 .with_producers(plan.producers.unwrap_or(1));
@@ -206,16 +194,6 @@ impl Trial {
             trial.senders.push(trial.spawn(sender.stream().name(), move |it| sender.run(it))?);
         }
         Ok(trial)
-    }
-
-    /// Goes on from `backup` on a cluster that was restored from it, once this trial has finished.
-    /// That cluster's output must be this one's up to the cut, and right as a whole.
-    pub fn resume(&self, bootstrap: &str, backup: &BackupReport) -> Result<Report> {
-        let resumes = Some((backup.clone(), self.shared.script.ts(0) as u64));
-        let mut resumed = Self::start(bootstrap, Plan { resumes, ..self.shared.plan.clone() })?;
-        let earlier = self.shared.history.lock();
-        earlier.compare_before_cut(backup, &resumed.directory, &mut resumed.oracle().findings);
-        Ok(resumed.finish())
     }
 
     /// Counts a process's CPU and memory under `group`, from now on.

@@ -88,8 +88,6 @@ pub(super) struct Sender {
     /// In a fleet, how many of the stream's senders still have events that are not acknowledged.
     unfinished: Option<Arc<AtomicU32>>,
     tick: Duration,
-    /// How many more of each partition's records are passed over, because a backup had them.
-    restored: Vec<i64>,
 }
 
 impl Sender {
@@ -111,10 +109,7 @@ impl Sender {
                 threads = threads.max(size.div_ceil(PRODUCERS_PER_THREAD)).min(size);
             }
             let unfinished = fleet.map(|_| Arc::new(AtomicU32::new(threads)));
-            let restored = plan.resumes.as_ref().map(|(backup, _)| backup.offsets(stream.name()));
-            let restored = restored.unwrap_or_default();
-            let open =
-                || Producer::open(directory, stream.name(), linger).map(|it| it.after(&restored));
+            let open = || Producer::open(directory, stream.name(), linger);
             for thread in 0..threads {
                 let producers = match fleet {
                     Some(size) => (thread..size)
@@ -129,7 +124,6 @@ impl Sender {
                     remainder: thread * share.senders + share.index - 1,
                     producers,
                     unfinished: unfinished.clone(),
-                    restored: restored.clone(),
                     tick: (linger / 4).clamp(Duration::from_micros(250), Duration::from_millis(2)),
                 });
             }
@@ -169,9 +163,7 @@ impl Sender {
                     } else {
                         (partition, 0)
                     };
-                    if let Some(left @ 1..) = self.restored.get_mut(partition as usize) {
-                        *left -= 1;
-                    } else if number % self.stride == self.remainder {
+                    if number % self.stride == self.remainder {
                         let record = encoder.encode(event, advertisers);
                         self.producers[own as usize].push(partition, due, ts, record);
                     }

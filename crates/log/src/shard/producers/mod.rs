@@ -267,23 +267,6 @@ impl Producers {
         }
     }
 
-    /// Drops what it knew of tags that have returned. Their last home may have seen a producer go
-    /// on and then forgotten it, and so has nothing to put in its place.
-    pub fn forget_tags(&mut self, has_returned: impl Fn(Tag) -> bool) {
-        self.active.retain(|_, producer| {
-            self.active_pairs -= producer.windows.extract_if(|&tag, _| has_returned(tag)).count();
-            !producer.windows.is_empty()
-        });
-        self.summarised.retain(|_, Summarised { summary, .. }| {
-            let kept = Vec::from_iter(summary.windows().filter(|&(tag, _)| !has_returned(tag)));
-            if kept.len() < summary.len() {
-                self.summarised_pairs -= summary.len() - kept.len();
-                *summary = Summary::new(kept.iter().map(|(tag, window)| (*tag, window)));
-            }
-            !kept.is_empty()
-        });
-    }
-
     fn pairs(&self) -> usize {
         self.active_pairs + self.summarised_pairs
     }

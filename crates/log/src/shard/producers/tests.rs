@@ -230,26 +230,3 @@ fn what_follows_a_merged_item_that_is_sent_back_is_sent_back_too() {
     assert_eq!(offsets, [Err(Refusal::SendSingly), Err(Refusal::SendSingly), Ok(0), Ok(4)]);
     assert_eq!(shard.send(2, 0), Ok(2));
 }
-
-#[test]
-fn a_partition_that_returns_is_not_judged_by_what_its_producers_had_sent_when_it_left() {
-    let (mut here, mut there) = (Shard::new(HERE), Shard::new(THERE));
-    let carry = |what: Move, from: &mut Shard, to: &mut Shard| {
-        to.run(Command::Expect(what.clone())).unwrap();
-        let Ok(Answer::Sealed(handover)) = from.run(Command::Seal(what)) else { panic!() };
-        to.run(Command::Adopt(handover)).unwrap();
-    };
-    assert_eq!(here.send_all(0, 0, 0..2), [Ok(0), Ok(0)]);
-    carry(move_of(1), &mut here, &mut there);
-    assert_eq!(there.send(0, 1), Ok(2));
-    // A crowd has the producer summarised there, and then it is forgotten.
-    there.now_ms = 1;
-    for source in 1..=MAX_WINDOWS as u64 / WINDOWS_PER_PRODUCER as u64 {
-        there.send(source, 0).unwrap();
-    }
-    there.now_ms = IDLE_MS + 1;
-    carry(Move { number: 2, from: THERE, to: HERE, ..move_of(1) }, &mut there, &mut here);
-    here.restart();
-    assert!(here.send(0, 2).is_ok());
-    assert_eq!(here.send_all(0, 2, 1..2), [Err(Refusal::OutOfOrder)], "the other is still known");
-}

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Disk, FileName, direct};
+use super::{Disk, FileName};
 use crate::store::OpenError;
-use crate::store::value_log::LogId;
 
 const MAX_OPEN_FILES: usize = 128;
 
@@ -25,17 +24,10 @@ pub struct FileDisk {
     open: Mutex<OpenFiles>,
 }
 
-/// A file is opened once for each way in which it is used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Access {
-    Cached,
-    Direct,
-}
-
 #[derive(Debug, Default)]
 struct OpenFiles {
     /// Each file, and the value of `uses` when it was last used.
-    files: FxHashMap<(FileName, Access), (Arc<File>, u64)>,
+    files: FxHashMap<FileName, (Arc<File>, u64)>,
     uses: u64,
     /// Counts renamings and removals, so that a file opened during one is not kept.
     changes: u64,
@@ -60,51 +52,36 @@ impl FileDisk {
         self.path.join(name.to_string())
     }
 
-    fn file(&self, name: FileName, create: bool) -> io::Result<Arc<File>> {
-        self.file_for(Access::Cached, name, create)
-    }
-
     /// Opens and closes outside the lock, since either can wait for the disk.
-    fn file_for(&self, access: Access, name: FileName, create: bool) -> io::Result<Arc<File>> {
+    fn file(&self, name: FileName, create: bool) -> io::Result<Arc<File>> {
         let changes = {
             let open = &mut *self.open.lock();
             open.uses += 1;
-            if let Some((file, used)) = open.files.get_mut(&(name, access)) {
+            if let Some((file, used)) = open.files.get_mut(&name) {
                 *used = open.uses;
                 return Ok(file.clone());
             }
             open.changes
         };
         let mut options = File::options();
-        if access == Access::Direct {
-            direct::enable(&mut options);
-        }
         let file = options.read(true).write(true).create(create).open(self.path_of(name))?;
-        if matches!(name, FileName::Segment(number) if LogId::of_segment(number) != LogId::WAL) {
-            forbid_reading_ahead(&file);
-        }
         let file = Arc::new(file);
-        let _closed_after_unlocking = self.open.lock().keep((name, access), &file, changes);
+        let _closed_after_unlocking = self.open.lock().keep(name, &file, changes);
         Ok(file)
     }
 
-    fn forget(&self, name: FileName) -> [Option<(Arc<File>, u64)>; 2] {
+    fn forget(&self, name: FileName) -> Option<(Arc<File>, u64)> {
         let mut open = self.open.lock();
         open.changes += 1;
-        [Access::Cached, Access::Direct].map(|access| open.files.remove(&(name, access)))
+        open.files.remove(&name)
     }
 }
 
 impl OpenFiles {
     /// Returns the file that had to make room.
-    fn keep(
-        &mut self,
-        key: (FileName, Access),
-        file: &Arc<File>,
-        changes: u64,
-    ) -> Option<Arc<File>> {
+    fn keep(&mut self, name: FileName, file: &Arc<File>, changes: u64) -> Option<Arc<File>> {
         if changes == self.changes {
-            self.files.insert(key, (file.clone(), self.uses));
+            self.files.insert(name, (file.clone(), self.uses));
         }
         if self.files.len() <= MAX_OPEN_FILES {
             return None;
@@ -112,11 +89,6 @@ impl OpenFiles {
         let (&oldest, _) = self.files.iter().min_by_key(|(_, (_, used))| *used)?;
         self.files.remove(&oldest).map(|(file, _)| file)
     }
-}
-
-fn forbid_reading_ahead(file: &File) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
 }
 
 /// Creates a folder and its missing parents, so that a power cut cannot undo it.
@@ -161,23 +133,12 @@ impl Disk for FileDisk {
         self.file(file, true)?.write_all_at(data, offset)
     }
 
-    fn write_uncached(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
-        if direct::is_aligned(offset, data.len()) {
-            let handle = self.file_for(Access::Direct, file, true);
-            match handle.and_then(|handle| direct::write_all_at(&handle, data, offset)) {
-                // The file system cannot do it.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-                result => return result,
-            }
-        }
-        self.write(file, offset, data)
-    }
-
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
         let file = self.file(file, true)?;
         // Reading ahead in it would zero megabytes without giving up the core, on which the
         // kernel's own disk thread may be waiting, and behind that every sync of the machine.
-        forbid_reading_ahead(&file);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random);
         Ok(rustix::fs::fallocate(&*file, rustix::fs::FallocateFlags::empty(), 0, len)?)
     }
 

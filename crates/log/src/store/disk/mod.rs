@@ -1,6 +1,5 @@
 //! One data folder, reduced to the few operations that the store needs.
 
-mod direct;
 mod file;
 mod memory;
 
@@ -93,11 +92,6 @@ pub trait Disk: Send + Sync {
 
     /// Writes all of `data`, creating the file if need be. A failure may have written a part.
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
-
-    /// As [`Disk::write`], for pages that are unlikely to be read, and that nobody is reading now.
-    fn write_uncached(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.write(file, offset, data)
-    }
 
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;

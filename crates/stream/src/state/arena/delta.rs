@@ -14,65 +14,71 @@ use std::ops::Range;
 
 use tagline_log::Position;
 
-use super::Arena;
 use super::entry::{self, HEADER_BYTES, entry_at};
 use super::ring::{Body, UNLOGGED};
+use super::seal::Seal;
+use super::{Arena, Span};
 use crate::Time;
 use crate::encoding::{Misfit, put, put_bytes, take, take_bytes};
-use crate::state::{SavedCommit, Sizes, Store};
+use crate::state::Store;
 
 /// A block is closed early once it is spread over this many times its size of changelog, which
-/// bounds how many pieces it has, and how many pages a node reads to serve it.
+/// bounds what fetching it reads.
 const MAX_SPREAD: u64 = 16;
-
-/// Something in a delta that a successor may fetch by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Item {
-    Block(u64),
-    /// The sealed index whose last block is the one before `end`.
-    Index {
-        end: u64,
-    },
-}
 
 /// What has changed since the last delta, and which deltas are not saved yet.
 #[derive(Default)]
 pub(super) struct Unlogged {
-    /// Each piece's block, its offset there, and its bytes. One buffer for all would be copied each time
-    /// that a huge step outgrew it.
-    pieces: Vec<(u64, usize, Vec<u8>)>,
-    /// The sum of their lengths.
-    bytes: usize,
+    bytes: Vec<u8>,
+    /// Each piece's block, its offset there, and where it starts in `bytes`.
+    pieces: Vec<(u64, usize, usize)>,
     /// Whether a delta is needed even if it has no pieces.
     pub has_news: bool,
-    /// The items in the delta that was just written or applied, and where each is in it.
-    pub in_delta: Vec<(Item, Range<usize>)>,
-    /// The place of each commit that is not known to be saved, its items, and where each is in it.
-    unsaved: VecDeque<(u64, Item, Range<u64>)>,
+    /// The place of each delta that is not known to be saved, and the blocks that it has pieces of.
+    unsaved: VecDeque<(u64, Range<u64>)>,
 }
 
 impl Unlogged {
     #[inline]
     pub fn add(&mut self, number: u64, offset: usize, bytes: &[u8]) {
         if self.pieces.last().is_none_or(|piece| piece.0 != number) {
-            self.pieces.push((number, offset, Vec::with_capacity(Sizes::USUAL.block_bytes)));
+            self.pieces.push((number, offset, self.bytes.len()));
         }
-        self.pieces.last_mut().expect("there is one").2.extend_from_slice(bytes);
-        self.bytes += bytes.len();
+        self.bytes.extend_from_slice(bytes);
     }
 
     /// The first block of which something is not saved yet.
     pub fn first_unsaved(&self) -> Option<u64> {
-        let logged = self.unsaved.iter().find_map(|&(_, item, _)| match item {
-            Item::Block(number) => Some(number),
-            Item::Index { .. } => None,
-        });
+        let logged = self.unsaved.front().map(|(_, blocks)| blocks.start);
         logged.or(self.pieces.first().map(|piece| piece.0))
     }
 }
 
 /// A block's number, an offset in it, and the bytes from there.
 type Piece<'a> = (u64, usize, &'a [u8]);
+
+pub(super) struct Delta<'a> {
+    watermark: Time,
+    first: u64,
+    pub seal: Option<Seal<'a>>,
+    pieces: &'a [u8],
+}
+
+impl<'a> Delta<'a> {
+    pub fn parse(mut bytes: &'a [u8]) -> Result<Self, Misfit> {
+        let (watermark, first, seal) = take(&mut bytes)?;
+        Ok(Self { watermark, first, seal, pieces: bytes })
+    }
+
+    pub fn next_piece(&mut self) -> Result<Option<Piece<'a>>, Misfit> {
+        if self.pieces.is_empty() {
+            return Ok(None);
+        }
+        let (ahead, offset): (u32, _) = take(&mut self.pieces)?;
+        let number = self.first.checked_add(ahead.into()).ok_or(Misfit)?;
+        Ok(Some((number, offset, take_bytes(&mut self.pieces)?)))
+    }
+}
 
 impl Arena {
     /// Called before each commit, which will be at `place`.
@@ -85,20 +91,19 @@ impl Arena {
         self.plan_seal(place);
     }
 
-    /// Notes that the delta which was just written or applied is at `offset` in the commit at `place`.
-    pub fn note_delta(&mut self, place: u64, offset: usize) {
-        let Unlogged { in_delta, unsaved, .. } = &mut self.unlogged;
-        let in_commit = |at: usize| (offset + at) as u64;
-        for (item, bytes) in in_delta.drain(..) {
-            unsaved.push_back((place, item, in_commit(bytes.start)..in_commit(bytes.end)));
-        }
-    }
-
-    /// Notes where the items of a commit are, now that all of its markers are saved.
-    pub fn note_saved(&mut self, commit: &SavedCommit) {
-        let unsaved = &mut self.unlogged.unsaved;
-        while let Some((_, item, bytes)) = unsaved.pop_front_if(|it| it.0 == commit.place) {
-            self.seals.note_saved(item, commit, bytes);
+    /// Notes which markers have the commit at `place`, now that all of them are saved.
+    pub fn note_saved(&mut self, place: u64, from: Position, span: Span) {
+        self.seals.note_saved(place, span);
+        let Some((_, blocks)) = self.unlogged.unsaved.pop_front_if(|it| it.0 == place) else {
+            return;
+        };
+        for number in blocks {
+            if let Some(summary) = self.ring.get_mut(number).map(|block| &mut block.summary) {
+                summary.through = span.through;
+                if summary.place == place {
+                    summary.from = from;
+                }
+            }
         }
     }
 
@@ -107,10 +112,10 @@ impl Arena {
         self.ring.iter().all(|(_, block)| !matches!(block.body, Body::Unknown))
     }
 
-    /// The place and position of the marker in which each block starts that is only in the log.
+    /// The place and position of the marker in which each block starts, if that is saved.
     pub fn block_starts(&self) -> impl Iterator<Item = (u64, Position)> {
-        let blocks = self.ring.iter().map(|(_, block)| block);
-        blocks.filter_map(|block| Some((block.summary.place, block.location()?.first)))
+        let starts = self.ring.iter().map(|(_, block)| (block.summary.place, block.summary.from));
+        starts.filter(|&(_, from)| from != Position::default())
     }
 
     /// Applies one piece, and says whether it was of any use.
@@ -152,60 +157,53 @@ impl Arena {
 
 impl Store for Arena {
     fn pending_bytes(&self) -> usize {
-        self.unlogged.bytes + usize::from(self.unlogged.has_news)
+        self.unlogged.bytes.len() + usize::from(self.unlogged.has_news)
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
-        let (live, delta_start) = (self.ring.live(), out.len());
-        put(out, &(self.watermark, live.start, self.seals.is_planned()));
-        let seal_start = out.len() - delta_start;
-        if let Some(item) = self.write_seal(place, out) {
-            self.unlogged.in_delta.push((item, seal_start..out.len() - delta_start));
-        }
-        let Unlogged { bytes, pieces, has_news, in_delta, .. } = &mut self.unlogged;
-        for (number, offset, piece) in pieces.drain(..) {
+        let live = self.ring.live();
+        put(out, &(self.watermark, live.start));
+        self.write_seal(place, out);
+        let Unlogged { bytes, pieces, has_news, unsaved } = &mut self.unlogged;
+        let ends = pieces.iter().skip(1).map(|piece| piece.2).chain([bytes.len()]);
+        for (&(number, offset, start), end) in pieces.iter().zip(ends) {
             let Some(block) = self.ring.get_mut(number) else { continue };
             block.summary.place = block.summary.place.min(place);
             put(out, &(number - live.start, offset));
-            put_bytes(out, &piece);
-            let written = out.len() - delta_start;
-            in_delta.push((Item::Block(number), written - piece.len()..written));
+            put_bytes(out, &bytes[start..end]);
         }
-        pieces.shrink_to(128);
-        (*bytes, *has_news) = (0, false);
+        unsaved.extend(pieces.first().map(|piece| (place, piece.0..live.end)));
+        pieces.clear();
+        bytes.clear();
+        bytes.shrink_to(16 << 10);
+        *has_news = false;
     }
 
     fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), Misfit> {
-        let mut rest = delta;
-        let (watermark, first, has_seal): (Time, u64, bool) = take(&mut rest)?;
-        self.watermark = watermark;
-        self.forget_before(first);
-        if self.ring.live().start != first {
+        let mut delta = Delta::parse(delta)?;
+        self.watermark = delta.watermark;
+        self.forget_before(delta.first);
+        if self.ring.live().start != delta.first {
             return Err(Misfit);
         }
-        if has_seal {
-            let start = delta.len() - rest.len();
-            if let Some(item) = self.apply_seal(place, &take(&mut rest)?)? {
-                self.unlogged.in_delta.push((item, start..delta.len() - rest.len()));
+        if let Some(seal) = delta.seal.take() {
+            self.apply_seal(place, &seal)?;
+        }
+        let mut first_applied = None;
+        while let Some(piece) = delta.next_piece()? {
+            if self.apply_piece(place, piece)? {
+                first_applied.get_or_insert(piece.0);
             }
         }
-        while !rest.is_empty() {
-            let (ahead, offset): (u32, _) = take(&mut rest)?;
-            let number = first.checked_add(ahead.into()).ok_or(Misfit)?;
-            let piece = take_bytes(&mut rest)?;
-            if self.apply_piece(place, (number, offset, piece))? {
-                let end = delta.len() - rest.len();
-                self.unlogged.in_delta.push((Item::Block(number), end - piece.len()..end));
-            }
-        }
+        let end = self.ring.live().end;
+        self.unlogged.unsaved.extend(first_applied.map(|first| (place, first..end)));
         Ok(())
     }
 
     fn resume(&mut self) {
         self.close_block();
         self.is_replaying = false;
-        let reviews =
-            self.ring.iter().map(|(number, it)| Reverse((it.summary.due(self.is_ordered), number)));
+        let reviews = self.ring.iter().map(|(number, it)| Reverse((it.summary.review, number)));
         self.reviews = reviews.collect();
     }
 
@@ -216,7 +214,7 @@ impl Store for Arena {
     fn memory_bytes(&self) -> usize {
         let lists = self.reviews.capacity() * size_of::<(Time, u64)>() + self.seals.memory_bytes();
         let open = self.open.map_or(0, |_| self.ring.memory.sizes().block_bytes);
-        let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes;
+        let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes.capacity();
         blocks + self.index.memory_bytes() + lists
     }
 
@@ -226,18 +224,17 @@ impl Store for Arena {
     }
 
     fn renew_oldest(&mut self) -> usize {
-        let before = self.unlogged.bytes;
+        let before = self.unlogged.bytes.len();
         match self.retire(self.ring.live().start) {
-            true => self.unlogged.bytes - before,
+            true => self.unlogged.bytes.len() - before,
             false => usize::MAX,
         }
     }
 
-    /// Left alone, entries expire, so renewing them early is mostly wasted. Those of a table or an agenda never do.
+    /// Left alone, entries expire, so renewing them early is mostly wasted. A table's never do.
     fn patience(&self) -> u64 {
         let last = self.ring.get(self.ring.live().end.wrapping_sub(1));
-        let is_table = last.is_some_and(|block| block.summary.last_expiry == Time::MAX);
-        if is_table || self.is_ordered { 2 } else { 4 }
+        if last.is_some_and(|block| block.summary.last_expiry == Time::MAX) { 2 } else { 4 }
     }
 
     fn as_arena(&mut self) -> Option<&mut Arena> {

@@ -2,25 +2,22 @@
 //!
 //! ```text
 //! block = seed: u64, base: i64, entry*
-//! entry = length of the rest, key length * 4 + flags, key, [[form], expiry - base, value]
+//! entry = length of the rest, key length * 4 + flags, key, [expiry - base, value]
 //! ```
 //!
-//! An entry that removes its key has nothing after the key. Otherwise the flag that marks a removal says
-//! that there is a form, which is left out if it is the [first](Form::FIRST).
+//! An entry that removes its key has no expiry and no value.
 
 use crate::Time;
 use crate::encoding::{Misfit, put, take, take_bytes};
-use crate::schema::Form;
 
 pub(super) const HEADER_BYTES: usize = 16;
-const REMOVED_OR_HAS_FORM: usize = 1;
+const REMOVED: usize = 1;
 const COLLIDES: usize = 2;
 
 /// An encoded key and value, and when they expire.
 #[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
     pub key: &'a [u8],
-    pub form: Form,
     pub value: &'a [u8],
     /// `Time::MIN` if the entry removes its key.
     pub expiry: Time,
@@ -50,11 +47,7 @@ fn varint_bytes(number: u64) -> usize {
     (number | 1).ilog2() as usize / 7 + 1
 }
 
-impl<'a> Entry<'a> {
-    pub fn removal(key: &'a [u8]) -> Self {
-        Self { key, form: Form::FIRST, value: &[], expiry: Time::MIN }
-    }
-
+impl Entry<'_> {
     pub fn is_removal(self) -> bool {
         self.expiry == Time::MIN
     }
@@ -69,20 +62,13 @@ impl<'a> Entry<'a> {
         let head = self.key.len() << 2 | if collides { COLLIDES } else { 0 };
         let keyed_bytes = varint_bytes(head as u64) + self.key.len();
         if self.is_removal() {
-            put(out, &(keyed_bytes, head | REMOVED_OR_HAS_FORM));
+            put(out, &(keyed_bytes, head | REMOVED));
             return out.extend_from_slice(self.key);
         }
         let ahead = self.expiry.wrapping_sub(base);
         let zigzag = (ahead << 1 ^ ahead >> 63) as u64;
-        let bytes = keyed_bytes + varint_bytes(zigzag) + self.value.len();
-        if self.form == Form::FIRST {
-            put(out, &(bytes, head));
-            out.extend_from_slice(self.key);
-        } else {
-            put(out, &(bytes + varint_bytes(self.form.0.into()), head | REMOVED_OR_HAS_FORM));
-            out.extend_from_slice(self.key);
-            put(out, &self.form);
-        }
+        put(out, &(keyed_bytes + varint_bytes(zigzag) + self.value.len(), head));
+        out.extend_from_slice(self.key);
         put(out, &zigzag);
         out.extend_from_slice(self.value);
     }
@@ -107,15 +93,12 @@ pub(super) fn entry_at(block: &[u8], offset: usize) -> Result<Stored<'_>, Misfit
     let mut rest = block.get(offset..).ok_or(Misfit)?;
     let mut body = take_bytes(&mut rest)?;
     let (head, key) = take_key(&mut body)?;
-    let (mut form, mut expiry) = (Form::FIRST, Time::MIN);
-    if !body.is_empty() {
-        if head & REMOVED_OR_HAS_FORM != 0 {
-            form = take(&mut body)?;
-        }
-        expiry = parse_header(block)?.1.wrapping_add(take(&mut body)?);
-    }
+    let expiry = match head & REMOVED {
+        0 => parse_header(block)?.1.wrapping_add(take(&mut body)?),
+        _ => Time::MIN,
+    };
     let (collides, bytes) = (head & COLLIDES != 0, block.len() - offset - rest.len());
-    Ok(Stored { entry: Entry { key, form, value: body, expiry }, collides, bytes })
+    Ok(Stored { entry: Entry { key, value: body, expiry }, collides, bytes })
 }
 
 /// The entries of a block that is known to be sound, oldest first.
@@ -131,9 +114,8 @@ pub(super) fn find(block: &[u8], key: &[u8]) -> Option<usize> {
     loop {
         let offset = block.len() - rest.len();
         let Ok(mut body) = take_bytes(&mut rest) else { return found };
-        // The last few bytes tell most keys apart without a call, also those that end in a counter.
-        let is_key = |it: &[u8]| it.last_chunk::<4>() == key.last_chunk() && it == key;
-        if take_key(&mut body).is_ok_and(|(_, it)| is_key(it)) {
+        // The last byte tells most keys apart without a call.
+        if take_key(&mut body).is_ok_and(|(_, it)| it.last() == key.last() && it == key) {
             found = Some(offset);
         }
     }

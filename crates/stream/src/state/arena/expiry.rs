@@ -3,8 +3,7 @@
 use std::cmp::Reverse;
 
 use super::Arena;
-use super::entry::{Entry, Stored, entries};
-use super::fingerprints::Fingerprints;
+use super::entry::{Stored, entries};
 use super::ring::{Block, Body, Ring, Summary};
 use crate::Time;
 
@@ -33,8 +32,7 @@ impl Arena {
         // An arena that was empty when its task changed hands starts again from block 0.
         if self.ring.live().is_empty() {
             self.ring = Ring::new(self.ring.memory.clone(), first);
-            self.index = Fingerprints::new(self.ring.memory.clone());
-            (self.seals, self.reviews) = Default::default();
+            (self.index, self.seals, self.reviews) = Default::default();
         }
     }
 
@@ -53,20 +51,6 @@ impl Arena {
     /// Drops a block, writing again whatever is still live in it. If it is only in the log, asks for
     /// it instead, and says so with `false`.
     pub(super) fn retire(&mut self, number: u64) -> bool {
-        self.empty_block(number, |arena, entry| {
-            // It may have gone already, beside a key that it collides with.
-            if arena.leads_to(entry.key, number) {
-                arena.write(entry);
-            }
-        })
-    }
-
-    /// The same, but hands each live entry to `dispose`, which must overwrite or remove it.
-    pub(super) fn empty_block(
-        &mut self,
-        number: u64,
-        mut dispose: impl FnMut(&mut Self, Entry<'_>),
-    ) -> bool {
         if number + 1 == self.ring.live().end {
             self.close_block();
         }
@@ -77,7 +61,10 @@ impl Arena {
             }
             let block = self.ring.read(number).to_vec();
             for Stored { entry, .. } in self.current(&block, |key| self.leads_to(key, number)) {
-                dispose(self, entry);
+                // It may have gone already, beside a key that it collides with.
+                if self.leads_to(entry.key, number) {
+                    self.write(entry);
+                }
             }
         }
         self.drop_body(number);
@@ -91,8 +78,8 @@ impl Arena {
 }
 
 /// A block waits for its last entry to expire, unless that one is far out among the others.
-pub(super) fn review_time(block: &[u8], summary: &Summary) -> Time {
-    if summary.last_expiry.saturating_sub(summary.first_expiry) <= CLOSE_EXPIRIES_MS {
+pub(super) fn review_time(block: &[u8], earliest: Time, summary: &Summary) -> Time {
+    if summary.last_expiry.saturating_sub(earliest) <= CLOSE_EXPIRIES_MS {
         return summary.last_expiry;
     }
     let kept = entries(block).filter(|it| !it.entry.is_removal());

@@ -19,8 +19,6 @@ mod entry;
 mod expiry;
 mod fetch;
 mod fingerprints;
-mod ordered;
-mod part;
 mod ring;
 mod seal;
 
@@ -29,18 +27,17 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use siphasher::sip::SipHasher13;
 
-pub(crate) use delta::Item;
 use delta::Unlogged;
 pub(crate) use entry::Entry;
 use entry::{Stored, entries, entry_at};
 use expiry::review_time;
 use fetch::Fetches;
+pub(crate) use fetch::Span;
 use fingerprints::Fingerprints;
-use ring::{Block, Body, Ring, UNLOGGED};
+use ring::{Block, Body, Ring, UNLOGGED, checksum};
 use seal::Seals;
 
-use super::Memory;
-use super::cache::checksum;
+use super::{Memory, Sizes};
 use crate::Time;
 
 pub(crate) struct Arena {
@@ -68,8 +65,6 @@ pub(crate) struct Arena {
     fetches: Fetches,
     /// Whether its user announces each key before it is needed, so a task may start without them.
     pub is_on_demand: bool,
-    /// Whether entries are [taken out by their expiry](ordered), and never dropped.
-    is_ordered: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -87,8 +82,8 @@ impl Arena {
         Self {
             seed: memory.seed(),
             fingerprint_mask: u32::MAX,
-            ring: Ring::new(memory.clone(), 0),
-            index: Fingerprints::new(memory),
+            ring: Ring::new(memory, 0),
+            index: Fingerprints::default(),
             open: None,
             spare: Vec::new(),
             reviews: BinaryHeap::new(),
@@ -101,21 +96,17 @@ impl Arena {
             seals: Seals::default(),
             fetches: Fetches::default(),
             is_on_demand: false,
-            is_ordered: false,
         }
     }
 
     /// Has an arena that is still empty use a worker's budget and cache.
     pub fn attach(&mut self, memory: &Memory) {
         (self.seed, self.ring) = (memory.seed(), Ring::new(memory.clone(), 0));
-        self.index = Fingerprints::new(memory.clone());
         self.fingerprint_mask = u32::MAX >> (32 - memory.sizes().fingerprint_bits);
     }
 
-    /// How much the store that overflows into it keeps as decoded values.
-    pub fn decoded_bytes(&self) -> u64 {
-        let memory = &self.ring.memory;
-        memory.budget().decoded_bytes(memory.sizes().decoded_bytes / memory.siblings())
+    pub fn sizes(&self) -> Sizes {
+        self.ring.memory.sizes()
     }
 
     #[inline]
@@ -247,7 +238,8 @@ impl Arena {
         self.ring.set_body(number, Body::InMemory(bytes));
         let summary = &mut self.ring.get_mut(number).expect("just added").summary;
         (summary.place, summary.last_expiry, self.open) = (place, Time::MIN, Some(Time::MAX));
-        self.seals.add_block(number);
+        let likely_bytes = self.seals.unsealed.back().map_or(0, |(_, last)| last.len() + 16);
+        self.seals.unsealed.push_back((number, Vec::with_capacity(likely_bytes)));
     }
 
     #[inline]
@@ -276,8 +268,8 @@ impl Arena {
             self.live_bytes += bytes as u64;
             self.open = self.open.map(|earliest| earliest.min(expiry));
         }
-        let unsealed = self.seals.unsealed.back_mut().expect("it is not sealed");
-        unsealed.fingerprints.extend_from_slice(&fingerprint.to_le_bytes());
+        let (_, fingerprints) = self.seals.unsealed.back_mut().expect("it is not sealed");
+        fingerprints.extend_from_slice(&fingerprint.to_le_bytes());
         self.point(fingerprint, number)
     }
 
@@ -315,10 +307,9 @@ impl Arena {
         self.ring.set_body(number, Body::Dropped);
         let summary = &mut self.ring.get_mut(number).expect("it was open").summary;
         (summary.bytes, summary.checksum) = (bytes.len() as u32, checksum(&bytes));
-        summary.first_expiry = earliest;
-        summary.review = review_time(&bytes, summary);
+        summary.review = review_time(&bytes, earliest, summary);
         if !self.is_replaying {
-            self.reviews.push(Reverse((summary.due(self.is_ordered), number)));
+            self.reviews.push(Reverse((summary.review, number)));
             // Blocks that were renewed long before their review must not leave it behind for ever.
             let live = self.ring.live();
             if self.reviews.len() as u64 > 2 * (live.end - live.start) {
@@ -343,11 +334,9 @@ impl Arena {
         }
     }
 
-    /// Moves up to about `most` blocks to the cache, and as much of the index, if the worker is over its
-    /// budget.
+    /// Moves some blocks to the cache if the worker is over its budget.
     pub fn spill(&mut self, most: usize) {
         self.ring.spill(most);
-        self.index.spill(most / 8);
     }
 }
 

@@ -5,24 +5,22 @@ use std::ops::Range;
 use std::panic::resume_unwind;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::Stamp;
+use tagline_log::{Position, Stamp};
 
 use crate::Time;
 use crate::state::cache::Extent;
-use crate::state::{Location, Memory, Unavailable};
+use crate::state::{Memory, Unavailable};
 
 /// The place of a block of which nothing is logged yet.
 pub(super) const UNLOGGED: u64 = u64::MAX;
-/// About what a packed location takes.
-const LOCATION_BYTES: usize = 48;
 
 #[derive(Default)]
 pub(super) enum Body {
     /// A replay began after the block did, and no index has described it yet.
     #[default]
     Unknown,
-    /// It must be fetched from the changelog. This is its packed [`Location`].
-    InLog(Box<[u8]>),
+    /// It must be fetched from the changelog.
+    InLog,
     InMemory(Vec<u8>),
     InCache(Extent),
     /// No lookup can find anything in it any more.
@@ -37,25 +35,15 @@ pub(super) struct Summary {
     pub entries: u32,
     /// The bytes of its entries that are not removals.
     pub weight: u32,
-    /// The earliest expiry of those, or `Time::MAX`. It is set when the block is closed.
-    pub first_expiry: Time,
     pub last_expiry: Time,
     /// Once the watermark is above this, it is dropped, and what is left in it is written again.
     pub review: Time,
-    /// The place of the commit in which it starts.
+    /// Where in the changelog it starts.
     pub place: u64,
-}
-
-impl Summary {
-    /// When its arena next has to look at the block.
-    pub fn due(&self, is_ordered: bool) -> Time {
-        if is_ordered { self.first_expiry.min(self.review) } else { self.review }
-    }
-
-    /// What the block's location is counted from when it is packed.
-    pub fn base(&self) -> (Stamp, u64) {
-        (Stamp::ZERO, self.place)
-    }
+    /// The first marker that has some of it.
+    pub from: Position,
+    /// The stamp of the last.
+    pub through: Stamp,
 }
 
 #[derive(Default)]
@@ -66,15 +54,6 @@ pub(super) struct Block {
     pub indexed: u32,
     /// The part of its weight that has not been written again. After a replay it is an estimate.
     pub live_bytes: u32,
-}
-
-impl Block {
-    /// Where it is, if it is only in the log.
-    pub fn location(&self) -> Option<Location> {
-        let Body::InLog(packed) = &self.body else { return None };
-        let location = Location::unpack(self.summary.base(), &mut &packed[..]);
-        Some(location.expect("it was checked when its index was loaded"))
-    }
 }
 
 pub(super) struct Ring {
@@ -88,6 +67,10 @@ pub(super) struct Ring {
     in_log: usize,
     /// The last block that was read from the cache, and its bytes.
     last_read: (Option<u64>, Vec<u8>),
+}
+
+pub(super) fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
 }
 
 impl Ring {
@@ -122,7 +105,7 @@ impl Ring {
 
     pub fn memory_bytes(&self) -> usize {
         let lists = self.blocks.capacity() * size_of::<Block>() + self.evictable.capacity() * 8;
-        self.resident_bytes + lists + self.in_log * LOCATION_BYTES + self.last_read.1.capacity()
+        self.resident_bytes + lists + self.last_read.1.capacity()
     }
 
     /// Adds unknown blocks until it has all before `end`.
@@ -151,12 +134,12 @@ impl Ring {
                 self.resident_bytes += bytes;
                 self.evictable.push_back(number);
             }
-            Body::InLog(_) => self.in_log += 1,
+            Body::InLog => self.in_log += 1,
             _ => {}
         }
         match std::mem::replace(&mut self.blocks[(number - self.first) as usize].body, body) {
             Body::InMemory(_) => self.resident_bytes -= bytes,
-            Body::InLog(_) => self.in_log -= 1,
+            Body::InLog => self.in_log -= 1,
             Body::InCache(extent) => self.memory.cache().free(extent),
             Body::Unknown | Body::Dropped => {}
         }
@@ -185,13 +168,17 @@ impl Ring {
             &Body::InCache(extent) => {
                 let (known, bytes) = &mut self.last_read;
                 if known.take() != Some(number) {
-                    let Summary { bytes: len, checksum, .. } = block.summary;
-                    self.memory.cache().read(extent, len as usize, checksum).clone_into(bytes);
+                    bytes.resize(block.summary.bytes as usize, 0);
+                    let is_read = self.memory.cache().read(extent, bytes);
+                    if !is_read || checksum(bytes) != block.summary.checksum {
+                        self.memory.cache().note_damage(extent);
+                        resume_unwind(Box::new(Unavailable::CacheDamaged));
+                    }
                 }
                 *known = Some(number);
                 bytes
             }
-            Body::InLog(_) => resume_unwind(Box::new(Unavailable::NotFetched)),
+            Body::InLog => resume_unwind(Box::new(Unavailable::NotFetched)),
             Body::Unknown | Body::Dropped => unreachable!("no lookup leads to block {number}"),
         }
     }

@@ -7,11 +7,9 @@
 //! ```
 //!
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
-//! so nothing that an earlier instance does can be missed or come later. A new task of a rescale stays
-//! in `Restoring` until its parents have closed, and an old one ends in `Closed`.
+//! so nothing that an earlier instance does can be missed or come later.
 
 mod rollback;
-mod stopwatch;
 mod sweep;
 
 use std::any::Any;
@@ -23,10 +21,13 @@ use std::time::Duration;
 
 use tagline_batch::Unpacker;
 use tagline_control::{Duty, Job, Phase, TaskReport};
-use tagline_log::{Event, Position, Refusal, ShardId, Tag, WriterKey, WriterSpec};
+use tagline_log::{
+    Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, TagInfo,
+    WriterKey, WriterSpec,
+};
 
 use super::cpu::TaskCpu;
-use super::fetcher::{Fetcher, IndexPace};
+use super::fetcher::Fetcher;
 use super::link::Link;
 use super::live::Live;
 use super::replay::Replay;
@@ -35,7 +36,6 @@ use crate::state::Unavailable;
 use crate::task::{Fault, Origin, Task};
 use crate::{Definition, Memory};
 use rollback::UnsavedWork;
-use stopwatch::Stopwatch;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -56,7 +56,7 @@ pub(super) fn recipe(definitions: &[Definition], job: &Arc<Job>) -> Recipe {
 enum State {
     /// It has no task in memory, and makes one at this time.
     Waiting(Duration),
-    Following(Replay),
+    Following(Replay, Goal),
     Fencing(Replay),
     /// With the last marker before the fence.
     Restoring(Replay, Option<Position>),
@@ -66,8 +66,13 @@ enum State {
     /// Its input is not the one that it read. Only another restore can mend that, so it tries again
     /// only once a connection has broken, and not before this time.
     Stopped(Duration),
-    /// The task's last marker is saved, and there is nothing more to do.
-    Closed,
+}
+
+/// Where the changelog ended when a standby began, which it must reach to count as caught up.
+#[derive(Clone, Copy)]
+enum Goal {
+    Asked(CallId),
+    Known(Stamp),
 }
 
 pub(super) struct Runner {
@@ -79,8 +84,6 @@ pub(super) struct Runner {
     fetcher: Fetcher,
     /// Its job uses keys that it does not announce, so it reads all of its state before it runs.
     reads_all: bool,
-    /// It has been told to have the task write its last marker.
-    is_closing: bool,
     /// Outlives a failure, so that markers from before it are still saved.
     writer: Option<WriterKey>,
     backoff: Duration,
@@ -92,7 +95,6 @@ pub(super) struct Runner {
     /// Whether a connection has broken since then.
     has_lost_connection: bool,
     unsaved: UnsavedWork,
-    stopwatch: Stopwatch,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -103,16 +105,15 @@ pub(super) struct Runner {
 }
 
 impl Runner {
-    pub fn new(recipe: Recipe, revision: u32, duty: Duty, memory: Memory, pace: IndexPace) -> Self {
+    pub fn new(recipe: Recipe, revision: u32, duty: Duty, memory: Memory) -> Self {
         Self {
             recipe,
             duty,
             state: State::Waiting(Duration::ZERO),
             task: None,
             memory,
-            fetcher: Fetcher::new(pace),
+            fetcher: Fetcher::default(),
             reads_all: false,
-            is_closing: false,
             writer: None,
             backoff: FIRST_BACKOFF,
             suspect: None,
@@ -120,7 +121,6 @@ impl Runner {
             started_at: Duration::ZERO,
             has_lost_connection: false,
             unsaved: UnsavedWork::default(),
-            stopwatch: Stopwatch::default(),
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -133,18 +133,9 @@ impl Runner {
         self.duty
     }
 
-    /// Whether it has yet to catch up with a task that runs elsewhere.
+    /// Whether it is a standby that has not caught up yet.
     pub fn is_building(&self) -> bool {
-        let follows = match &self.state {
-            State::Restoring(replay, _) => replay.awaits_parents(),
-            state => matches!(state, State::Following(_)),
-        };
-        follows && self.report.phase != Phase::Following
-    }
-
-    /// Has the task close as soon as it runs. Says whether that is news.
-    pub fn close(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_closing, true)
+        matches!(self.state, State::Following(..)) && self.report.phase != Phase::Following
     }
 
     pub fn is_swamped(&self) -> bool {
@@ -168,7 +159,10 @@ impl Runner {
     /// A standby that is told to run keeps its state. Any other change starts afresh.
     pub fn reassign(&mut self, link: &mut Link<'_>, duty: Duty) {
         match (self.take_state(), duty) {
-            (State::Following(replay), Duty::Run { claim }) => {
+            (State::Following(replay, goal), Duty::Run { claim }) => {
+                if let Goal::Asked(call) = goal {
+                    link.cancel(call);
+                }
                 (self.duty, self.report.phase) = (duty, Phase::Restoring);
                 self.fence(link, claim, replay);
             }
@@ -176,13 +170,7 @@ impl Runner {
                 self.state = state;
                 self.stop(link);
                 let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
-                let fresh = Self::new(
-                    recipe,
-                    self.report.revision,
-                    duty,
-                    memory,
-                    self.fetcher.pace.clone(),
-                );
+                let fresh = Self::new(recipe, self.report.revision, duty, memory);
                 *self = Self { is_queued: self.is_queued, ..fresh };
             }
         }
@@ -201,12 +189,15 @@ impl Runner {
     fn discard(&mut self, link: &mut Link<'_>) {
         self.task = None;
         self.fetcher.close(link);
+        if let State::Following(_, Goal::Asked(call)) = self.state {
+            link.cancel(call);
+        }
         match self.take_state() {
-            State::Following(mut replay)
+            State::Following(mut replay, _)
             | State::Fencing(mut replay)
             | State::Restoring(mut replay, _) => replay.close(link),
             State::Running(live, _) => live.close(link),
-            State::Waiting(_) | State::Indexing | State::Stopped(_) | State::Closed => {}
+            State::Waiting(_) | State::Indexing | State::Stopped(_) => {}
         }
     }
 
@@ -219,13 +210,7 @@ impl Runner {
                 self.unsaved.note_saved(now);
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
-                    if self.report.instance > 1 {
-                        self.stopwatch.log(now, link.task);
-                    }
                     task.count(now, &mut self.report);
-                }
-                if task.is_closed() {
-                    self.end(link);
                 }
             }
             (&Event::Readable(read), State::Running(live, _)) => {
@@ -235,14 +220,17 @@ impl Runner {
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 let last = fence.last.unwrap_or_default().stamp;
-                let task = self.task.as_ref().expect("it has started");
-                replay.finish_at(link, task, last);
-                // What a new task of a rescale can do before its parents close does not delay it then.
-                if fence.last.is_none() && !task.parent_changelogs().is_empty() {
-                    link.session.prepare(self.writer.expect("it has fenced"), task.destinations());
+                let starts_early = self.task.as_ref().is_some_and(Task::can_start_early);
+                match replay.applied() {
+                    // A standby has only the last moments to fetch, and the leader has them first.
+                    Some(_) => replay.read(link, Some(last), Source::Leader),
+                    None if starts_early && !self.reads_all => {
+                        replay.read_recent(link, last, Some(last))
+                    }
+                    None => replay.read(link, Some(last), Source::Follower),
                 }
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
-                (self.report.higher_claim, self.stopwatch.fenced) = (None, now);
+                self.report.higher_claim = None;
                 self.state = State::Restoring(replay, fence.last);
             }
             (Event::Ended { refusal: Refusal::Replaced, higher_claim, .. }, _) => {
@@ -256,12 +244,22 @@ impl Runner {
             (Event::Ended { refusal, .. }, _) => {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
             }
-            (
-                Event::Answered { call, result },
-                State::Following(replay) | State::Fencing(replay) | State::Restoring(replay, _),
-            ) => {
-                let task = self.task.as_ref().expect("it has started");
-                replay.handle_answer(link, task, *call, result);
+            (Event::Answered { result, .. }, State::Following(replay, goal)) => {
+                let info = match result {
+                    Ok(Answer::Tags(infos)) => infos.first(),
+                    _ => None,
+                };
+                *goal = match info {
+                    Some(&TagInfo { tag, moved_to: Some(home), .. }) => {
+                        Goal::Asked(link.query(home, Query::Describe(vec![tag])))
+                    }
+                    _ => Goal::Known(info.and_then(|it| it.last).unwrap_or_default().stamp),
+                };
+                if let Goal::Known(last) = *goal
+                    && self.task.as_ref().is_some_and(Task::can_start_early)
+                {
+                    replay.read_recent(link, last, None);
+                }
             }
             _ => {}
         }
@@ -292,14 +290,10 @@ impl Runner {
     pub fn due(&self, now: Duration) -> Option<Duration> {
         match &self.state {
             State::Waiting(until) => Some(*until),
-            State::Stopped(_) | State::Closed => None,
-            State::Fencing(replay) => replay.has_backlog().then_some(now),
-            State::Following(replay) | State::Restoring(replay, _) => {
-                let is_waiting = self.duty == Duty::Standby || replay.has_open_parents();
-                let is_fetching =
-                    is_waiting && replay.has_caught_up() && self.report.phase != Phase::Following;
-                let fetch_due = self.fetcher.standby_due(now).filter(|_| is_fetching);
-                replay.has_backlog().then_some(now).or(fetch_due)
+            State::Stopped(_) => None,
+            State::Following(replay, _) | State::Fencing(replay) | State::Restoring(replay, _) => {
+                let is_fetching = self.duty == Duty::Standby && self.fetcher.has_backlog();
+                (replay.has_backlog() || is_fetching).then_some(now)
             }
             State::Indexing | State::Running(..) if self.fetcher.has_backlog() => Some(now),
             State::Indexing => None,
@@ -319,7 +313,7 @@ impl Runner {
         match &self.state {
             State::Following(..) | State::Fencing(_) => true,
             State::Restoring(replay, _) => !replay.is_over(),
-            _ => false,
+            State::Waiting(_) | State::Indexing | State::Running(..) | State::Stopped(_) => false,
         }
     }
 
@@ -333,46 +327,36 @@ impl Runner {
             let is_due = matches!(self.state, State::Waiting(until) if until <= now);
             return if is_due { self.start(now, link) } else { Ok(()) };
         };
-        if let State::Following(replay) | State::Fencing(replay) | State::Restoring(replay, _) =
-            &mut self.state
-        {
-            replay.turn(link, task)?;
-            if replay.is_closed() {
-                self.end(link);
-                return Ok(());
-            }
-        }
         match &mut self.state {
-            State::Fencing(_) => {}
-            State::Following(replay) | State::Restoring(replay, _) if !replay.is_over() => {
-                let is_waiting = self.duty == Duty::Standby || replay.has_open_parents();
-                if is_waiting && replay.has_caught_up() && self.report.phase != Phase::Following {
+            State::Following(replay, goal) => {
+                replay.turn(link, task)?;
+                let applied = replay.applied().unwrap_or_default().stamp;
+                let has_caught_up = matches!(*goal, Goal::Known(goal) if goal <= applied);
+                if has_caught_up && self.report.phase != Phase::Following {
                     task.fetch_indexes();
                     self.fetcher.receive(link, task)?;
-                    self.fetcher.send_paced(now, link, task);
+                    self.fetcher.send(link, task, false);
                     if !task.is_fetching() {
                         self.report.phase = Phase::Following;
                     }
                 }
             }
-            State::Following(_) => unreachable!("a standby's replay has no end"),
+            State::Fencing(replay) => replay.turn(link, task)?,
             State::Restoring(replay, last) => {
-                if replay.applied() != *last {
+                replay.turn(link, task)?;
+                if !replay.is_over() {
+                    return Ok(());
+                } else if replay.applied() != *last {
                     return Err(Fault::Lost(task.changelog()));
                 }
                 replay.close(link);
-                self.stopwatch.replayed_bytes = replay.replayed_bytes;
                 task.fetch_indexes();
-                (self.state, self.stopwatch.replayed) = (State::Indexing, now);
+                self.state = State::Indexing;
                 return self.advance(now, link, unpacker);
             }
             State::Indexing => {
                 self.fetcher.receive(link, task)?;
                 self.fetcher.send(link, task, false);
-                if self.reads_all && !task.is_fetching() {
-                    task.fetch_blocks();
-                    self.fetcher.send(link, task, false);
-                }
                 if task.is_fetching() {
                     return Ok(());
                 }
@@ -385,12 +369,9 @@ impl Runner {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }
                 (self.state, self.unsaved) = (State::Running(live, now), UnsavedWork::new(now));
-                (self.report.phase, self.stopwatch.indexed) = (Phase::Running, now);
+                self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
-                if self.is_closing {
-                    task.close();
-                }
                 self.fetcher.receive(link, task)?;
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
                 self.fetcher.send(link, task, true);
@@ -399,9 +380,7 @@ impl Runner {
                     self.restart(now, link);
                 }
             }
-            State::Waiting(_) | State::Stopped(_) | State::Closed => {
-                unreachable!("it has no task then")
-            }
+            State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }
         Ok(())
     }
@@ -416,7 +395,8 @@ impl Runner {
         };
         task.attach(&self.memory);
         self.stop(link);
-        let mut replay = Replay::new(&task, self.reads_all, self.is_closing);
+        let starts_early = task.can_start_early();
+        let (tag, mut replay) = (task.changelog(), Replay::new(task.changelog()));
         (self.task, self.started_at) = (Some(task), now);
         self.has_lost_connection = false;
         self.ends.clear();
@@ -427,8 +407,12 @@ impl Runner {
         match self.duty {
             Duty::Run { claim } => self.fence(link, claim, replay),
             Duty::Standby => {
-                replay.follow(link);
-                self.state = State::Following(replay);
+                // One that starts early must first learn which marker is the last.
+                if !starts_early {
+                    replay.read(link, None, Source::Follower);
+                }
+                let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
+                self.state = State::Following(replay, Goal::Asked(call));
             }
         }
         Ok(())
@@ -440,14 +424,6 @@ impl Runner {
         let spec = WriterSpec { id: link.task.writer(), home, claim, reserved: true };
         self.writer = Some(link.open_writer(spec));
         self.state = State::Fencing(replay);
-    }
-
-    /// Drops a task that has closed.
-    fn end(&mut self, link: &mut Link<'_>) {
-        self.stop(link);
-        let TaskReport { revision, instance, .. } = self.report;
-        self.report = TaskReport { phase: Phase::Closed, revision, instance, ..Default::default() };
-        self.state = State::Closed;
     }
 
     fn fail(&mut self, now: Duration, link: &mut Link<'_>, mut error: String) {

@@ -55,9 +55,7 @@ impl Runner {
         self.has_lost_connection = true;
         match (&self.state, &mut self.task) {
             (&State::Stopped(until), _) => self.state = State::Waiting(until),
-            (State::Closed, _) => self.state = State::Waiting(Duration::ZERO),
             (State::Running(..), Some(task)) => {
-                self.report.oldest_changelog = None;
                 task.confirm_with_marker();
                 self.unsaved.is_in_doubt = true;
             }

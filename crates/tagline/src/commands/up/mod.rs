@@ -1,7 +1,7 @@
 //! `tagline up`: a cluster of real processes on this machine.
 
 mod child;
-pub(super) mod shape;
+mod shape;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -16,7 +16,7 @@ use tagline_control::status::Status;
 use tagline_log::{Client, Contact, Membership};
 use tagline_monitor::{flush_stderr, print_to_stderr};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use self::child::{Child, CommandLine};
 use self::shape::Shape;
@@ -52,8 +52,6 @@ pub struct Args {
     settings: settings::Changes,
     #[arg(from_global)]
     log_format: String,
-    #[arg(from_global)]
-    max_format: Option<u32>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -61,7 +59,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     fs::create_dir_all(&args.dir).with_context(|| format!("creating {}", args.dir.display()))?;
     let dir = args.dir.canonicalize()?;
-    super::restore::check_complete(&dir)?;
     let lock = File::create(dir.join("up.lock"))?;
     let in_use = || format!("{} is in use by another `tagline up`", dir.display());
     patiently(|| lock.try_lock()).await.ok().with_context(in_use)?;
@@ -71,13 +68,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let taken = || format!("cannot listen on {address}; choose another --port");
         patiently(|| TcpListener::bind(&address)).await.with_context(taken)?;
     }
-    // The nodes of an `up` that was killed may still be ending, on other ports. If one stays, the node
-    // that is started on its folder will say so.
-    for (name, _) in shape.node_commands(&dir, None) {
-        if let Ok(folder) = File::open(dir.join(name)) {
-            _ = patiently(|| folder.try_lock()).await;
-        }
-    }
     shape.save(&dir)?;
     let nodes = shape.node_commands(&dir, args.disk_quota);
     let workers = shape.worker_commands(&dir, args.worker_threads, args.worker_memory);
@@ -85,7 +75,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let tls = shape.certify(&dir)?;
     let child = |(name, mut arguments): CommandLine| {
         arguments.extend(["--log-format".into(), args.log_format.clone()]);
-        arguments.extend(args.max_format.map(|format| format!("--max-format={format}")));
         arguments.extend(tls.iter().flat_map(|it| ["--tls".into(), it.display().to_string()]));
         Child::new(&program, &dir, (name, arguments))
     };
@@ -115,14 +104,7 @@ async fn start_and_tend(
     children: &mut [Child],
 ) -> anyhow::Result<()> {
     let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
-    let mut pids = Vec::new();
-    for (index, node) in (0..).zip(&mut *nodes) {
-        // A new node gives up if no founder answers. A founder may need the later nodes, though.
-        if index == shape.founders {
-            _ = timeout(SETTLE, async { connect(contact).await.brief_status().await }).await;
-        }
-        pids.push(node.start()?);
-    }
+    let mut pids = nodes.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
     let admin = unless_one_dies(nodes, async {
         let admin = connect(contact).await;
         wait_until_usable(&admin, &pids).await;
@@ -205,8 +187,7 @@ async fn wait_until_usable(admin: &Admin, pids: &[u32]) {
 
 fn is_usable(status: &Status, pids: &[u32]) -> bool {
     status.controller.is_some()
-        && status.nodes.iter().filter(|it| it.up && it.is_listed && pids.contains(&it.pid)).count()
-            == pids.len()
+        && status.nodes.iter().filter(|it| it.up && pids.contains(&it.pid)).count() == pids.len()
         && status.shards.iter().all(|shard| {
             let is_up = |id: u32| status.nodes.iter().any(|node| node.id == id && node.up);
             let mut present = shard.replicas.iter().filter(|id| is_up(id.0));

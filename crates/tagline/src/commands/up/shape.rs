@@ -21,7 +21,7 @@ const HOST: &str = "127.0.0.1";
 #[group(id = "shape")]
 pub struct Args {
     /// The first log node's port, and the address for clients. Other nodes' follow it, then
-    /// those of the workers' metrics. It may be changed when resuming [default: 9092]
+    /// those of the workers' metrics [default: 9092]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     port: Option<u16>,
     /// Log nodes. More can be added when resuming [default: 3]
@@ -32,7 +32,7 @@ pub struct Args {
     shards: Option<u16>,
     /// Copies of each shard: 1, 3 or 5 [default: 3, or 1 with fewer log nodes]
     #[arg(long, value_name = "N")]
-    pub replicas: Option<u16>,
+    replicas: Option<u16>,
     /// Workers [default: by the number of cores]
     #[arg(long, value_name = "W")]
     workers: Option<u16>,
@@ -49,14 +49,14 @@ pub struct Args {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shape {
-    pub name: String,
+    name: String,
     port: u16,
     advertise_port: u16,
     /// The first log nodes created the cluster. Any others joined it.
-    pub founders: u16,
+    founders: u16,
     pub log_nodes: u16,
     pub shards: u16,
-    pub replicas: u16,
+    replicas: u16,
     pub workers: u16,
     racks: u16,
     pub is_secure: bool,
@@ -73,24 +73,12 @@ impl Shape {
                 saved.with_context(|| format!("reading {}", path.display()))?.resume(args)?
             }
         };
-        genesis(&shape.checked_founders()?, shape.shards, shape.replicas.into())?;
+        let last = shape.port.max(shape.advertise_port).checked_add(shape.log_nodes - 1);
+        ensure!(last.is_some(), "there are not {} ports from {} up", shape.log_nodes, shape.port);
+        let founders =
+            shape.founders().map(|it| it.parse()).collect::<Result<Vec<Founder>, _>>()?;
+        genesis(&founders, shape.shards, shape.replicas.into())?;
         Ok(shape)
-    }
-
-    /// The shape of a cluster that is restored from a backup with so many data shards.
-    pub fn restored(args: &Args, shards: u16, was_secured: bool) -> anyhow::Result<Self> {
-        ensure!(
-            args.shards.is_none_or(|given| given == shards),
-            "the backup has {shards} data shards, and a restore keeps them; leave out --shards"
-        );
-        Ok(Self { shards, is_secure: args.secure || was_secured, ..Self::new(args) })
-    }
-
-    /// The log nodes that create the cluster, if all nodes have ports.
-    pub fn checked_founders(&self) -> anyhow::Result<Vec<Founder>> {
-        let last = self.port.max(self.advertise_port).checked_add(self.log_nodes - 1);
-        ensure!(last.is_some(), "there are not {} ports from {} up", self.log_nodes, self.port);
-        Ok(self.founders().map(|it| it.parse()).collect::<Result<_, _>>()?)
     }
 
     fn new(args: &Args) -> Self {
@@ -112,6 +100,8 @@ impl Shape {
 
     fn resume(self, args: &Args) -> anyhow::Result<Self> {
         let fixed = [
+            ("--port", args.port, self.port),
+            ("--advertise-port", args.advertise_port, self.advertise_port),
             ("--shards", args.shards, self.shards),
             ("--replicas", args.replicas, self.replicas),
             ("--racks", args.racks, self.racks),
@@ -125,12 +115,7 @@ impl Shape {
         }
         let log_nodes = args.log_nodes.unwrap_or(self.log_nodes);
         let is_secure = self.is_secure || args.secure;
-        let (port, workers) =
-            (args.port.unwrap_or(self.port), args.workers.unwrap_or(self.workers));
-        let has_proxies = self.advertise_port != self.port;
-        let advertise_port =
-            args.advertise_port.unwrap_or(if has_proxies { self.advertise_port } else { port });
-        Ok(Self { port, advertise_port, log_nodes, is_secure, workers, ..self })
+        Ok(Self { log_nodes, is_secure, workers: args.workers.unwrap_or(self.workers), ..self })
     }
 
     /// The nodes' data is no use without this, so it is made as durable as they are.

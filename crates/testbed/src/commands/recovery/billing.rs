@@ -42,7 +42,7 @@ enum Victim {
     Rack,
     /// The log node that leads shard 1. Recovery is the longest that a charge waited
     LogNode,
-    /// A majority of the control shard's replicas, for good. Recovery is as for a log node
+    /// Two of the control shard's three replicas, for good. Recovery is as for a log node
     ControlShard,
 }
 
