@@ -4,20 +4,39 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tagline_log::ClockSkew;
+
 use super::evidence::sightings;
 use super::{Evidence, Verdict, require};
+use crate::history::{Fate, Sent};
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.
 const TOLERANCE: Duration = Duration::from_secs(10);
+const GOOD_CLOCKS_APART_MS: u64 = 2000;
+
+/// When a record was logged by its shard's clock, and between which true times it was stored.
+#[derive(Clone, Copy, Debug)]
+struct Logging {
+    logged_ms: u64,
+    earliest: Duration,
+    latest: Duration,
+}
+
+impl Logging {
+    fn of(sent: &Sent, logged_ms: u64) -> Self {
+        // A record that its sender was told is in doubt may be stored at any later time.
+        let acknowledged = sent.settled.filter(|_| sent.fate != Fate::Unknown);
+        Self { logged_ms, earliest: sent.sent, latest: acknowledged.unwrap_or(Duration::MAX) }
+    }
+}
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
-    let (history, mut timeline) = (evidence.history, BTreeMap::new());
-    let mut settled = BTreeMap::new();
+    let (history, mut timelines) = (evidence.history, BTreeMap::<_, BTreeMap<_, _>>::new());
     for (_, id, slice) in sightings(history) {
-        timeline.insert((slice.shard, slice.mark.stamp), slice.mark.logged_ms);
-        settled.insert((slice.shard, slice.mark.stamp), history[id].settled);
         let (sent, logged) = (&history[id], Duration::from_millis(slice.mark.logged_ms));
+        let timeline = timelines.entry(slice.shard).or_default();
+        timeline.insert(slice.mark.stamp, Logging::of(sent, slice.mark.logged_ms));
         let latest = EPOCH + sent.settled.unwrap_or(Duration::from_secs(100)) + TOLERANCE;
         require!(
             history.clocks_were_wild || (EPOCH + sent.sent - TOLERANCE..latest).contains(&logged),
@@ -25,23 +44,99 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             EPOCH + sent.sent
         );
     }
-    for (earlier, later) in timeline.iter().zip(timeline.iter().skip(1)) {
-        let is_same_shard = earlier.0.0 == later.0.0;
-        // Several times may have been accepted, one after the other, between two records.
-        let tolerance_ms = TOLERANCE.as_millis() as u64;
-        let accepted = history.accepted_clocks.iter().filter(|&&(shard, _, when)| {
-            // An acceptance is no excuse for a record that had been acknowledged before it.
-            shard == later.0.0 && settled[later.0].is_none_or(|settled| when <= settled)
-        });
-        let lowest_ms = accepted.fold(*earlier.1, |lowest_ms, (_, skew, _)| {
-            let follows_on = lowest_ms <= skew.logged_ms + tolerance_ms;
-            if follows_on { lowest_ms.min(skew.wall_ms - tolerance_ms) } else { lowest_ms }
-        });
-        let was_set_back = (lowest_ms..earlier.1.saturating_sub(tolerance_ms)).contains(later.1);
-        require!(
-            !is_same_shard || earlier.1 <= later.1 || was_set_back,
-            "time goes from {earlier:?} to {later:?}"
-        );
+    for (shard, timeline) in timelines {
+        let accepted = history.accepted_clocks.iter().filter(|it| it.0 == shard);
+        let accepted = Vec::from_iter(accepted.map(|&(_, skew, when)| (skew, when)));
+        let step = unexcused_step_back(timeline.into_values().collect(), &accepted);
+        require!(step.is_none(), "time goes back on shard {shard}: {step:?}");
     }
     Ok(())
+}
+
+/// Two neighbours among one shard's records, between which time goes back though nobody set it back.
+fn unexcused_step_back(
+    mut timeline: Vec<Logging>,
+    accepted: &[(ClockSkew, Duration)],
+) -> Option<[Logging; 2]> {
+    // A record was stored before any later one was acknowledged, and after any earlier one was sent.
+    for at in (1..timeline.len()).rev() {
+        timeline[at - 1].latest = timeline[at - 1].latest.min(timeline[at].latest);
+    }
+    for at in 1..timeline.len() {
+        timeline[at].earliest = timeline[at].earliest.max(timeline[at - 1].earliest);
+    }
+    let mut pairs = timeline.windows(2).map(|pair| [pair[0], pair[1]]);
+    pairs.find(|&[earlier, later]| {
+        let between =
+            accepted.iter().filter(|it| (earlier.earliest..=later.latest).contains(&it.1));
+        later.logged_ms < earlier.logged_ms
+            && !was_set_back(earlier.logged_ms, later.logged_ms, between.map(|it| it.0))
+    })
+}
+
+/// Whether these acceptances, one after the other, can have taken the time from one value to another.
+fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = ClockSkew>) -> bool {
+    let tolerance_ms = TOLERANCE.as_millis() as u64;
+    let (mut lowest_ms, mut came_back) = (from_ms, false);
+    for skew in accepted {
+        if lowest_ms <= skew.logged_ms + tolerance_ms {
+            lowest_ms = lowest_ms.min(skew.wall_ms - tolerance_ms);
+        }
+        // Only clocks that are far off need accepting. So a small step back is excused only if the
+        // time had gone far ahead, and was set back to just there.
+        came_back |= skew.logged_ms > from_ms + tolerance_ms
+            && skew.wall_ms.abs_diff(to_ms) <= GOOD_CLOCKS_APART_MS;
+    }
+    came_back || (lowest_ms..from_ms.saturating_sub(tolerance_ms)).contains(&to_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::{Published, ShardId, Stamp};
+
+    use super::*;
+    use crate::ms;
+
+    const NOW: u64 = 100_000_000;
+    const HOUR: u64 = 3_600_000;
+    const STORED: Fate = Fate::Published(Published { offset: 0, logged_ms: 0 });
+
+    /// A record that was sent at `at_ms`, and whose sender was told its fate 10 ms later.
+    fn record(at_ms: u64, fate: Fate, logged_ms: u64) -> Logging {
+        let (home, slices, cause) = (ShardId(0), Vec::new(), Stamp::ZERO);
+        let (sent, settled) = (ms(at_ms), Some(ms(at_ms + 10)));
+        Logging::of(&Sent { home, slices, cause, sent, fate, settled }, logged_ms)
+    }
+
+    /// Whether it passes, if the time was set from `logged_ms` to `wall_ms` 500 ms into the run.
+    fn passes(timeline: &[Logging], logged_ms: u64, wall_ms: u64) -> bool {
+        let accepted = [(ClockSkew { wall_ms, logged_ms }, ms(500))];
+        unexcused_step_back(timeline.to_vec(), &accepted).is_none()
+    }
+
+    #[test]
+    fn a_record_in_doubt_may_be_stored_after_an_acceptance_and_an_acknowledged_one_may_not() {
+        let (first, back) = (record(0, STORED, NOW), NOW - HOUR);
+        let in_doubt = record(100, Fate::Unknown, back);
+        assert!(passes(&[first, in_doubt], NOW, back));
+        assert!(!passes(&[first, record(100, STORED, back)], NOW, back));
+        assert!(!passes(&[first, in_doubt, record(200, STORED, back)], NOW, back));
+    }
+
+    #[test]
+    fn an_acceptance_excuses_only_its_own_step() {
+        let (first, back) = (record(0, STORED, NOW), NOW - HOUR);
+        assert!(passes(&[first, record(600, STORED, back)], NOW, back));
+        assert!(!passes(&[first, record(600, STORED, back - HOUR)], NOW, back));
+        assert!(!passes(&[first, record(600, STORED, NOW - 1)], NOW, back));
+        assert!(!passes(&[record(550, STORED, NOW), record(600, STORED, back)], NOW, back));
+    }
+
+    #[test]
+    fn a_time_that_went_far_ahead_may_be_set_back_to_just_below_where_it_was() {
+        let timeline = [record(0, STORED, NOW), record(600, STORED, NOW - 900)];
+        assert!(passes(&timeline, NOW + HOUR, NOW - 1000));
+        assert!(!passes(&timeline, NOW + HOUR, NOW - HOUR));
+        assert!(!passes(&timeline, NOW, NOW - 1000));
+    }
 }
