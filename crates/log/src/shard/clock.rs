@@ -24,6 +24,8 @@ const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
 /// jump. Producers often share the nodes' time server, and their events would carry watermarks
 /// along for good, which expires what a job holds.
 const MAX_JUMP_NS: u64 = MINUTE_NS;
+/// Clocks that have gone back by more than this since an operator saw them are not those confirmed.
+const MAX_UNCONFIRMED_STEP_BACK_NS: u64 = 5000 * MILLISECOND_NS;
 /// The longest time without a leader that is believed on the word of the wall clocks alone.
 const MAX_OUTAGE_NS: u64 = 24 * 60 * MINUTE_NS;
 /// While the logged time is ahead of the wall clocks, it runs slower by one part in this many.
@@ -130,8 +132,9 @@ impl Clock {
     /// Believes the wall clocks, if they still show about the time that an operator has confirmed.
     pub fn accept(&mut self, confirmed_ms: u64) {
         let confirmed_ns = confirmed_ms.saturating_mul(MILLISECOND_NS);
-        let is_confirmed = |wall_ns: &u64| wall_ns.abs_diff(confirmed_ns) <= MAX_STEP_NS;
-        if let Some(wall_ns) = self.doubted_ns.filter(is_confirmed) {
+        let confirmed = confirmed_ns.saturating_sub(MAX_UNCONFIRMED_STEP_BACK_NS)
+            ..=confirmed_ns.saturating_add(MAX_STEP_NS);
+        if let Some(wall_ns) = self.doubted_ns.filter(|wall_ns| confirmed.contains(wall_ns)) {
             self.set(wall_ns);
         }
     }
@@ -219,5 +222,15 @@ mod tests {
         assert_eq!(read(&mut clock, START, Some(0)), (START + 8 * DAY, false));
         clock.accept(confirmed_ms);
         assert!(clock.skew().is_some());
+    }
+
+    #[test]
+    fn clocks_that_have_gone_back_since_the_operator_saw_them_are_not_accepted() {
+        let mut clock = started();
+        read(&mut clock, START - DAY, Some(0));
+        let confirmed_ms = clock.skew().unwrap().wall_ms;
+        read(&mut clock, START - DAY - 11, Some(0));
+        clock.accept(confirmed_ms);
+        assert_eq!(clock.skew().map(|skew| skew.logged_ms), Some(START * 60_000));
     }
 }
