@@ -38,7 +38,9 @@ def free_ports(count=PORT_BLOCK):
             for block in range(first, first + count, PORT_BLOCK):
                 claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0audit-ports-{block}")
             for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
+                with socket.socket() as probe:  # It must not listen: a child that another thread spawns holds a copy until its exec.
+                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    probe.bind(("127.0.0.1", port))
             _CLAIMS.append(claims.pop_all())
             return first
 

@@ -2,12 +2,11 @@
 
 import json
 import os
-import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
+import sys
 import tempfile
 import unittest
 import urllib.parse
@@ -16,6 +15,9 @@ from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from ports import free_ports
 
 TAGLINE = os.environ["TAGLINE"]
 ATTACKS = [
@@ -26,17 +28,6 @@ ATTACKS = [
     "<a href='javascript:window.pwned=1'>explain</a>",
 ]
 expect.set_options(timeout=60_000)
-
-
-def free_ports(count):
-    while True:
-        first = random.randrange(10_000, 32_000)
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-        except OSError:
-            continue
 
 
 class Console(unittest.TestCase):

@@ -3,16 +3,17 @@
 import contextlib
 import json
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from ports import free_ports
 
 BUILD = Path(os.environ["CLIENTS_BUILD"])
 PATIENCE_S = 120
@@ -24,18 +25,6 @@ def wait_until(what, is_so):
         assert time.monotonic() < deadline, f"waited in vain until {what}"
         time.sleep(0.05)
     return result
-
-
-def free_ports(count):
-    """The first of some free ports, below the range that outgoing connections use."""
-    while True:
-        first = random.randrange(10_000, 32_000)
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-        except OSError:
-            continue
 
 
 class Tagline:

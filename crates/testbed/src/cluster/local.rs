@@ -3,7 +3,7 @@
 //! It leaves no process and no file behind, however its owner ends: by `kill -9` too.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use rustix::fd::OwnedFd;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 
 use super::{Cli, Process};
 
@@ -205,11 +207,37 @@ pub fn free_ports(count: u16) -> Result<u16> {
         let mut addresses = (first..first + count).map(|port| (Ipv4Addr::LOCALHOST, port));
         let claims = addresses.clone().step_by(BLOCK.into()).map(UdpSocket::bind);
         if let Ok(claims) = claims.collect::<Result<Vec<_>, _>>()
-            && addresses.all(|address| TcpListener::bind(address).is_ok())
+            && addresses.all(|(_, port)| probe(port).is_ok())
         {
             CLAIMS.lock().extend(claims);
             return Ok(first);
         }
     }
     bail!("found no {count} consecutive free ports")
+}
+
+/// Binds a port, which fails if something listens there.
+///
+/// The probe itself must not listen. A child that another thread spawns holds a copy of it until
+/// its exec, and a copy that listened would keep the port from the process that it was meant for.
+fn probe(port: u16) -> Result<OwnedFd> {
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_probe_that_lives_on_in_a_child_keeps_nobody_from_the_port() {
+        let port = free_ports(1).unwrap();
+        let _copy = probe(port).unwrap();
+        let _listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+        assert!(probe(port).is_err(), "a port that is in use was taken for free");
+    }
 }
