@@ -87,6 +87,19 @@ impl Network {
         self.state.members.write().insert(member, process);
     }
 
+    /// The same for a process that `start` makes. No call is looked up meanwhile, so its first ones
+    /// cannot be taken for a stranger's, and escape their cuts for good.
+    pub fn start_member(
+        &self,
+        member: Member,
+        start: impl FnOnce() -> Result<Process>,
+    ) -> Result<Process> {
+        let mut members = self.state.members.write();
+        let process = start()?;
+        members.insert(member, process);
+        Ok(process)
+    }
+
     /// Holds back what is sent in these directions.
     pub fn cut(&self, directions: impl IntoIterator<Item = (Member, Member)>) -> Cut {
         self.impose(Blocked { directions: directions.into_iter().collect(), loss: None })
@@ -216,5 +229,27 @@ mod tests {
         node.set_read_timeout(None).unwrap();
         node.read_exact(&mut byte).unwrap();
         assert_eq!(&byte, b"a");
+    }
+
+    #[test]
+    fn a_call_that_a_member_makes_as_it_starts_is_cut_like_its_others() {
+        let port = free_ports(2).unwrap();
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
+        let network = Network::start(port, port + 1, 1).unwrap();
+        let _cut = network.cut([(7, 0)]);
+        let mut ends = None;
+        let is_silent = |node: &mut TcpStream| node.read(&mut [0]).is_err();
+
+        let start = || {
+            let mut caller = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+            caller.write_all(b"a")?;
+            let (mut node, _) = listener.accept()?;
+            node.set_read_timeout(Some(Duration::from_millis(100)))?;
+            assert!(is_silent(&mut node));
+            ends = Some((caller, node));
+            Ok(Process::this())
+        };
+        network.start_member(7, start).unwrap();
+        assert!(is_silent(&mut ends.as_mut().unwrap().1));
     }
 }

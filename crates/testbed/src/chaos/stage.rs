@@ -209,9 +209,8 @@ impl Stage {
         }
         let prefix = self.slow_sync.as_ref().map(SlowSync::prefix).unwrap_or_default();
         let command_line = [&prefix, command_line, arguments].concat();
-        let process = self.cluster.lock().spawn_into(&command_line, &self.log(member))?;
-        self.network.introduce(process, member);
-        Ok(process)
+        let mut cluster = self.cluster.lock();
+        self.network.start_member(member, || cluster.spawn_into(&command_line, &self.log(member)))
     }
 
     /// Where `tagline up` has the member print.
