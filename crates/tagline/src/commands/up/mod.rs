@@ -15,6 +15,7 @@ use tagline_control::Admin;
 use tagline_control::status::Status;
 use tagline_log::{Client, Contact, Membership};
 use tagline_monitor::{flush_stderr, print_to_stderr};
+use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -104,7 +105,19 @@ async fn start_and_tend(
     children: &mut [Child],
 ) -> anyhow::Result<()> {
     let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
-    let mut pids = nodes.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
+    let (founders, joiners) = nodes.split_at_mut(shape.founders.into());
+    let mut pids = founders.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
+    // A new node gives up if nothing listens at the addresses that it is to join.
+    unless_one_dies(founders, async {
+        while !joiners.is_empty() && TcpStream::connect(shape.listen_address(0)).await.is_err() {
+            sleep(POLL).await;
+        }
+        Ok(())
+    })
+    .await?;
+    for joiner in joiners {
+        pids.push(joiner.start()?);
+    }
     let admin = unless_one_dies(nodes, async {
         let admin = connect(contact).await;
         wait_until_usable(&admin, &pids).await;

@@ -53,7 +53,7 @@ pub struct Shape {
     port: u16,
     advertise_port: u16,
     /// The first log nodes created the cluster. Any others joined it.
-    founders: u16,
+    pub founders: u16,
     pub log_nodes: u16,
     pub shards: u16,
     replicas: u16,
