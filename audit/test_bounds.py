@@ -109,7 +109,10 @@ class Bounds(unittest.TestCase):
             for stream in limits:
                 ending.callback(lambda it=bounds.Bounds(cluster.address, history, stream, WIDTH, SEED, 0.002): print(it.stream, dict(it.stop())))
             ending.callback(stopping.set)
-            Faults(cluster, history, SEED).run(FAULTS, time.time() + SECONDS)
+            faults = Faults(cluster, history, SEED)
+            faults.run(FAULTS, time.time() + SECONDS)
+            if sum(moves) <= 10:  # How many moves fit between the faults depends on the machine's speed.
+                faults.run(FAULTS, time.time() + SECONDS)
         print(sum(moves), "moves")
         self.assertEqual([*history.troubles, *bounds.judge(history)][:5], [])
         self.assertGreater(sum(moves), 10)

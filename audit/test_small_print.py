@@ -120,20 +120,28 @@ class SmallPrint(Billing):
         self.assertEqual(events, [])
 
     def test_a_move_does_not_restart_a_task(self):
-        """A false suspicion may, so one move that leaves it running is enough."""
+        """A false suspicion may, so a move during which the controller gave up a worker or a task shows nothing."""
         self.start(up=["--colocate", "false"])
-        self.cluster.insist("shard", "add", 4)
+        self.cluster.insist("shard", "add", 12)
 
         def task():
             self.cluster.heal()
             return next(task for task in self.cluster.status()["tasks"] if task["name"] == "join-0")
 
-        instances = [task()["instance"]]
-        for to in range(3, 7):
+        def suspicions():
+            logs = "".join(log.read_text(errors="replace") for log in self.cluster.folder.glob("node-*.log"))
+            return logs.count("gone silent") + logs.count("replacing a task that hangs")
+
+        restarted = []
+        for to in range(3, 15):
+            suspected, instance = suspicions(), task()["instance"]
             self.cluster.insist("shard", "move", "--job", "billing", "--task", "join-0", "--to", to)
             wait_for("the move", lambda: task()["shard"] == to)
-            instances.append(task()["instance"])
-        self.assertLess(len(set(instances)), len(instances))
+            has_restarted = task()["instance"] != instance
+            restarted += [has_restarted] if suspicions() == suspected else []
+            if len(restarted) == 4:
+                break
+        self.assertIn(False, restarted)
 
     def test_replicas_are_on_different_racks_also_once_a_lost_node_has_been_replaced(self):
         self.start(nodes=6, up=["--racks", "3", "--heal-after", "1s"])

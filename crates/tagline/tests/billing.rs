@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
@@ -142,20 +142,29 @@ fn one_process_judges_all_that_two_others_send_and_read() {
 }
 
 fn spread_over_three(options: &str) {
+    // A process that is not ready by the agreed time refuses to start, which shows nothing.
+    let is_late = |it: &Output| String::from_utf8_lossy(&it.stderr).contains("time to start");
+    let mut runs = [10, 30, 90].into_iter().map(|lead_s| run_three_shares(options, lead_s));
+    let outputs = runs.find(|it| !it.iter().any(is_late)).expect("they never started together");
+
+    for Output { status, stdout, stderr } in outputs {
+        let [stdout, stderr] = [&stdout, &stderr].map(|it| String::from_utf8_lossy(it));
+        assert!(status.success(), "{stdout}\n{stderr}");
+    }
+}
+
+fn run_three_shares(options: &str, lead_s: u64) -> [Output; 3] {
     let job = "job start billing --partitions 3 --param attribution=1s --param lateness=500ms";
     let cluster = with_job(job);
-    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + lead_s;
     let share = |index| {
         let mut command = bench(&cluster, MESSY_LOAD);
         command.args(words(&format!("--seed 2 --start-at {start} --share {index}/2")));
-        command.args(options.split_whitespace());
-        command
+        command.args(options.split_whitespace()).output().unwrap()
     };
-    let senders = [1, 2].map(|index| share(index).spawn().unwrap());
-    let (report, success) = report(&mut share(0));
-
-    assert!(senders.map(|mut sender| sender.wait().unwrap().success()) == [true; 2]);
-    assert!(success, "{:#}", report["violations"]);
+    std::thread::scope(|scope| {
+        [0, 1, 2].map(|index| scope.spawn(move || share(index))).map(|it| it.join().unwrap())
+    })
 }
 
 #[test]

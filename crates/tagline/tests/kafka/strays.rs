@@ -48,11 +48,12 @@ fn a_client_that_keeps_coming_to_a_follower_hears_once_that_its_partition_has_no
 #[test]
 fn no_node_stands_in_for_a_leader_to_a_client_that_writes_or_reads() {
     let cluster = Cluster::start(&[]);
-    let (processes, follower) = (cluster.processes(), (cluster.leader_index() + 1) % 3);
+    let (processes, leader) = (cluster.processes(), cluster.leader_index());
+    let (follower, other) = ((leader + 1) % 3, (leader + 2) % 3);
     let [producer, mut consumer] = [(); 2].map(|()| as_librdkafka(cluster.connect(follower)));
     assert_eq!(consumer.fetch(0), Err(NotLeaderOrFollower));
-    let others = processes.into_iter().enumerate().filter(|(index, _)| *index != follower);
-    others.for_each(|(_, process)| freeze(process));
+    // The leader is last, or the other two could elect `follower` between the two signals.
+    [other, leader].into_iter().for_each(|index| freeze(processes[index]));
     sleep(Duration::from_millis(100));
 
     // Both ask at once, because the node will soon know that it is alone, and hang up.
@@ -72,7 +73,7 @@ fn nor_does_one_that_is_sure_to_answer_and_that_stands_in_to_an_idle_client() {
     let cluster = Cluster::laid_out(Layout { log_nodes: 5, ..Layout::default() }, &[]);
     let (processes, status) = (cluster.processes(), cluster.cli().status().unwrap());
     let [leader, follower, other] = status.shards[1].wanted[..] else { panic!("{status:?}") };
-    [leader, other].into_iter().for_each(|node| freeze(processes[node as usize - 1]));
+    [other, leader].into_iter().for_each(|node| freeze(processes[node as usize - 1]));
     until(|| {
         let [mut producer, mut consumer, mut idler] =
             [(); 3].map(|()| as_librdkafka(cluster.connect(follower as usize - 1)));
