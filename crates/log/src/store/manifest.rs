@@ -28,6 +28,7 @@ use super::{Disk, FileName, Identity, StoreConfig};
 use crate::{FORMAT, ShardId, Stamp, Tag};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
+const HEADER_BYTES: usize = MAGIC.len() + 12;
 /// A copy is padded to a multiple of this many pages, so that it seldom has to grow. At least a
 /// quarter of that is padding, unless the disk is full: then there is room for a witness.
 const PADDING_PAGES: usize = 16;
@@ -148,8 +149,13 @@ impl Manifest {
         PADDING_PAGES * page_bytes as usize
     }
 
+    /// Reads no more of the file than the manifest takes. A bad sector beyond that might never be
+    /// written over.
     pub fn load(disk: &dyn Disk, copy: u32, len: u64) -> io::Result<Copy> {
-        let mut bytes = vec![0; len as usize];
+        let mut header = [0; HEADER_BYTES];
+        disk.read(FileName::Manifest(copy), 0, &mut header)?;
+        let body_len = (&header[HEADER_BYTES - 4..]).get_u32_le();
+        let mut bytes = vec![0; len.min(HEADER_BYTES as u64 + u64::from(body_len)) as usize];
         disk.read(FileName::Manifest(copy), 0, &mut bytes)?;
         Ok(Self::decode(&bytes).unwrap_or(Copy::Unreadable))
     }
@@ -169,10 +175,10 @@ impl Manifest {
     /// Writes both copies, and returns their length. `weaker` names the copy to write first: the
     /// other is whole, and at least as new. That holds again afterwards, even after a failure.
     pub fn save(&self, disk: &dyn Disk, weaker: &mut u32) -> Result<u64, Setback> {
-        let header_len = MAGIC.len() + 12;
-        let mut bytes = vec![0; header_len];
+        let mut bytes = vec![0; HEADER_BYTES];
         postcard::to_io(self, &mut bytes).expect("a vector takes any manifest");
-        let body_len = u32::try_from(bytes.len() - header_len).expect("a manifest is under 4 GiB");
+        let body_len =
+            u32::try_from(bytes.len() - HEADER_BYTES).expect("a manifest is under 4 GiB");
         let (magic, rest) = bytes.split_at_mut(MAGIC.len());
         let (mut sum, covered) = rest.split_at_mut(4);
         magic.copy_from_slice(MAGIC);

@@ -10,6 +10,8 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
 use super::frame::{self, Head, Label, Standings, Witness};
 use super::job::Setback;
 use super::manifest::{Copy, Manifest};
@@ -89,6 +91,7 @@ fn recover(
         extents: &mut manifest.extents,
         next_batch: from.batch,
         unproven: None,
+        stranded: None,
         newest_batch: manifest.witness.next_batch,
         witness: &mut manifest.witness,
     };
@@ -110,6 +113,11 @@ fn recover(
         *next = Boundary::at_start_of(last_segment + 1);
     }
     replay.finish_scan(&pages)?;
+    // A pointer may name a segment that is not there. No other may get its number.
+    for (next, log) in next_values.iter_mut().zip(LogId::VALUES) {
+        let named = replay.extents.range(log.segments()).next_back();
+        next.segment = named.map_or(next.segment, |(&last, _)| next.segment.max(last + 1));
+    }
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
     if replay.has_lost_track() {
         remains::leave_note(&*pages.disk)?;
@@ -144,16 +152,24 @@ pub(super) fn newest_manifest(
     disk: &dyn Disk,
     files: &BTreeMap<FileName, u64>,
 ) -> Result<Option<(Manifest, u32)>, Refusal> {
-    let mut valid = Vec::new();
+    let (mut valid, mut bad_sector) = (Vec::new(), None);
     for copy in 0..2 {
         let Some(&len) = files.get(&FileName::Manifest(copy)) else { continue };
-        match Manifest::load(disk, copy, len)? {
-            Copy::Valid(manifest) => valid.push((*manifest, copy ^ 1)),
-            Copy::OtherFormat(version) => return Err(Refusal::OtherFormat(version)),
-            Copy::Unreadable => {}
+        match Manifest::load(disk, copy, len) {
+            Ok(Copy::Valid(manifest)) => valid.push((*manifest, copy ^ 1)),
+            Ok(Copy::OtherFormat(version)) => return Err(Refusal::OtherFormat(version)),
+            Ok(Copy::Unreadable) => {}
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                bad_sector = Some(error)
+            }
+            Err(error) => return Err(error.into()),
         }
     }
-    Ok(valid.into_iter().max_by_key(|(it, _)| it.generation))
+    match (valid.into_iter().max_by_key(|(it, _)| it.generation), bad_sector) {
+        // The whole device may be failing for a while, so the folder is not given up as damaged.
+        (None, Some(error)) => Err(error.into()),
+        (newest, _) => Ok(newest),
+    }
 }
 
 pub(super) fn has_data(files: &BTreeMap<FileName, u64>) -> bool {
@@ -217,6 +233,8 @@ struct Replay<'a> {
     next_batch: u64,
     /// That batch, if it is whole, until it is known that its values were synced too.
     unproven: Option<Found>,
+    /// The last whole batch that cannot be applied, until the same is known of it.
+    stranded: Option<Found>,
     /// The highest batch of which any label is valid. All before it were synced.
     newest_batch: u64,
     /// The latest one so far from beyond the batches that were applied.
@@ -237,6 +255,11 @@ impl Replay<'_> {
                 {
                     self.apply(pages, &proven);
                 }
+                if let Some(proven) =
+                    self.stranded.take_if(|batch| batch.number < self.newest_batch)
+                {
+                    self.hear(&proven, true);
+                }
                 let Some((label, payload)) = label.zip(content.payload) else {
                     current.take().inspect(|found| self.hear(found, false));
                     continue;
@@ -255,7 +278,9 @@ impl Replay<'_> {
                     // To apply its first frames, and then the next batch, would leave a hole.
                     Some(found) if !frame::is_decodable(&found.payload) => self.hear(&found, false),
                     Some(found) if self.is_next(&found) => self.unproven = Some(found),
-                    Some(found) => self.hear(&found, true),
+                    Some(found) => {
+                        self.stranded.replace(found).inspect(|earlier| self.hear(earlier, false));
+                    }
                     None => {}
                 }
             }
@@ -286,15 +311,24 @@ impl Replay<'_> {
         follows
     }
 
-    /// Applies the last batch, unless one of its values is torn.
+    /// Takes in the last batch, unless one of its values is torn.
     fn finish_scan(&mut self, pages: &Pages) -> io::Result<()> {
-        let Some(last) = self.unproven.take() else { return Ok(()) };
-        let values =
-            Vec::from_iter(frame::frames(&last.payload).filter_map(|(head, _)| head.value()));
-        if last.number < self.newest_batch || pages.fetch(&values)?.iter().all(Option::is_some) {
+        if let Some(last) = self.unproven.take()
+            && self.has_its_values(pages, &last)?
+        {
             self.apply(pages, &last);
         }
+        if let Some(last) = self.stranded.take() {
+            self.hear(&last, self.has_its_values(pages, &last)?);
+        }
         Ok(())
+    }
+
+    /// Whether a batch's values were written, even if they have been damaged since.
+    fn has_its_values(&self, pages: &Pages, batch: &Found) -> io::Result<bool> {
+        let values =
+            Vec::from_iter(frame::frames(&batch.payload).filter_map(|(head, _)| head.value()));
+        Ok(batch.number < self.newest_batch || pages.fetch(&values)?.iter().all(Option::is_some))
     }
 
     fn apply(&mut self, pages: &Pages, batch: &Found) {

@@ -5,6 +5,7 @@ mod files;
 mod format;
 mod model;
 mod reading;
+mod replay;
 mod rig;
 mod space;
 mod writing;
