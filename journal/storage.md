@@ -30,7 +30,7 @@ it to 1.25 times. Rewriting is synced every megabyte and gets 64 MiB/s beside a 
 
 Page checksums at first depended only on a file's name, and names start again after a wipe. The audit gave a node its own manifests from before a wipe. It
 took the newer files for the ones that they described, and served a silent hole. So each folder now draws a salt, and such files count as damaged.
-Files from before and after a *rollback* share their salt, so a mixture of those can still deceive it.
+Files from before and after a *rollback* shared that salt, so [each opening now draws one too](bugs/files-from-undone-history.md).
 
 The audit also saw a leader with a failing disk skip 17 records. A repair that ended closed every gap in its range, even one that had opened since, in
 the slices that it had just imported. Now each gap is closed only by its own repair.

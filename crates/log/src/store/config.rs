@@ -10,8 +10,8 @@ const MIB: u64 = 1 << 20;
 pub struct StoreConfig {
     /// The unit of checksums. A folder keeps the size that it was made with.
     pub page_bytes: u32,
-    /// Goes into the checksums of a folder that is made now. If each gets another, a file from
-    /// before a wipe cannot pass for its namesake. A node draws its own.
+    /// Goes into the checksums of the files that this opening makes. If each gets another, no file
+    /// from before a wipe, or that a restore undid, can pass for its namesake. A node draws its own.
     pub salt: u32,
     /// The size at which a segment is full.
     pub segment_bytes: u64,

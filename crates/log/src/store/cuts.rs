@@ -253,7 +253,7 @@ impl Store {
             generation: self.cuts.generation,
             identity: self.cuts.identity.clone(),
             page_bytes: self.pages.page_bytes,
-            salt: self.pages.salt,
+            salts: self.pages.salts.clone(),
             extents: self.folder.extents.iter().filter_map(extent).collect(),
             witness: if is_new_cut { Witness::default() } else { self.cuts.witness.clone() },
             cut,

@@ -88,8 +88,6 @@ impl Store {
             recovered,
         } = replay::open(disk, identity, &config)?;
         let config = StoreConfig { page_bytes: pages.page_bytes, ..config.fitted() };
-        let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());
-        let last_table = on_disk.fold(manifest.last_table, u32::max);
         let gaps = shards
             .present
             .iter()
@@ -97,7 +95,7 @@ impl Store {
         let mut store = Self {
             track: if files.contains_key(&FileName::LossNote) { Track::Lost } else { Track::Kept },
             cuts: Cuts::new(&manifest, weaker_copy),
-            upkeep: Upkeep::new(last_table),
+            upkeep: Upkeep::new(manifest.last_table),
             logs: Logs::new(&pages, config.segment_bytes, next, next_values),
             shelf: Shelf::found(manifest.tables),
             folder: Folder::new(files, manifest.extents, free_bytes),

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::Witness;
 use super::job::{Setback, synced};
 use super::page::checksum;
+use super::salts::Salts;
 use super::shard::{Gap, RaftLog, Shard, Shards, Tenancy, Trims};
 use super::stream::Boundary;
 use super::table::Table;
@@ -102,7 +103,7 @@ pub(super) struct Manifest {
     pub generation: u64,
     pub identity: Identity,
     pub page_bytes: u32,
-    pub salt: u32,
+    pub salts: Arc<Salts>,
     pub cut: Arc<Cut>,
     /// How many pages of each segment are in use.
     pub extents: BTreeMap<u32, u32>,
@@ -133,7 +134,7 @@ impl Manifest {
             generation: 0,
             identity,
             page_bytes,
-            salt,
+            salts: Arc::new(Salts::new(salt)),
             cut,
             extents,
             tables,

@@ -37,6 +37,7 @@ mod reads;
 mod remains;
 mod replay;
 mod rewrite;
+mod salts;
 mod scrub;
 mod shard;
 mod shelf;

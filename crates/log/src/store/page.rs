@@ -6,6 +6,8 @@
 //!
 //! The checksums depend on the folder's salt, the file's name and the page's number, so a page left
 //! from a file's earlier use, written to the wrong place, or from before a wipe, is never valid.
+//! That of the page also depends on the [salt of the opening](super::salts) that made the file.
+//! That of the label does not, so a manifest that is older than the files still sees that it is.
 //! Labels and checksums lie at fixed offsets that payload never reaches, so no payload can forge
 //! them.
 
@@ -17,6 +19,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::{Buf, BufMut, Bytes};
 use rustix::io::Errno;
 
+use super::salts::Salts;
 use super::{Disk, FileName};
 
 const CHECKSUM_BYTES: usize = 4;
@@ -62,7 +65,14 @@ pub(super) struct Content<'a> {
 pub(super) struct Pages {
     pub disk: Arc<dyn Disk>,
     pub page_bytes: u32,
-    pub salt: u32,
+    pub salts: Arc<Salts>,
+}
+
+/// What a page's two checksums are masked with.
+#[derive(Clone, Copy)]
+struct Keys {
+    label: u32,
+    page: u32,
 }
 
 pub(super) fn checksum(bytes: &[u8]) -> u32 {
@@ -74,12 +84,13 @@ fn label_checksum(label: u64) -> u32 {
 }
 
 impl<'a> Content<'a> {
-    fn of(page: &'a [u8], key: u32) -> Self {
+    fn of(page: &'a [u8], keys: Keys) -> Self {
         let (payload, mut trailer) = page.split_at(page.len() - TRAILER_BYTES);
         let (label, label_sum) = (trailer.get_u64_le(), trailer.get_u32_le());
-        let is_whole = trailer.get_u32_le() == checksum(&page[..page.len() - CHECKSUM_BYTES]) ^ key;
-        let has_label = is_whole || label_sum == label_checksum(label) ^ key;
-        let label = has_label.then_some(label).or_else(|| mended_label(page, key));
+        let is_whole =
+            trailer.get_u32_le() == checksum(&page[..page.len() - CHECKSUM_BYTES]) ^ keys.page;
+        let has_label = is_whole || label_sum == label_checksum(label) ^ keys.label;
+        let label = has_label.then_some(label).or_else(|| mended_label(page, keys));
         Self { label, payload: is_whole.then_some(payload) }
     }
 }
@@ -87,27 +98,34 @@ impl<'a> Content<'a> {
 /// The label of a page whose only fault is one bit of the label or of its checksum. It may be all
 /// that proves an earlier batch to have been synced.
 #[cold]
-fn mended_label(page: &[u8], key: u32) -> Option<u64> {
+fn mended_label(page: &[u8], keys: Keys) -> Option<u64> {
     /// What each bit of a label changes in its checksum.
     static EFFECTS: LazyLock<[u32; 64]> =
         LazyLock::new(|| from_fn(|bit| label_checksum(1 << bit) ^ label_checksum(0)));
 
     let (payload, mut trailer) = page.split_at(page.len() - TRAILER_BYTES);
     let found = trailer.get_u64_le();
-    let label = match trailer.get_u32_le() ^ key ^ label_checksum(found) {
+    let label = match trailer.get_u32_le() ^ keys.label ^ label_checksum(found) {
         error if error.is_power_of_two() => found,
         error => found ^ 1 << EFFECTS.iter().position(|&effect| effect == error)?,
     };
-    let sum = label_checksum(label) ^ key;
+    let sum = label_checksum(label) ^ keys.label;
     let mended = [payload, &label.to_le_bytes(), &sum.to_le_bytes()].concat();
-    (trailer.get_u32_le() == checksum(&mended) ^ key).then_some(label)
+    (trailer.get_u32_le() == checksum(&mended) ^ keys.page).then_some(label)
 }
 
 impl Pages {
-    /// For any one page number, no two segments share a key, and no two tables.
-    fn key(&self, file: FileName, page: u32) -> u32 {
+    /// The keys of each page of a file. For any one page number, no two segments of an opening
+    /// share a key, and no two of its tables.
+    fn keys(&self, file: FileName) -> impl Fn(u32) -> Keys + use<> {
         let kind = if matches!(file, FileName::Table(_)) { u32::MAX } else { 0 };
-        self.salt ^ kind ^ file.number() ^ page.wrapping_mul(0x9E37_79B1)
+        let of_file = self.salts.folder ^ kind ^ file.number();
+        // Spread out, so that salts which are close do not make up for numbers which are.
+        let of_opening = self.salts.of_opening(file).wrapping_mul(0x85EB_CA6B);
+        move |page| {
+            let label = of_file ^ page.wrapping_mul(0x9E37_79B1);
+            Keys { label, page: label ^ of_opening }
+        }
     }
 
     pub fn payload_bytes(&self) -> u32 {
@@ -133,13 +151,14 @@ impl Pages {
         buffer: &mut Vec<u8>,
     ) {
         let (page_bytes, payload_bytes) = (self.page_bytes as usize, self.payload_bytes() as usize);
+        let keys = self.keys(file);
         let close = |buffer: &mut Vec<u8>| {
             let index = buffer.len() / page_bytes;
             let (start, page) = (index * page_bytes, first + index as u32);
             buffer.resize(start + payload_bytes, 0);
             buffer.put_u64_le(label_of(page));
-            buffer.put_u32_le(label_checksum(label_of(page)) ^ self.key(file, page));
-            buffer.put_u32_le(checksum(&buffer[start..]) ^ self.key(file, page));
+            buffer.put_u32_le(label_checksum(label_of(page)) ^ keys(page).label);
+            buffer.put_u32_le(checksum(&buffer[start..]) ^ keys(page).page);
         };
         buffer.clear();
         let mut room = payload_bytes;
@@ -182,7 +201,8 @@ impl Pages {
             Err(error) => return Err(error),
         };
         let mut pages = buffer[..filled].chunks_exact(page_bytes);
-        let verify = |page| pages.next().map(|bytes| Content::of(bytes, self.key(file, page)));
+        let keys = self.keys(file);
+        let verify = |page| pages.next().map(|bytes| Content::of(bytes, keys(page)));
         Ok(range.map(verify).map(Option::unwrap_or_default).collect())
     }
 

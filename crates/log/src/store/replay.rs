@@ -30,7 +30,8 @@ const SCAN_PAGES: u32 = 256;
 /// What a folder holds. It has all been synced.
 pub(super) struct Opened {
     pub pages: Pages,
-    /// Its `extents` and `witness` include the batches that were replayed.
+    /// Its `extents` and `witness` include the batches that were replayed, and its `last_table`
+    /// every table that is on the disk.
     pub manifest: Manifest,
     pub weaker_copy: u32,
     pub shards: Shards,
@@ -84,7 +85,7 @@ fn recover(
 ) -> Result<Opened, Refusal> {
     let (mut manifest, weaker_copy) = load_or_format(&*disk, identity, config)?;
     let (mut files, free_bytes) = (disk.list()?, disk.free_bytes()?);
-    let pages = Pages { disk, page_bytes: manifest.page_bytes, salt: manifest.salt };
+    let mut pages = Pages { disk, page_bytes: manifest.page_bytes, salts: manifest.salts.clone() };
     let from = manifest.cut.at;
     let mut replay = Replay {
         shards: manifest.restore(config.block_slices),
@@ -129,6 +130,14 @@ fn recover(
     for (&id, shard) in &mut shards.present {
         recovered.shards.insert(id, read_log(&pages, &mut shard.log)?);
     }
+    let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());
+    manifest.last_table = on_disk.fold(manifest.last_table, u32::max);
+    let replayed = manifest.extents.keys().map(|&segment| FileName::Segment(segment));
+    let old_files = files.keys().copied().chain(manifest.files()).chain(replayed);
+    let first_segments = next_values.iter().chain([&next]).map(|it| FileName::Segment(it.segment));
+    let first_files =
+        first_segments.chain([FileName::Table(manifest.last_table.saturating_add(1))]);
+    pages.salts = Arc::new(pages.salts.for_opening(old_files, first_files, config.salt));
     Ok(Opened {
         pages,
         manifest,

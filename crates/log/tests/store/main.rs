@@ -1,5 +1,6 @@
 //! The store, through its public interface, on simulated and real disks.
 
+mod backups;
 mod damage;
 mod files;
 mod format;

@@ -28,7 +28,8 @@ impl Run {
             if self.random.random_ratio(1, 4) {
                 self.disk.fail_after(self.random.random_range(0..20));
             }
-            match open(&self.disk) {
+            self.openings += 1;
+            match open(&self.disk, self.openings) {
                 Ok((store, _)) if store.has_lost_track() => {
                     assert!(self.flips > 0, "a sound disk has lost track");
                     self.disk.wipe();

@@ -76,6 +76,7 @@ struct Run {
     flips: u32,
     disk: MemoryDisk,
     store: Store,
+    openings: u32,
     now: Duration,
     jobs: Vec<Job>,
     done: Vec<Done>,
@@ -92,8 +93,9 @@ struct Run {
     has_failed: bool,
 }
 
-fn open(disk: &MemoryDisk) -> Result<(Store, Recovered), OpenError> {
-    Store::open(Arc::new(disk.clone()), &identity(), StoreConfig::tiny())
+/// Each opening has another salt, as on a node.
+fn open(disk: &MemoryDisk, salt: u32) -> Result<(Store, Recovered), OpenError> {
+    Store::open(Arc::new(disk.clone()), &identity(), StoreConfig { salt, ..StoreConfig::tiny() })
 }
 
 impl Run {
@@ -104,7 +106,8 @@ impl Run {
             random: StdRng::seed_from_u64(seed),
             flips_bits,
             flips: 0,
-            store: open(&disk).unwrap().0,
+            store: open(&disk, 0).unwrap().0,
+            openings: 0,
             disk,
             now: Duration::ZERO,
             jobs: Vec::new(),
