@@ -4,8 +4,10 @@
 //! else. An anatomy has the names and order of fields and variants, and what is at each leaf. It
 //! has no names of types, which may change freely.
 //!
-//! One pass takes one variant of each enum, and ends early where a type refuses a made-up value or
-//! contains itself. So each choice is made differently at each visit, until all have been tried.
+//! One pass takes one variant of each enum, so each choice is made differently at each visit, until
+//! all have been tried. A pass ends early where a type refuses a made-up value, and is then made
+//! again with other [guesses](super::guesses). What no pass reaches is a
+//! [hidden part](super::hidden_parts).
 
 use std::any::type_name;
 use std::collections::BTreeMap;
@@ -16,10 +18,10 @@ use serde::de::{
     Visitor,
 };
 
+use super::guesses::{self, BYTE_LENGTHS, NUMBERS, Notes, Pass, TEXTS};
+use super::hidden_parts::{Findings, elements};
 use crate::Data;
 
-/// Passes that are made anyway if one ended early, so that what lies behind gets its chance.
-const RETRIES: usize = 32;
 const MAX_PASSES: usize = 10_000;
 
 /// What there is at each path into a type, such as `.total`.
@@ -29,8 +31,12 @@ type Names = &'static [&'static str];
 /// What an anatomy has where the type asks its input what comes next.
 pub(super) const SELF_DESCRIBING: &str = "unknown";
 
-pub(crate) fn anatomy<T: Data>() -> Anatomy {
+pub(crate) fn findings<T: Data>() -> Findings {
     explore::<T>(false, drop)
+}
+
+pub(crate) fn anatomy<T: Data>() -> Anatomy {
+    findings::<T>().anatomy
 }
 
 /// Values of the type, among which are each variant, and both empty and filled values of each part.
@@ -42,54 +48,97 @@ pub(super) fn samples<T: Data>() -> Vec<T> {
     samples
 }
 
-fn explore<T: Data>(is_blank: bool, mut found: impl FnMut(T)) -> Anatomy {
-    let (mut notes, mut least) = (Notes { is_blank, ..Notes::default() }, 1);
-    for passes in 1..=MAX_PASSES {
-        let probe = Probe { notes: &mut notes, path: String::new(), within: Vec::new() };
-        match T::deserialize(probe) {
-            Ok(sample) => found(sample),
-            Err(_) => least = RETRIES,
+fn explore<T: Data>(is_blank: bool, mut found: impl FnMut(T)) -> Findings {
+    let mut notes = Notes { is_blank, ..Notes::default() };
+    notes.findings.types.insert(type_name::<T>(), String::new());
+    for _ in 0..MAX_PASSES {
+        notes.pass_with_guesses().into_iter().for_each(&mut found);
+        for (path, ways) in std::mem::take(&mut notes.pass.chosen) {
+            notes.choices.entry(path).or_insert((0, ways)).0 += 1;
         }
-        if passes >= least && notes.choices.values().all(|(visits, ways)| visits >= ways) {
+        if notes.choices.values().all(|(visits, ways)| visits >= ways) {
             break;
         }
     }
-    notes.anatomy
+    notes.findings.hidden.retain(|path, _| !notes.reached.contains(path));
+    notes.findings
 }
 
-#[derive(Default)]
-struct Notes {
-    anatomy: Anatomy,
-    /// Whether leaves are made up as zero or empty, instead of as one.
-    is_blank: bool,
-    /// For each path that has a choice, how often it was visited and how many ways there are.
-    choices: BTreeMap<String, (usize, usize)>,
-}
-
-struct Probe<'a> {
+pub(super) struct Probe<'a> {
     notes: &'a mut Notes,
     path: String,
-    /// The types that are being deserialized, outermost first.
-    within: Vec<&'static str>,
+    within: Within,
 }
 
-impl Probe<'_> {
-    fn note(&mut self, what: impl Into<String>) {
-        self.notes.anatomy.insert(self.path.clone(), what.into());
+/// The types that are being deserialized, outermost first.
+#[derive(Clone, Default)]
+struct Within {
+    named: Vec<&'static str>,
+    containers: Vec<&'static str>,
+    /// Whether a type has been met inside itself. Nothing is noted there. It only needs some value,
+    /// so that the pass can go on to what follows.
+    is_repeat: bool,
+}
+
+impl<'a> Probe<'a> {
+    pub(super) fn new(notes: &'a mut Notes) -> Self {
+        Self { notes, path: String::new(), within: Within::default() }
     }
 
+    fn note(&mut self, what: impl Into<String>) {
+        self.notes.pass.last_path.clone_from(&self.path);
+        if !self.within.is_repeat {
+            self.notes.findings.anatomy.insert(self.path.clone(), what.into());
+        }
+    }
+
+    fn guess(&mut self, count: usize) -> usize {
+        self.notes.pass.guessed.push((self.path.clone(), count));
+        self.notes.guesses.get(&self.path).map_or(0, |guess| guess % count)
+    }
+
+    /// One of the `values`. The first is a one and the second is blank.
+    fn make_up<T: Copy>(&mut self, values: &[T]) -> T {
+        let guess = self.guess(values.len());
+        values[if guess < 2 && self.notes.is_blank { 1 - guess } else { guess }]
+    }
+
+    /// The last way of an option, a list or a map is to be empty.
     fn choose(&mut self, ways: usize) -> usize {
-        let (visits, _) = self.notes.choices.entry(self.path.clone()).or_insert((0, ways));
-        *visits += 1;
-        (*visits - 1) % ways.max(1)
+        let ways = ways.max(1);
+        if self.within.is_repeat {
+            return ways - 1 - self.guess(ways);
+        }
+        self.notes.pass.chosen.push((self.path.clone(), ways));
+        self.notes.choices.get(&self.path).map_or(0, |(visits, _)| visits % ways)
     }
 
     fn enter<T>(&mut self) -> Result<(), Error> {
-        if let Some(steps) = self.within.iter().rev().position(|&it| it == type_name::<T>()) {
-            self.note(format!("the type {} levels out", steps + 1));
+        if let Some(steps) = self.within.named.iter().rev().position(|&it| it == type_name::<T>()) {
+            self.repeat(format!("the type {} levels out", steps + 1))?;
+        }
+        self.within.named.push(type_name::<T>());
+        Ok(())
+    }
+
+    /// A transparent type gives no name, and shows only in its containers. One that has a name is
+    /// met again before any container is met a third time.
+    fn enter_container<T>(&mut self) -> Result<(), Error> {
+        let outwards = self.within.containers.iter().rev().zip(1..);
+        let mut earlier = outwards.filter(|(name, _)| **name == type_name::<T>());
+        if let (Some((_, steps)), Some(_)) = (earlier.next(), earlier.next()) {
+            self.repeat(format!("the container {steps} levels out"))?;
+        }
+        self.within.containers.push(type_name::<T>());
+        Ok(())
+    }
+
+    fn repeat(&mut self, what: String) -> Result<(), Error> {
+        self.note(what);
+        if self.within.is_repeat {
             return Err(Error::custom("it contains itself"));
         }
-        self.within.push(type_name::<T>());
+        self.within = Within { is_repeat: true, ..Within::default() };
         Ok(())
     }
 
@@ -102,8 +151,14 @@ impl Probe<'_> {
 struct Parts<'a>(Probe<'a>, Vec<String>);
 
 impl<'a> Parts<'a> {
-    fn new(probe: Probe<'a>, steps: impl DoubleEndedIterator<Item = String>) -> Self {
-        Self(probe, steps.rev().collect())
+    /// `types` are the names of the parts' types, as far as they are known.
+    fn new(probe: Probe<'a>, steps: impl Iterator<Item = String>, types: &[&'static str]) -> Self {
+        let mut steps = Vec::from_iter(steps);
+        for (at, step) in steps.iter().enumerate().filter(|_| !probe.within.is_repeat) {
+            probe.notes.findings.hidden.insert(probe.path.clone() + step, types.get(at).copied());
+        }
+        steps.reverse();
+        Self(probe, steps)
     }
 }
 
@@ -114,7 +169,16 @@ impl<'de> SeqAccess<'de> for Parts<'_> {
     where
         S: DeserializeSeed<'de>,
     {
-        self.1.pop().map(|step| seed.deserialize(self.0.step(&step))).transpose()
+        let Some(step) = self.1.pop() else { return Ok(None) };
+        let is_noted = !self.0.within.is_repeat;
+        let part = self.0.step(&step);
+        if is_noted {
+            part.notes.reached.insert(part.path.clone());
+            part.notes.findings.types.entry(type_name::<S::Value>()).or_insert(part.path.clone());
+        }
+        let value = seed.deserialize(part)?;
+        self.0.notes.pass.finished += usize::from(is_noted);
+        Ok(Some(value))
     }
 }
 
@@ -135,13 +199,32 @@ impl<'de> MapAccess<'de> for Parts<'_> {
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
         self.next_element_seed(seed)?.ok_or_else(|| Error::custom("there is no value"))
     }
+
+    /// The value is probed even if the key refuses.
+    fn next_entry_seed<K: DeserializeSeed<'de>, V: DeserializeSeed<'de>>(
+        &mut self,
+        key: K,
+        value: V,
+    ) -> Result<Option<(K::Value, V::Value)>, Error> {
+        match self.next_key_seed(key) {
+            Ok(None) => Ok(None),
+            Ok(Some(key)) => Ok(Some((key, self.next_value_seed(value)?))),
+            Err(refusal) => {
+                let stuck = self.0.notes.pass.clone();
+                drop(self.next_value_seed(value));
+                let chosen = std::mem::take(&mut self.0.notes.pass.chosen);
+                self.0.notes.pass = Pass { chosen, ..stuck };
+                Err(refusal)
+            }
+        }
+    }
 }
 
 macro_rules! leaves {
-    ($($method:ident $what:tt $visit:ident($($sample:expr)?),)*) => {$(
+    ($($method:ident $what:tt $visit:ident($($values:expr => $convert:expr)?),)*) => {$(
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
             self.note($what);
-            visitor.$visit($(if self.notes.is_blank { Default::default() } else { $sample })?)
+            visitor.$visit($($convert(self.make_up(&$values[..])))?)
         }
     )*};
 }
@@ -150,24 +233,24 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     type Error = Error;
 
     leaves! {
-        deserialize_bool "bool" visit_bool(true),
-        deserialize_u8 "u8" visit_u8(1),
-        deserialize_u16 "u16" visit_u16(1),
-        deserialize_u32 "u32" visit_u32(1),
-        deserialize_u64 "u64" visit_u64(1),
-        deserialize_u128 "u128" visit_u128(1),
-        deserialize_i8 "i8" visit_i8(1),
-        deserialize_i16 "i16" visit_i16(1),
-        deserialize_i32 "i32" visit_i32(1),
-        deserialize_i64 "i64" visit_i64(1),
-        deserialize_i128 "i128" visit_i128(1),
-        deserialize_f32 "f32" visit_f32(1.0),
-        deserialize_f64 "f64" visit_f64(1.0),
-        deserialize_char "char" visit_char('1'),
-        deserialize_str "text" visit_str("1"),
-        deserialize_string "text" visit_str("1"),
-        deserialize_bytes "bytes" visit_bytes(&[1; 16][..]),
-        deserialize_byte_buf "bytes" visit_bytes(&[1; 16][..]),
+        deserialize_bool "bool" visit_bool([true, false] => bool::from),
+        deserialize_u8 "u8" visit_u8(NUMBERS => |it| it as u8),
+        deserialize_u16 "u16" visit_u16(NUMBERS => |it| it as u16),
+        deserialize_u32 "u32" visit_u32(NUMBERS => |it| it as u32),
+        deserialize_u64 "u64" visit_u64(NUMBERS => |it| it as u64),
+        deserialize_u128 "u128" visit_u128(NUMBERS => |it| it as u128),
+        deserialize_i8 "i8" visit_i8(NUMBERS => |it| it as i8),
+        deserialize_i16 "i16" visit_i16(NUMBERS => |it| it as i16),
+        deserialize_i32 "i32" visit_i32(NUMBERS => |it| it as i32),
+        deserialize_i64 "i64" visit_i64(NUMBERS => i64::from),
+        deserialize_i128 "i128" visit_i128(NUMBERS => |it| it as i128),
+        deserialize_f32 "f32" visit_f32([1.0, 0.0, 0.5, -1.0, 100.0] => f32::from),
+        deserialize_f64 "f64" visit_f64([1.0, 0.0, 0.5, -1.0, 100.0] => f64::from),
+        deserialize_char "char" visit_char(['1', '\0', 'a', 'A'] => char::from),
+        deserialize_str "text" visit_str(TEXTS => str::as_ref),
+        deserialize_string "text" visit_str(TEXTS => str::as_ref),
+        deserialize_bytes "bytes" visit_bytes(BYTE_LENGTHS => guesses::bytes),
+        deserialize_byte_buf "bytes" visit_bytes(BYTE_LENGTHS => guesses::bytes),
         deserialize_unit "nothing" visit_unit(),
         deserialize_any SELF_DESCRIBING visit_unit(),
         deserialize_identifier SELF_DESCRIBING visit_unit(),
@@ -179,20 +262,23 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 
     fn deserialize_option<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+        self.enter_container::<V::Value>()?;
         self.note("optional");
         if self.choose(2) == 0 { visitor.visit_some(self.step("?")) } else { visitor.visit_none() }
     }
 
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+        self.enter_container::<V::Value>()?;
         self.note("a list");
         let steps = (self.choose(2) == 0).then(|| "[]".into());
-        visitor.visit_seq(Parts::new(self, steps.into_iter()))
+        visitor.visit_seq(Parts::new(self, steps.into_iter(), &[]))
     }
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+        self.enter_container::<V::Value>()?;
         self.note("a map");
         let steps = (self.choose(2) == 0).then(|| ["[key]".into(), "[value]".into()]);
-        visitor.visit_map(Parts::new(self, steps.into_iter().flatten()))
+        visitor.visit_map(Parts::new(self, steps.into_iter().flatten(), &[]))
     }
 
     fn deserialize_tuple<V>(mut self, length: usize, visitor: V) -> Result<V::Value, Error>
@@ -200,7 +286,13 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         V: Visitor<'de>,
     {
         self.note(format!("a tuple of {length}"));
-        visitor.visit_seq(Parts::new(self, (0..length).map(|at| format!(".{at}"))))
+        let types = elements(type_name::<V::Value>(), length).unwrap_or_default();
+        let mut parts = Parts::new(self, (0..length).map(|at| format!(".{at}")), &types);
+        let value = visitor.visit_seq(&mut parts)?;
+        // A type may name the most that it reads. What it leaves is not stored.
+        let Parts(probe, unread) = parts;
+        probe.notes.reached.extend(unread.iter().map(|step| probe.path.clone() + step));
+        Ok(value)
     }
 
     fn deserialize_unit_struct<V>(self, _: &str, visitor: V) -> Result<V::Value, Error>
@@ -297,8 +389,9 @@ impl<'de> VariantAccess<'de> for Probe<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         self.note(format!("{{{}}}", fields.join(", ")));
-        let (before, after) = fields.split_at(self.choose(fields.len()));
-        let parts = Parts::new(self, after.iter().chain(before).map(|it| format!(".{it}")));
+        let first = if self.within.is_repeat { 0 } else { self.choose(fields.len()) };
+        let (before, after) = fields.split_at(first);
+        let parts = Parts::new(self, after.iter().chain(before).map(|it| format!(".{it}")), &[]);
         if before.is_empty() { visitor.visit_seq(parts) } else { visitor.visit_map(parts) }
     }
 }

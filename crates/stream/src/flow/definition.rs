@@ -71,6 +71,9 @@ impl Definition {
         for (subject, stored) in graph.stored_types() {
             (stored.check)().map_err(|reason| PlanError::Unstorable { subject, reason })?;
         }
+        if let Some(part) = graph.anatomies().into_iter().find_map(|it| Some(it.0 + &it.2?)) {
+            return Err(PlanError::HiddenPart(part));
+        }
         let (shape, params) = (graph.shape(), params.clone());
         Ok(Release { code: self.code(), params, fixed: graph.fixed, shape })
     }

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use tagline_log::Tag;
 
+use super::anatomy::Anatomy;
+use super::hidden_parts::Findings;
 use super::stored_type::StoredType;
 use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
@@ -255,6 +257,16 @@ impl Graph {
         self.types.iter().cloned().chain(events)
     }
 
+    /// How each of those is stored, and the path of a part of it for which that is not known.
+    pub fn anatomies(&self) -> Vec<(String, Anatomy, Option<String>)> {
+        let all = Vec::from_iter(self.stored_types().map(|(_, it)| (it.findings)()));
+        let complete = |((subject, _), findings): (_, &Findings)| {
+            let (anatomy, unknown) = findings.complete(&all);
+            (subject, anatomy, unknown.map(String::from))
+        };
+        self.stored_types().zip(&all).map(complete).collect()
+    }
+
     /// What must stay the same for a job's cursors and state to keep their meaning.
     pub fn shape(&self) -> BTreeMap<String, String> {
         let mut facts = self.constants.clone();
@@ -274,8 +286,8 @@ impl Graph {
         for Output { stage, stream } in &self.outputs {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
-        for (subject, StoredType { anatomy, .. }) in self.stored_types() {
-            facts.extend(anatomy().into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
+        for (subject, anatomy, _) in self.anatomies() {
+            facts.extend(anatomy.into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
         }
         // Two stores may share a name, and two sinks a stream.
         let mut shape = BTreeMap::<_, String>::new();

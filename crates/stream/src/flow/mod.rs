@@ -3,6 +3,8 @@
 mod anatomy;
 mod definition;
 mod graph;
+mod guesses;
+mod hidden_parts;
 mod job;
 mod join;
 mod keyed;

@@ -4,23 +4,24 @@
 //! makes up. What only other values show is caught as each is [read back](crate::read_back).
 
 use std::any::type_name;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use super::anatomy::{Anatomy, SELF_DESCRIBING, anatomy, samples};
+use super::anatomy::{SELF_DESCRIBING, anatomy, findings, samples};
+use super::guesses::quietly;
+use super::hidden_parts::Findings;
 use crate::Data;
 use crate::digest::DigestError;
 use crate::read_back::{Unreadable, read_back};
 
 #[derive(Clone, Copy)]
 pub(crate) struct StoredType {
-    pub anatomy: fn() -> Anatomy,
+    pub findings: fn() -> Findings,
     /// Says why the type cannot be stored, if it cannot.
     pub check: fn() -> Result<(), String>,
 }
 
 impl StoredType {
     pub fn of<T: Data>() -> Self {
-        Self { anatomy: anatomy::<T>, check: check::<T> }
+        Self { findings: findings::<T>, check: check::<T> }
     }
 }
 
@@ -29,8 +30,7 @@ fn check<T: Data>() -> Result<(), String> {
     if let Some((path, _)) = anatomy::<T>().into_iter().find(|(_, fact)| fact == SELF_DESCRIBING) {
         return Err(format!("{name}{path} can be read only from a format that describes itself"));
     }
-    // A made-up value may break the type's own rules, so it is no fault to refuse one or to panic.
-    let flaw = |sample: &T| catch_unwind(AssertUnwindSafe(|| flaw(sample))).ok().flatten();
+    let flaw = |sample: &T| quietly(|| flaw(sample)).flatten();
     samples::<T>().iter().find_map(flaw).map_or(Ok(()), |flaw| Err(format!("{name}: {flaw}")))
 }
 

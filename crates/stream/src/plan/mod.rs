@@ -67,6 +67,12 @@ pub enum PlanError {
         /// What is wrong with it.
         reason: String,
     },
+    /// How this part of a stored type is stored cannot be found out.
+    #[error(
+        "its {0} follows a part that refuses every made-up value, so no upgrade could be checked \
+         against it; use a struct with named fields instead of the tuple, or put that part last"
+    )]
+    HiddenPart(String),
     /// The numbers of tasks and partitions do not fit the job or the streams that exist.
     #[error("{0}")]
     Unfit(String),

@@ -1,5 +1,6 @@
 //! The job API and the engine under it, in memory.
 
+mod hidden_types;
 mod operators;
 mod planning;
 mod state;

@@ -1,0 +1,109 @@
+//! Making up values that a stored type will take.
+//!
+//! A tuple is read in order, so the [probe](super::anatomy) sees what follows a date only if it can
+//! come up with a date. The guesses are fixed, so every build finds the same.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
+use std::sync::{LazyLock, Once};
+
+use super::anatomy::Probe;
+use super::hidden_parts::Findings;
+use crate::Data;
+
+/// How many of the last made-up values may be to blame for a refusal.
+const SUSPECTS: usize = 8;
+
+/// None is large, since a type may take it for a capacity.
+pub(super) const NUMBERS: [i64; 9] = [1, 0, 2, 3, 10, 100, 200, 2000, 10_000];
+pub(super) const BYTE_LENGTHS: [usize; 9] = [16, 0, 1, 4, 8, 12, 20, 32, 64];
+
+/// Common formats, and then digits and letters of many lengths.
+pub(super) static TEXTS: LazyLock<Vec<&'static str>> = LazyLock::new(|| {
+    const FORMATS: &str = "2001-01-01 01:01:01 01:01 2001-01 2001-01-01T01:01:01Z 2001-01-01T01:01:01 \
+        2001-01-01T01:01:01+00:00[UTC] UTC PT1S 1s 1.1 1.1.1 1.1.1.1 1.1.1.1:1 1.1.1.0/24 a:1 1/1 1-1 \
+        a.example a@a.example https://a.example/ /a USD en-US 01010101-0101-4101-8101-010101010101";
+    let runs = ["1", "a", "A"].map(|it| &*it.repeat(64).leak());
+    let runs = (1..=64).flat_map(|length| runs.map(|it| &it[..length]));
+    ["1", ""].into_iter().chain(FORMATS.split(' ')).chain(runs).collect()
+});
+
+pub(super) fn bytes(length: usize) -> &'static [u8] {
+    &[1; 64][..length]
+}
+
+/// Runs a type's code on made-up values. They may break its own rules, so it is no fault to panic,
+/// and nothing is printed if it does.
+pub(super) fn quietly<T>(run: impl FnOnce() -> T) -> Option<T> {
+    thread_local!(static IS_QUIET: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = take_hook();
+        set_hook(Box::new(move |panic| {
+            if !IS_QUIET.get() {
+                report(panic);
+            }
+        }));
+    });
+    IS_QUIET.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(run));
+    IS_QUIET.set(false);
+    outcome.ok()
+}
+
+/// What the passes over one type have learned.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub findings: Findings,
+    /// The paths of the parts that were probed.
+    pub reached: BTreeSet<String>,
+    /// Whether leaves are made up as zero or empty at first, instead of as one.
+    pub is_blank: bool,
+    /// For each path that has a choice, how often it was visited and how many ways there are.
+    pub choices: BTreeMap<String, (usize, usize)>,
+    /// The guess to make at each path, if it is not the first.
+    pub guesses: BTreeMap<String, usize>,
+    /// The paths after which a pass has ended, whatever was guessed.
+    pub dead_ends: BTreeSet<String>,
+    pub pass: Pass,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Pass {
+    /// Each choice that it made and each guess, with how many there are to take from.
+    pub chosen: Vec<(String, usize)>,
+    pub guessed: Vec<(String, usize)>,
+    /// How many parts took what they were given.
+    pub finished: usize,
+    pub last_path: String,
+}
+
+impl Notes {
+    fn attempt<T: Data>(&mut self) -> Option<T> {
+        self.pass = Pass::default();
+        quietly(|| T::deserialize(Probe::new(self)).ok()).flatten()
+    }
+
+    /// Makes one pass, changing one guess at a time for as long as that takes it further.
+    pub fn pass_with_guesses<T: Data>(&mut self) -> Option<T> {
+        let mut sample = self.attempt();
+        'further: while sample.is_none() && !self.dead_ends.contains(&self.pass.last_path) {
+            let stuck = self.pass.clone();
+            for (path, count) in stuck.guessed.iter().rev().take(SUSPECTS) {
+                let before = self.guesses.get(path).copied().unwrap_or(0);
+                for guess in 0..*count {
+                    self.guesses.insert(path.clone(), guess);
+                    sample = self.attempt();
+                    if sample.is_some() || self.pass.finished > stuck.finished {
+                        continue 'further;
+                    }
+                }
+                self.guesses.insert(path.clone(), before);
+            }
+            self.dead_ends.insert(stuck.last_path.clone());
+            self.pass = stuck;
+        }
+        sample
+    }
+}

@@ -1,0 +1,18 @@
+# The probe of stored types missed parts of them, and could crash
+
+**How it showed.** In `upgrade-accepts-a-changed-type.patch`, a `u64` behind a date became an `i64`, and the upgrade was accepted. In `mended-type-is-refused`, a mended
+key showed parts that the faulty one had hidden, so the upgrade was refused. In `probing-a-stored-type-crashes-the-program`, a transparent recursive type overflowed the
+stack, and a type that panics at foreign text ended the program.
+
+**Cause.** The probe offered one made-up value for each leaf, and ended at the first refusal or recursion. It noticed recursion only in named types.
+
+**Fix.** After a refusal or a panic, the probe tries other values (`stream/src/flow/guesses.rs`). It gives a type that contains itself a small value and goes on, and it
+probes a map's value even if the key refuses. A part that is still not reached is described from its type's name, if that is a standard type or one that the job
+stores elsewhere (`hidden_parts.rs`). Otherwise the job is refused at its start, and told to use named fields.
+
+**Tests.** `stream/tests/jobs/hidden_types.rs`.
+
+**Cost.** A few jobs that used to start are refused: those with a tuple in which a type of their own follows one that takes none of the guesses. Probing wraps the panic hook, to print nothing.
+
+**What remains.** A hand-written `Deserialize` whose layout depends on the values that it reads is compared only along the values that were made up.
+A program built with `panic = "abort"` still ends if a type panics.
