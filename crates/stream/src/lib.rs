@@ -33,7 +33,7 @@ pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Written};
-pub use state::{Budget, CacheFile, Expiring, Memory, Queues, Sizes, Table};
+pub use state::{Budget, CacheFile, Expiring, Lookup, Memory, Queues, Sizes, Table};
 pub use tagline_control::Priority;
 pub use time::{Time, millis};
 pub use worker::{Pulse, Supervisor, ThreadId, Worker};

@@ -1,18 +1,15 @@
 //! A map for very many entries that are written once or twice and then expire. How it is kept and
 //! logged is in [`Arena`].
 
-use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::rc::Rc;
-
-use serde::Serialize;
 
 use super::View;
 use super::arena::{Arena, Entry};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::{Data, Time};
+use crate::{Data, Lookup, Time};
 
 /// A map whose entries each last until the watermark is above their expiry. Made by
 /// [`State::expiring`](crate::State::expiring).
@@ -54,17 +51,16 @@ impl<K: Data, V: Data> Expiring<K, V> {
         })
     }
 
-    fn encode_key(&mut self, key: &(impl Serialize + ?Sized)) {
+    fn encode_key(&mut self, key: &(impl Lookup<K> + ?Sized)) {
         self.key.clear();
-        put(&mut self.key, key);
+        put(&mut self.key, &key.as_stored());
     }
 
     /// Announces that the key is about to be read, set or removed. Call it only from
     /// [`Process::prefetch`](crate::Process::prefetch).
     pub fn prefetch<Q>(&mut self, key: &Q)
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         self.encode_key(key);
         self.arena.borrow_mut().prefetch(&self.key);
@@ -73,8 +69,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// The key's value and expiry, unless it has expired.
     pub fn get<Q>(&mut self, key: &Q) -> Option<(V, Time)>
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         self.encode_key(key);
         self.arena.borrow_mut().get(&self.key).map(|entry| (recall(entry.value), entry.expiry))

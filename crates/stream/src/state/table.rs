@@ -1,12 +1,9 @@
 //! A map whose values are changed in place. How it is kept and logged is in [`Slots`].
 
-use std::borrow::Borrow;
 use std::cell::{Ref, RefCell, RefMut};
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
-
-use serde::Serialize;
 
 use super::arena::{Arena, Entry};
 use super::overflow::{Evictor, evictor};
@@ -14,7 +11,7 @@ use super::slots::Slots;
 use super::{SharedStore, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::{Data, Time};
+use crate::{Data, Lookup, Time};
 
 /// A map that is saved with each of its task's commits. Made by
 /// [`State::table`](crate::State::table).
@@ -54,8 +51,7 @@ impl<K: Data, V: Data> Table<K, V> {
     /// [`Process::prefetch`](crate::Process::prefetch).
     pub fn prefetch<Q>(&mut self, key: &Q)
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         if let (None, Some(arena)) = (self.find_decoded(key), &self.overflow) {
             arena.borrow_mut().prefetch(&self.key);
@@ -101,24 +97,23 @@ impl<K: Data, V: Data> Table<K, V> {
     }
 
     /// The key's slot. If it was in the overflow, it is moved to one.
-    fn find(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
+    fn find(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
         self.find_decoded(key).or_else(|| {
             let value = self.take_overflow()?;
             Some(self.slots.borrow_mut().insert(&self.key, value))
         })
     }
 
-    fn find_decoded(&mut self, key: &(impl Serialize + ?Sized)) -> Option<u32> {
+    fn find_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
         self.key.clear();
-        put(&mut self.key, key);
+        put(&mut self.key, &key.as_stored());
         RefCell::borrow(&self.slots).find(&self.key)
     }
 
     /// The key's value.
     pub fn get<Q>(&mut self, key: &Q) -> Option<impl Deref<Target = V> + use<'_, Q, K, V>>
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         if let Some(slot) = self.find_decoded(key) {
             return Some(Ref::map(RefCell::borrow(&self.slots), |slots| slots.value(slot)));
@@ -130,8 +125,7 @@ impl<K: Data, V: Data> Table<K, V> {
     /// The key's value, to be changed.
     pub fn get_mut<Q>(&mut self, key: &Q) -> Option<impl DerefMut<Target = V> + use<'_, Q, K, V>>
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         let slot = self.find(key)?;
         Some(RefMut::map(self.slots.borrow_mut(), |slots| slots.value_mut(slot)))
@@ -166,8 +160,7 @@ impl<K: Data, V: Data> Table<K, V> {
     /// Removes the key, and gives its value.
     pub fn remove<Q>(&mut self, key: &Q) -> Option<V>
     where
-        K: Borrow<Q>,
-        Q: Serialize + ?Sized,
+        Q: Lookup<K> + ?Sized,
     {
         match self.find_decoded(key) {
             Some(slot) => Some(self.slots.borrow_mut().remove(slot)),

@@ -310,3 +310,37 @@ fn a_commit_in_the_middle_of_a_batch_resumes_there() {
     }
     assert!(job.take::<u32>("out").into_iter().eq(0..20_000));
 }
+
+#[test]
+fn a_key_is_found_by_each_of_its_borrowed_forms() {
+    struct Echo(Table<[u8; 2], ()>, Expiring<[u8; 2], ()>, Table<String, ()>, Table<Vec<u8>, ()>);
+    impl Process for Echo {
+        type Key = u8;
+        type In = u8;
+        type Out = [bool; 6];
+
+        fn on_event(&mut self, _: &u8, _: u8, out: &mut Out<'_, [bool; 6]>) {
+            let Self(table, expiring, texts, lists) = self;
+            let id = [1, 7];
+            table.insert(&id, ());
+            expiring.insert(&id, &(), Time::MAX);
+            texts.insert(&"id".into(), ());
+            lists.insert(&id.into(), ());
+            let is_in_table = table.get(&id[..]).is_some();
+            let is_part_missing = table.get(&id[1..]).is_none();
+            let is_listed = lists.get_mut(&id[..]).is_some();
+            let is_named = texts.remove("id").is_some();
+            let (is_kept, is_removed) =
+                (expiring.get(&id[..]).is_some(), table.remove(&id[..]).is_some());
+            out.emit([is_in_table, is_part_missing, is_listed, is_named, is_kept, is_removed]);
+        }
+    }
+    let mut job = Rehearsal::new(tagline_stream::Definition::new("echo", |job| {
+        job.read(Source::json("in"))
+            .key_by(u8::clone)
+            .process(|it| Echo(it.table("a"), it.expiring("b"), it.table("c"), it.table("d")))
+            .write(Sink::json("out"));
+    }));
+    job.send("in", "", &0);
+    assert_eq!(job.take::<[bool; 6]>("out"), [[true; 6]]);
+}
