@@ -6,7 +6,8 @@
 //! ```
 //!
 //! Only `Empty` and `Stable` are ever saved. A coordinator that takes over in between resumes the
-//! generation before, which is safe because no assignment of the new one had been handed out.
+//! generation before, which is safe because no assignment of the new one had been handed out. Only a
+//! static member's new id is saved at any time, since that decides which process is fenced.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 
-use super::member::{Member, Reply, answer};
+use super::consumer_protocol::{assigned_partitions, subscribed_topics};
+use super::member::{Member, Reply, answer, is_issued_after};
 use super::{Admission, Identity, Join, Joined, MemberView, Roster};
 
 /// How long the first member waits for others that were started with it.
@@ -55,13 +57,15 @@ pub struct Group {
     invited: BTreeMap<String, Duration>,
     /// When it last had a member or a commit.
     used: Duration,
-    /// A roster that must be logged before anyone hears of it.
-    unsaved: Option<Roster>,
+    /// What a new coordinator would resume from.
+    settled: Roster,
+    /// Whether that has changed, and must be logged before anyone hears of it.
+    is_unsaved: bool,
 }
 
 impl Group {
     pub fn resume(now: Duration, roster: Roster) -> Self {
-        let Roster { generation, protocol_type, protocol, leader, members } = roster;
+        let Roster { generation, protocol_type, protocol, leader, members } = roster.clone();
         let member = |(id, (profile, assignment))| (id, Member::new(now, profile, assignment));
         Self {
             phase: if members.is_empty() { Phase::Empty } else { Phase::Stable },
@@ -72,7 +76,8 @@ impl Group {
             members: members.into_iter().map(member).collect(),
             invited: BTreeMap::new(),
             used: now,
-            unsaved: None,
+            settled: roster,
+            is_unsaved: false,
         }
     }
 
@@ -90,6 +95,7 @@ impl Group {
         let is_restart = member.is_empty() && former.is_some();
         let id = if member.is_empty() { fresh_id } else { member };
         self.invited.remove(&id);
+        self.is_unsaved |= self.settled.hand_over(profile.instance.as_deref(), &id);
 
         let mut member = Member::new(now, profile, Bytes::new());
         let mut keeps_place = false;
@@ -97,7 +103,7 @@ impl Group {
             earlier.interrupt(if is_restart { FencedInstanceId } else { RebalanceInProgress });
             let is_unchanged = earlier.profile.protocols == member.profile.protocols;
             keeps_place = match self.phase {
-                Phase::Stable if is_restart => member.profile.metadata(&self.protocol).is_some(),
+                Phase::Stable if is_restart => self.wants_the_same(&earlier, &member),
                 // The leader joins again when it sees a reason to make new assignments.
                 Phase::Stable => is_unchanged && id != self.leader,
                 Phase::Syncing { .. } => is_unchanged && !is_restart,
@@ -109,19 +115,37 @@ impl Group {
 
         if keeps_place {
             self.members.insert(id.clone(), member);
-            // A restarted leader is told its former id as the leader's, so it assigns nothing.
-            answer(reply, Ok(self.admission(&id)));
             if is_restart {
+                // It must know that it leads, or nobody would watch the group's topics for changes.
                 if former.as_ref() == Some(&self.leader) {
-                    self.leader = id;
+                    self.leader.clone_from(&id);
                 }
                 self.save();
             }
+            answer(reply, Ok(self.admission(&id)));
         } else {
             member.joining = Some(reply);
             self.members.insert(id, member);
             self.rebalance(now);
         }
+    }
+
+    /// Whether a restarted member can go on with the assignment that it had.
+    fn wants_the_same(&self, earlier: &Member, restarted: &Member) -> bool {
+        let topics = |it: &Member| {
+            let metadata = it.profile.metadata(&self.protocol)?;
+            Some(subscribed_topics(metadata).filter(|_| self.protocol_type == "consumer"))
+        };
+        topics(earlier) == topics(restarted)
+    }
+
+    /// Whether a leader that was restarted has seen other partitions than the members hold. It would
+    /// take its own assignments for granted, and never ask for a rebalance.
+    fn has_other_partitions(&self, assignments: &BTreeMap<String, Bytes>) -> bool {
+        let held = self.members.values().map(|it| &it.assignment);
+        self.protocol_type == "consumer"
+            && !assignments.is_empty()
+            && assigned_partitions(assignments.values()) != assigned_partitions(held)
     }
 
     /// Gives the id under which the joiner is a member already, if it is one.
@@ -158,12 +182,19 @@ impl Group {
         reply: Reply<Bytes>,
     ) {
         let phase = self.phase;
+        let is_outdated = phase == Phase::Stable
+            && who.member == self.leader
+            && self.has_other_partitions(&assignments);
         let member = match self.hear_from(now, who) {
             Ok(member) => member,
             Err(error) => return answer(reply, Err(error)),
         };
         match phase {
             Phase::Empty | Phase::Joining { .. } => answer(reply, Err(RebalanceInProgress)),
+            Phase::Stable if is_outdated => {
+                answer(reply, Err(RebalanceInProgress));
+                self.rebalance(now);
+            }
             Phase::Stable => answer(reply, Ok(member.assignment.clone())),
             Phase::Syncing { .. } => {
                 member.interrupt(RebalanceInProgress);
@@ -233,7 +264,7 @@ impl Group {
     }
 
     pub fn take_unsaved(&mut self) -> Option<Roster> {
-        self.unsaved.take()
+        std::mem::take(&mut self.is_unsaved).then(|| self.settled.clone())
     }
 
     pub fn view(&self) -> GroupView {
@@ -262,6 +293,8 @@ impl Group {
 
     fn check_member(&self, id: &str, instance: Option<&str>) -> Result<(), ResponseError> {
         match self.holder_of(instance) {
+            // A restore has undone its join. To be fenced would be fatal, and nobody has replaced it.
+            Some(holder) if is_issued_after(id, holder) => Err(UnknownMemberId),
             Some(holder) if holder != id => Err(FencedInstanceId),
             _ if self.members.contains_key(id) => Ok(()),
             _ => Err(UnknownMemberId),
@@ -368,12 +401,13 @@ impl Group {
         let entry = |(id, it): (&String, &Member)| {
             (id.clone(), (it.profile.clone(), it.assignment.clone()))
         };
-        self.unsaved = Some(Roster {
+        self.is_unsaved = true;
+        self.settled = Roster {
             generation: self.generation,
             protocol_type: self.protocol_type.clone(),
             protocol: self.protocol.clone(),
             leader: self.leader.clone(),
             members: self.members.iter().map(entry).collect(),
-        });
+        };
     }
 }

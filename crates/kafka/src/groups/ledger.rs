@@ -34,6 +34,23 @@ pub struct Roster {
     pub members: BTreeMap<String, (Profile, Bytes)>,
 }
 
+impl Roster {
+    /// Gives a static member's place to the process with this id. Says whether another had it.
+    pub fn hand_over(&mut self, instance: Option<&str>, id: &str) -> bool {
+        let is_former = |former: &String, (profile, _): &mut (Profile, Bytes)| {
+            instance.is_some() && profile.instance.as_deref() == instance && former != id
+        };
+        let Some((former, place)) = self.members.extract_if(.., is_former).next() else {
+            return false;
+        };
+        self.members.insert(id.into(), place);
+        if self.leader == former {
+            self.leader = id.into();
+        }
+        true
+    }
+}
+
 /// What a member said of itself when it joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {

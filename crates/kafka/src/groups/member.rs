@@ -16,6 +16,17 @@ pub fn answer<T>(reply: Reply<T>, result: Result<T, ResponseError>) {
     let _ = reply.send(result);
 }
 
+/// Whether one member id was given out after another. Each ends in the number of its coordinator's
+/// instance, and that of the join.
+pub fn is_issued_after(id: &str, other: &str) -> bool {
+    let issue = |id: &str| {
+        let mut numbers = id.rsplit('-').map(|it| it.parse::<u64>().ok());
+        let join = numbers.next()??;
+        Some((numbers.next()??, join))
+    };
+    issue(id) > issue(other)
+}
+
 /// Who a request says it is from.
 #[derive(Clone, Copy, Debug)]
 pub struct Identity<'a> {

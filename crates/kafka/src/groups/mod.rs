@@ -4,6 +4,7 @@
 //! is the whole logic, without I/O. A `seat` runs one, and its `journal` keeps the [`Ledger`] in
 //! the log as a fenced writer, so two coordinators can never both be answering.
 
+mod consumer_protocol;
 mod coordinator;
 mod group;
 mod journal;

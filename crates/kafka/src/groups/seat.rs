@@ -158,11 +158,11 @@ impl Seats {
     }
 }
 
-/// The streams whose number of partitions has changed.
+/// The streams that are new, or whose number of partitions has changed.
 fn resized<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = &'a str> {
     let streams = after.streams.values().take_while(|_| after.version != before.version);
     let differs = |it: &&Arc<Stream>| {
-        before.stream(&it.name).is_some_and(|old| old.partitions() != it.partitions())
+        before.stream(&it.name).is_none_or(|old| old.partitions() != it.partitions())
     };
     streams.filter(differs).map(|it| it.name.as_str())
 }

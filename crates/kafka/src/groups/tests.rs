@@ -245,3 +245,75 @@ fn a_member_with_a_name_too_long_to_log_or_to_pass_on_is_refused() {
         assert_eq!(scene.send(join).try_recv(), Ok(Err(InvalidRequest)));
     }
 }
+
+/// A subscription, or with `partitions` of each topic, an assignment.
+fn listing(topics: &[&str], partitions: Option<i32>, user_data: &[u8]) -> Bytes {
+    let mut bytes = [&[0, 0][..], &(topics.len() as i32).to_be_bytes()].concat();
+    for topic in topics {
+        bytes.extend([&(topic.len() as u16).to_be_bytes(), topic.as_bytes()].concat());
+        let numbers = partitions.into_iter().flat_map(|count| [count].into_iter().chain(0..count));
+        bytes.extend(numbers.flat_map(i32::to_be_bytes));
+    }
+    [&bytes, user_data].concat().into()
+}
+
+impl Scene {
+    /// Starts a lone static consumer, or starts it again.
+    fn start_static(&mut self, topics: &[&str], user_data: &[u8]) -> Joined {
+        let mut join = request("", Some("a"), &[]);
+        join.profile.protocols = vec![("range".into(), listing(topics, None, user_data))];
+        let pending = self.send(join);
+        self.wait(GATHERING);
+        joined(pending)
+    }
+
+    fn assign(&mut self, leader: &Joined, partitions: i32) -> Result<Bytes, ResponseError> {
+        let shares = [(leader.member.clone(), listing(&["old"], Some(partitions), b""))];
+        self.coordinator.sync(self.now, GROUP, who(leader), shares.into()).try_recv().unwrap()
+    }
+}
+
+#[test]
+fn a_static_member_that_restarts_with_other_topics_gets_a_new_assignment() {
+    let mut scene = Scene::new();
+    let first = scene.start_static(&["old", "more"], b"what it owns");
+    scene.assign(&first, 1).unwrap();
+    assert_eq!(scene.start_static(&["more", "old"], b"").generation, 1);
+    assert_eq!(scene.start_static(&["new"], b"").generation, 2);
+}
+
+#[test]
+fn a_restarted_leader_knows_that_it_leads_and_has_the_partitions_dealt_again_if_they_changed() {
+    let mut scene = Scene::new();
+    let first = scene.start_static(&["old"], b"");
+    let share = scene.assign(&first, 1).unwrap();
+    let second = scene.start_static(&["old"], b"");
+    assert_eq!((&second.leader, second.members.len()), (&second.member, 1));
+    assert_eq!((scene.assign(&second, 1), scene.heartbeat(&second)), (Ok(share), Ok(())));
+    let third = scene.start_static(&["old"], b"");
+    assert_eq!(scene.assign(&third, 2), Err(RebalanceInProgress));
+    assert_eq!(scene.heartbeat(&third), Err(RebalanceInProgress));
+}
+
+#[test]
+fn a_static_member_that_restarts_during_a_rebalance_keeps_its_place_under_the_next_coordinator() {
+    let (mut scene, leader, other) = Scene::with_pair([Some("a"), Some("b")]);
+    scene.send(request(&leader.member, Some("a"), &["range"]));
+    let reborn = joined(scene.send(request("", Some("b"), &["range"])));
+    scene.fail_over();
+    let former = Identity { instance: Some("b"), ..who(&other) };
+    assert_eq!(scene.commit(former, 1), Err(FencedInstanceId));
+    let again = joined(scene.send(request(&reborn.member, Some("b"), &["range"])));
+    assert_eq!(scene.sync(&again).try_recv(), Ok(Ok(other.member.into())));
+}
+
+#[test]
+fn a_static_member_whose_restart_the_log_has_lost_is_told_to_join_afresh() {
+    let (mut scene, ..) = Scene::with_pair([Some("a"), Some("b")]);
+    scene.fail_over();
+    let reborn = joined(scene.send(request("", Some("b"), &["range"])));
+    scene.coordinator.take_changes();
+    scene.fail_over();
+    let who = Identity { instance: Some("b"), ..who(&reborn) };
+    assert_eq!(scene.commit(who, 1), Err(UnknownMemberId));
+}
