@@ -75,6 +75,11 @@ impl<'a> Records<'a> {
         }
     }
 
+    /// What the records that have not been given yet take, once decompressed.
+    pub fn bytes_left(&self) -> usize {
+        self.rest.len()
+    }
+
     #[inline]
     fn take_record(&mut self) -> Option<Record<'a>> {
         let mut body = take_bytes(&mut self.rest)??;

@@ -17,7 +17,7 @@ use crate::accumulator::Accumulator;
 use crate::api::{Caller, Library, log_in, watch_leads};
 use crate::connection::{self, Hangup};
 use crate::groups::Seats;
-use crate::partitions::Tails;
+use crate::partitions::{Tails, TimeSearch};
 use crate::producer_ids::ProducerIds;
 use crate::scout::Scout;
 
@@ -49,6 +49,7 @@ pub struct Door {
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: Tails,
+    pub(crate) time_search: TimeSearch,
     pub(crate) seats: Seats,
     pub(crate) producer_ids: ProducerIds,
 }
@@ -63,6 +64,7 @@ impl Door {
             scout: Scout::new(host.clone()),
             ended_terms: Mutex::default(),
             tails: Tails::new(host.client.clone()),
+            time_search: TimeSearch::default(),
             seats: Seats::start(host.clone()),
             producer_ids: ProducerIds::default(),
             host,

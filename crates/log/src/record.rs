@@ -3,13 +3,14 @@
 //! ```text
 //! run    = record*
 //! record = number of slices, slice+     tags strictly ascending
-//! slice  = step, route, size, [count], bytes
+//! slice  = step, route, size, [count | 0, count, time], bytes
 //! ```
 //!
 //! All numbers are varints. `step` is how far the tag's space and index are above those of the
 //! slice before, and `route` is twice its anchor, plus one if it is shared. `size` is twice the
-//! length, plus one if there is a count, which is otherwise one. A marker's tags are mostly
-//! neighbours, so a small slice has a header of three bytes.
+//! length, plus one if there is a count, which is otherwise one. No count is zero, so a zero says
+//! that the writer declares a time. A marker's tags are mostly neighbours, so a small slice has a
+//! header of three bytes.
 
 use bytes::Bytes;
 
@@ -33,7 +34,7 @@ const SLICE_OVERHEAD_BYTES: usize = 16;
 /// ```
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    slices: Vec<(Tag, u32, Bytes)>,
+    slices: Vec<(Tag, u32, Option<u64>, Bytes)>,
 }
 
 /// Why a record cannot be appended.
@@ -64,8 +65,14 @@ impl Record {
 
     /// Adds a slice that takes `count` of the tag's offsets, at least one.
     pub fn push(&mut self, tag: Tag, count: u32, data: Bytes) {
+        self.push_timed(tag, count, None, data);
+    }
+
+    /// The same, with the latest time among its items, by which the tag is
+    /// [searched](crate::Seek::PeakMs). A slice that declares none has the time of its append.
+    pub fn push_timed(&mut self, tag: Tag, count: u32, time_ms: Option<u64>, data: Bytes) {
         assert!(count > 0, "a slice holds at least one item");
-        self.slices.push((tag, count, data));
+        self.slices.push((tag, count, time_ms, data));
     }
 
     /// The tags that have a slice.
@@ -98,12 +105,14 @@ impl Record {
         run.reserve(self.packed_len());
         varint::put(self.slices.len() as u64, run);
         let mut previous_name = 0;
-        for (tag, count, data) in &self.slices {
+        for (tag, count, time_ms, data) in &self.slices {
             let (name, route) = tag.to_parts();
             varint::put(name - std::mem::replace(&mut previous_name, name), run);
             varint::put(route, run);
-            varint::put((data.len() as u64) << 1 | u64::from(*count > 1), run);
-            if *count > 1 {
+            varint::put((data.len() as u64) << 1 | u64::from(*count > 1 || time_ms.is_some()), run);
+            if let Some(time_ms) = *time_ms {
+                [0, (*count).into(), time_ms].into_iter().for_each(|it| varint::put(it, run));
+            } else if *count > 1 {
                 varint::put((*count).into(), run);
             }
             run.extend_from_slice(data);
@@ -117,6 +126,7 @@ pub(crate) struct PackedSlice<'a> {
     pub record: u64,
     pub tag: Tag,
     pub count: u32,
+    pub time_ms: Option<u64>,
     pub data: &'a [u8],
 }
 
@@ -135,7 +145,11 @@ impl<'a> PackedRun<'a> {
             for _ in 0..varint::take(&mut rest)? {
                 let (step, route) = (varint::take(&mut rest)?, varint::take(&mut rest)?);
                 let size = varint::take(&mut rest)?;
-                let count = if size & 1 == 0 { 1 } else { varint::take(&mut rest)? };
+                let (count, time_ms) =
+                    match if size & 1 == 0 { 1 } else { varint::take(&mut rest)? } {
+                        0 => (varint::take(&mut rest)?, Some(varint::take(&mut rest)?)),
+                        count => (count, None),
+                    };
                 let data = rest.split_off(..usize::try_from(size >> 1).ok()?)?;
                 name = name.checked_add(step)?;
                 let (tag, count) = (Tag::from_parts(name, route)?, u32::try_from(count).ok()?);
@@ -144,7 +158,7 @@ impl<'a> PackedRun<'a> {
                     return None;
                 }
                 previous = Some(tag);
-                visit(PackedSlice { record: records, tag, count, data });
+                visit(PackedSlice { record: records, tag, count, time_ms, data });
             }
             run_bytes += record_bytes;
             if previous.is_none() || run_bytes > MAX_OPERATION_BYTES {
@@ -187,6 +201,16 @@ mod tests {
             b"\x02\x83\x80\x80\x01\x02\x02x\x06\x05\x05\x07yz",
             "raise FORMAT"
         );
+    }
+
+    #[test]
+    fn a_slice_can_declare_its_time() {
+        let mut record = Record::new();
+        record.push_timed(Tag::local(ShardId(1), 0, 3), 1, Some(9), "x".into());
+        let (run, mut walked) = (pack(record), Vec::new());
+        assert_eq!(run, b"\x01\x03\x02\x03\0\x01\x09x", "raise FORMAT");
+        PackedRun(&run).walk(|it| walked.push((it.count, it.time_ms, it.data)));
+        assert_eq!(walked, [(1, Some(9), &b"x"[..])]);
     }
 
     #[test]

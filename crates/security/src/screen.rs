@@ -49,7 +49,7 @@ impl Screen {
             Request::Call(id, _, operation) => (!self.may_call(operation))
                 .then_some(Response::Answer(*id, Err(Refusal::Forbidden.into()))),
         };
-        refusal.map_or(Screened::Passed(request), Screened::Answered)
+        refusal.map_or_else(|| Screened::Passed(with_true_times(request)), Screened::Answered)
     }
 
     /// Whether it may be about a stream that was created a moment ago, and so should be retried.
@@ -127,6 +127,17 @@ fn is_sound(item: &Item) -> bool {
             && batch.compression() == Ok(Compression::None)
             && Unpacker::new().validate(batch).is_ok()
     })
+}
+
+/// Searches by time trust the time that is declared for a batch, so a user does not choose it.
+fn with_true_times(mut request: Request) -> Request {
+    if let Request::Call(_, _, Operation::Command(Command::Publish(items))) = &mut request {
+        for item in items {
+            let validated = Batch::parse(&item.data).and_then(|it| Unpacker::new().validate(it));
+            item.time_ms = validated.map_or(0, |it| it.max_timestamp_ms.max(0) as u64);
+        }
+    }
+    request
 }
 
 fn horizon() -> Stamp {

@@ -11,11 +11,11 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use tagline_log::{Client, Tag, TagInfo};
+use tagline_log::{Tag, TagInfo};
 
 use super::{Call, code_of};
 use crate::door::{Door, tag_of};
-use crate::partitions::{by_shard, first_at_or_after, first_offset};
+use crate::partitions::{by_shard, first_offset};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -24,7 +24,6 @@ const UNKNOWN: i64 = -1;
 const CONCURRENT_SEARCHES: usize = 32;
 
 pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsResponse {
-    let client = &call.door.host.client;
     let mut questions = Vec::new();
     for topic in &request.topics {
         let stream = call.caller.visible_stream(&topic.name);
@@ -38,7 +37,7 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
     let mut searches = Vec::new();
     for (tag, timestamp) in questions {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        searches.push(async move { find(client, info?, timestamp).await });
+        searches.push(async move { find(call.door, info?, timestamp).await });
     }
     let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut found = found.collect::<Vec<_>>().await.into_iter();
@@ -65,16 +64,13 @@ pub async fn describe(door: &Door, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
 }
 
 /// An offset, and its record's timestamp if that was the question.
-async fn find(
-    client: &Client,
-    info: &TagInfo,
-    timestamp: i64,
-) -> Result<(i64, i64), ResponseError> {
+async fn find(door: &Door, info: &TagInfo, timestamp: i64) -> Result<(i64, i64), ResponseError> {
+    let client = &door.host.client;
     match timestamp {
         LATEST => Ok((info.end_offset() as i64, UNKNOWN)),
         EARLIEST => Ok((first_offset(client, info).await? as i64, UNKNOWN)),
         0.. => {
-            let found = first_at_or_after(client, info, timestamp).await?;
+            let found = door.time_search.first_at_or_after(client, info, timestamp).await?;
             Ok(found.map_or((UNKNOWN, UNKNOWN), |(offset, time)| (offset as i64, time)))
         }
         _ => Err(InvalidRequest),

@@ -3,17 +3,14 @@
 use std::ops::ControlFlow;
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
-use tagline_batch::{Batch, Unpacker, set_base_offset};
+use tagline_batch::set_base_offset;
 use tagline_log::{
-    Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Seek, ShardId, Slice, Stamp, Start,
-    Tag, TagInfo,
+    Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Reader, Seek, ShardId, Slice,
+    Stamp, Start, Tag, TagInfo,
 };
 
 use super::Standing;
 use crate::door::PATIENCE;
-
-/// How far a search by time reads before it settles for the offset that it has reached.
-const MAX_SEARCH_BYTES: u64 = 16 << 20;
 
 /// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
 pub async fn read_from(
@@ -53,38 +50,19 @@ pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, Respon
     Ok(first.map_or(info.end_offset(), |mark| mark.offset))
 }
 
-/// The offset and timestamp of the first record whose timestamp is at least `time_ms`.
-///
-/// The log knows only the greatest timestamp so far, which may be that of a trimmed record. If
-/// so, the answer may be an earlier record, but never a later one.
-pub async fn first_at_or_after(
+pub(super) async fn seek(
     client: &Client,
-    info: &TagInfo,
-    time_ms: i64,
-) -> Result<Option<(u64, i64)>, ResponseError> {
-    let mut first = seek(client, info.tag, Seek::PeakMs(time_ms as u64)).await?;
-    // An earlier home may still have what a later one has trimmed.
-    if first.is_some_and(|mark| mark.stamp <= info.trimmed) {
-        first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
-    }
-    let Some(first) = first else { return Ok(None) };
-    let through = first.stamp.max(info.last.unwrap_or_default().stamp);
-    let mut unpacker = Unpacker::new();
-    let search = scan(client, info.tag, first, Some(through), |slice| {
-        let has_gone_far = slice.mark.bytes_before - first.bytes_before > MAX_SEARCH_BYTES;
-        let records = Batch::parse(&slice.data).and_then(|batch| unpacker.records(batch));
-        let mut records = records.into_iter().flatten().flatten();
-        match records.find(|it| it.timestamp_ms >= time_ms || has_gone_far) {
-            Some(it) => ControlFlow::Break((slice.mark.offset + it.index as u64, it.timestamp_ms)),
-            None => ControlFlow::Continue(()),
-        }
-    });
-    // If retention overtook the search, asking again will do.
-    search.await.map_err(|_| NotLeaderOrFollower)
+    tag: Tag,
+    seek: Seek,
+) -> Result<Option<Mark>, ResponseError> {
+    client.seek(tag.anchor(), tag, seek).await.map_err(|_| NotLeaderOrFollower)
 }
 
-async fn seek(client: &Client, tag: Tag, seek: Seek) -> Result<Option<Mark>, ResponseError> {
-    client.seek(tag.anchor(), tag, seek).await.map_err(|_| NotLeaderOrFollower)
+/// Reads the slices from `first` on.
+pub(super) fn reader(client: &Client, tag: Tag, first: Mark, through: Option<Stamp>) -> Reader {
+    let before = Position { stamp: first.stamp.previous(), shard: ShardId::MAX };
+    let (from, order) = (Start::After(Cursor::after(before)), Order::Ahead);
+    client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) })
 }
 
 /// Shows `visit` the slices from `first` on, until it breaks off or `through` is passed.
@@ -95,9 +73,7 @@ async fn scan<T>(
     through: Option<Stamp>,
     mut visit: impl FnMut(&Slice) -> ControlFlow<T>,
 ) -> Result<Option<T>, ResponseError> {
-    let before = Position { stamp: first.stamp.previous(), shard: ShardId::MAX };
-    let (from, order) = (Start::After(Cursor::after(before)), Order::Ahead);
-    let mut reader = client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) });
+    let mut reader = reader(client, tag, first, through);
     let reading = async {
         while let Some(batch) = reader.next().await? {
             if let ControlFlow::Break(found) = batch.slices.iter().try_for_each(&mut visit) {

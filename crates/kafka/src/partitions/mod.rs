@@ -3,12 +3,14 @@
 mod buffer;
 mod history;
 mod tails;
+mod time_search;
 
 use std::collections::BTreeMap;
 
-pub use history::{first_at_or_after, first_offset, read_from};
+pub use history::{first_offset, read_from};
 use tagline_log::ShardId;
 pub use tails::{Standing, Tails};
+pub use time_search::TimeSearch;
 
 /// Far fewer than the log takes in one question.
 const TAGS_PER_QUESTION: usize = 10_000;

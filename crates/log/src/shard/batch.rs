@@ -42,6 +42,7 @@ struct Staged<'a> {
     stamp: Stamp,
     data: &'a [u8],
     count: u32,
+    time_ms: Option<u64>,
     tag_place: u32,
 }
 
@@ -71,9 +72,9 @@ impl<'a> Batch<'a> {
     pub fn stage(&mut self, run: &'a [u8], first: Stamp) -> Option<u64> {
         self.discard_staged();
         let mut bytes = self.accepted.bytes;
-        let records = PackedRun(run).walk(|PackedSlice { record, tag, count, data }| {
+        let records = PackedRun(run).walk(|PackedSlice { record, tag, count, time_ms, data }| {
             let tag_place = self.places.get(&tag).copied().unwrap_or_else(|| self.add_tag(tag));
-            self.slices.push(Staged { stamp: first.plus(record), data, count, tag_place });
+            self.slices.push(Staged { stamp: first.plus(record), data, count, time_ms, tag_place });
             bytes += data.len();
         });
         self.staged = Extent { slices: self.slices.len(), tags: self.tags.len(), bytes };
@@ -118,8 +119,9 @@ impl<'a> Batch<'a> {
         for (&tag, end) in self.tags.iter().zip(ends) {
             let mut extend = known.extender(tag);
             let store = |&place: &u32| {
-                let Staged { stamp, data, count, .. } = self.slices[place as usize];
-                let mark = Mark { stamp, count, logged_ms, peak_ms: logged_ms, ..Mark::default() };
+                let Staged { stamp, data, count, time_ms, .. } = self.slices[place as usize];
+                let peak_ms = time_ms.unwrap_or(logged_ms);
+                let mark = Mark { stamp, count, logged_ms, peak_ms, ..Mark::default() };
                 Stored { tag, mark: extend(mark, data.len()), data }
             };
             stored.clear();

@@ -17,6 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tagline_batch::Batch;
 use tagline_control::lag::Progress;
 use tagline_log::{Position, Slice, Tag};
 
@@ -75,6 +76,14 @@ pub(crate) struct Part {
     pub tag: Tag,
     pub count: u32,
     pub data: Bytes,
+}
+
+impl Part {
+    /// The latest timestamp among its records, if it is a batch for an output. Consumers search
+    /// by those, and an event's time may be before or after that of its commit.
+    pub fn time_ms(&self) -> Option<u64> {
+        Batch::parse(&self.data).ok().map(|batch| batch.max_timestamp_ms().max(0) as u64)
+    }
 }
 
 /// One record. Its first part is for the changelog.

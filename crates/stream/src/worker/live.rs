@@ -72,7 +72,9 @@ impl Live {
                 self.join(link, task, writer);
             }
             let mut record = Record::new();
-            marker.into_iter().for_each(|part| record.push(part.tag, part.count, part.data));
+            marker.into_iter().for_each(|part| {
+                record.push_timed(part.tag, part.count, part.time_ms(), part.data)
+            });
             // If the writer has ended, the event that says so is on its way.
             if let Err(AppendError::Invalid(error)) = link.session.append(writer, record) {
                 unreachable!("a marker is always a sound record, but {error}");

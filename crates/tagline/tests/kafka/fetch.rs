@@ -1,10 +1,11 @@
 //! Reading.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
+use serde_json::json;
 
 use crate::harness::{Cluster, PATIENCE, until};
 use crate::wire::*;
@@ -122,6 +123,48 @@ fn offsets_are_found_by_time_and_refused_beyond_the_end() {
     assert_eq!(found, [0, 6, 0, 1, 5, -1]);
     assert_eq!(wire.fetch(6), Ok((vec![], 6)));
     assert_eq!([wire.fetch(7), wire.fetch(-1)], [Err(OffsetOutOfRange), Err(OffsetOutOfRange)]);
+}
+
+#[test]
+fn a_search_by_time_goes_as_far_as_it_must_after_a_late_record_was_trimmed() {
+    let cluster = Cluster::start(&["--retention", "1ms"]);
+    cluster.with_leader(|wire| wire.produce(batch(&["9000"], None)));
+    until(|| Ok(cluster.leader().list_offset(EARLIEST)? > 0));
+    cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "unlimited"]).unwrap();
+    let filler = batch(&[&"x".repeat(500_000)], None);
+    let kept = || cluster.with_leader(|it| Ok(it.list_offset(LATEST)? - it.list_offset(EARLIEST)?));
+    while kept() < 40 {
+        cluster.with_leader(|wire| wire.produce(filler.clone()));
+    }
+    let due = cluster.with_leader(|wire| wire.list_offset(LATEST));
+    cluster.with_leader(|wire| wire.produce(batch(&["500"], None)));
+    assert_eq!([100, 501].map(|time| cluster.with_leader(|it| it.list_offset(time))), [due, -1]);
+}
+
+#[test]
+fn a_jobs_output_is_searched_by_the_times_of_its_records_and_not_of_their_commits() {
+    let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    run("job start billing --partitions 1");
+    let mut times = Vec::new();
+    for id in 0..3 {
+        let ts = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 + 30_000;
+        let shown = json!({"impression_id": id.to_string(), "advertiser": "a", "cpc": 1, "ts": ts});
+        let click = json!({"click_id": id.to_string(), "impression_id": id.to_string(), "ts": ts});
+        run(&format!("stream write impressions {shown}"));
+        run(&format!("stream write clicks {click}"));
+        until(|| Ok(run("stream read charges").lines().count() > id));
+        times.push(ts);
+    }
+    for (due, time) in (0..).zip(times) {
+        let mut request = list_offsets(time);
+        request.topics[0].name.0 = "charges".into();
+        let told = cluster.with_leader(|wire| {
+            let answer = &wire.call(&request).map_err(lost)?.topics[0].partitions[0];
+            outcome(answer.error_code, answer.offset)
+        });
+        assert_eq!(told, due);
+    }
 }
 
 #[test]

@@ -50,6 +50,16 @@ async fn knowing_a_streams_tag_gives_no_right_to_it() {
 }
 
 #[tokio::test]
+async fn a_batch_is_indexed_by_the_times_of_its_records_whatever_its_writer_declares() {
+    let rig = Rig::start(1, 0);
+    let ann = log_in(&rig, "ann").await;
+    let tag = ann.catalog().await.unwrap().streams["ads.clicks"].tag(0).unwrap();
+    let item = Item { time_ms: 1 << 62, ..Item::new(tag, 1, None, batch().into()) };
+    ann.client().call(tag.anchor(), Command::Publish(vec![item])).await.unwrap();
+    assert_eq!(ann.client().last(tag).await.unwrap().unwrap().mark.peak_ms, 0);
+}
+
+#[tokio::test]
 async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
     let rig = Rig::start(1, 0);
     let admin = log_in(&rig, "root").await;

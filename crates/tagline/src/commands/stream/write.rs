@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use tagline_batch::BatchBuilder;
+use tagline_batch::{Batch, BatchBuilder};
 use tagline_control::Stream;
 use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
 use tagline_log::{Answer, Client, Command, Item, Refusal, Serial, Tag};
@@ -122,7 +122,8 @@ impl Producer {
             builder.finish(None, &mut data);
             let serial = Some(Serial { source: self.source, epoch: 0, first: *first });
             *first = (*first + count) & i32::MAX as u32;
-            let item = Item { time_ms: now_ms(), ..Item::new(tag, count, serial, data.into()) };
+            let time_ms = Batch::parse(&data)?.max_timestamp_ms() as u64;
+            let item = Item { time_ms, ..Item::new(tag, count, serial, data.into()) };
             calls.push(client.call(tag.anchor(), Command::Publish(vec![item])));
         }
         self.gathered_bytes = 0;

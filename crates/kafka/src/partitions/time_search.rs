@@ -1,0 +1,127 @@
+//! Finding a partition's first record at or after a time.
+//!
+//! The log knows only the greatest timestamp so far, which may be that of a trimmed record. So the
+//! slice that it names is only where to start, and the answer may lie any distance further on.
+//! Records are therefore unpacked off the door's thread, and a node's searches take turns at it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower};
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::{Client, Seek, Slice, TagInfo};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::history::{reader, seek};
+use crate::door::PATIENCE;
+
+/// After unpacking this much, a search lets the others have a turn.
+const TURN_BYTES: usize = 1 << 20;
+
+/// What a node's searches share.
+#[derive(Default)]
+pub struct TimeSearch {
+    unpacker: Arc<Mutex<Unpacker>>,
+}
+
+impl TimeSearch {
+    /// The offset and timestamp of the first record whose timestamp is at least `time_ms`.
+    pub async fn first_at_or_after(
+        &self,
+        client: &Client,
+        info: &TagInfo,
+        time_ms: i64,
+    ) -> Result<Option<(u64, i64)>, ResponseError> {
+        let mut first = seek(client, info.tag, Seek::PeakMs(time_ms as u64)).await?;
+        // An earlier home may still have what a later one has trimmed.
+        if first.is_some_and(|mark| mark.stamp <= info.trimmed) {
+            first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
+        }
+        let Some(first) = first else { return Ok(None) };
+        let through = first.stamp.max(info.last.unwrap_or_default().stamp);
+        let mut reader = reader(client, info.tag, first, Some(through));
+        // If the log is silent, or retention overtook the search, asking again will do.
+        while let Ok(Ok(batch)) = timeout(PATIENCE, reader.next()).await {
+            let Some(batch) = batch else { return Ok(None) };
+            if let Some(found) = self.look_through(batch.slices.into(), time_ms).await? {
+                return Ok(Some(found));
+            }
+        }
+        Err(NotLeaderOrFollower)
+    }
+
+    async fn look_through(
+        &self,
+        mut slices: VecDeque<Slice>,
+        time_ms: i64,
+    ) -> Result<Option<(u64, i64)>, ResponseError> {
+        let mut found = None;
+        while found.is_none() && !slices.is_empty() {
+            let mut unpacker = self.unpacker.clone().lock_owned().await;
+            let turn = move || (take_turn(&mut unpacker, &mut slices, time_ms), slices);
+            (found, slices) = spawn_blocking(turn).await.map_err(|_| NotLeaderOrFollower)?;
+        }
+        Ok(found)
+    }
+}
+
+fn take_turn(
+    unpacker: &mut Unpacker,
+    slices: &mut VecDeque<Slice>,
+    time_ms: i64,
+) -> Option<(u64, i64)> {
+    let mut unpacked_bytes = 0;
+    while unpacked_bytes < TURN_BYTES {
+        let slice = slices.pop_front()?;
+        let records = Batch::parse(&slice.data).and_then(|batch| unpacker.records(batch));
+        let Ok(records) = records else { continue };
+        unpacked_bytes += records.bytes_left();
+        if let Some(record) = records.flatten().find(|it| it.timestamp_ms >= time_ms) {
+            return Some((slice.mark.offset + u64::from(record.index), record.timestamp_ms));
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tagline_batch::{BatchBuilder, Compression};
+    use tagline_log::{Mark, ShardId, Tag};
+
+    use super::*;
+
+    /// Small slices that each unpack to a whole turn's worth. Their timestamps are their offsets.
+    fn dense_slices(count: u64) -> VecDeque<Slice> {
+        let slice = |offset| {
+            let (mut builder, mut data) = (BatchBuilder::new(Compression::Zstd), Vec::new());
+            builder.push(offset as i64, None, Some(&vec![0; TURN_BYTES]));
+            builder.finish(None, &mut data);
+            let (shard, mark) = (ShardId(1), Mark { offset, count: 1, ..Mark::default() });
+            Slice { tag: Tag::local(shard, 64, 0), shard, mark, data: data.into() }
+        };
+        (0..count).map(slice).collect()
+    }
+
+    #[test]
+    fn a_turn_ends_by_what_was_unpacked_and_not_by_what_was_stored() {
+        let mut slices = dense_slices(3);
+        assert_eq!(take_turn(&mut Unpacker::new(), &mut slices, 2), None);
+        assert_eq!(slices.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_long_search_holds_up_neither_its_thread_nor_a_short_search() {
+        let search = TimeSearch::default();
+        let held = search.unpacker.lock().await;
+        let mut long = Box::pin(search.look_through(dense_slices(4), 3));
+        let mut short = Box::pin(search.look_through(dense_slices(1), 0));
+        assert_eq!(((&mut long).now_or_never(), (&mut short).now_or_never()), (None, None));
+        drop(held);
+        assert_eq!((&mut long).now_or_never(), None);
+        assert_eq!(short.await, Ok(Some((0, 0))));
+        assert_eq!(long.await, Ok(Some((3, 3))));
+    }
+}
