@@ -93,6 +93,11 @@ pub(crate) enum Trust {
     Validated,
 }
 
+/// Go's gzip reader fails on a member with a longer name or comment.
+const MAX_GZIP_TEXT_BYTES: usize = 511;
+/// The Java client's zstd reader fails on a frame with a larger window.
+const MAX_ZSTD_WINDOW_LOG: u8 = 27;
+
 /// How much a streaming codec is asked for at a time.
 const STEP_BYTES: usize = 128 << 10;
 
@@ -123,6 +128,10 @@ impl Decompressor {
 
     fn gzip(&mut self, payload: &[u8]) -> Result<(), BatchError> {
         let mut decoder = flate2::bufread::GzDecoder::new(payload);
+        let texts = decoder.header().into_iter().flat_map(|it| [it.filename(), it.comment()]);
+        if texts.flatten().any(|text| text.len() > MAX_GZIP_TEXT_BYTES) {
+            return Err(BatchError::Undecodable(Compression::Gzip));
+        }
         loop {
             match decoder.read(self.output.room(STEP_BYTES)) {
                 Ok(0) if decoder.get_ref().is_empty() => return Ok(()),
@@ -156,7 +165,11 @@ impl Decompressor {
     fn zstd(&mut self, payload: &[u8]) -> Result<(), BatchError> {
         const BAD: BatchError = BatchError::Undecodable(Compression::Zstd);
         // The library would also take skippable frames and formats from before its 1.0.
-        if !payload.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) {
+        let header = payload.strip_prefix(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        let &[flags, window] = header.and_then(|it| it.first_chunk()).ok_or(BAD)?;
+        // It also overlooks the window of a frame that states its size (RFC 8878, 3.1.1.1).
+        let is_single_segment = flags & 0x20 != 0;
+        if !is_single_segment && window > (MAX_ZSTD_WINDOW_LOG - 10) << 3 {
             return Err(BAD);
         }
         let decoder = self.zstd.get_or_insert_with(|| {

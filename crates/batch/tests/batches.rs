@@ -172,3 +172,34 @@ fn a_fetch_answer_splits_into_its_whole_batches() {
     assert_eq!(batches(&[&one[..], &one, &one[..70]].concat()).count(), 2);
     assert_eq!(Batch::parse(&one.repeat(2)).unwrap_err(), BatchError::TrailingBytes);
 }
+
+#[test]
+fn a_zstd_window_that_the_java_client_cannot_read_is_refused() {
+    let plain = build(Compression::None, &sample());
+    let records = &plain[HEADER_BYTES..];
+    let with_window = |log: u8| {
+        let size = records.len() as u32;
+        let mut bytes = build(Compression::Zstd, &sample())[..HEADER_BYTES + 4].to_vec();
+        // The frame states its size, and has one block that is not compressed.
+        bytes.extend([&[0x80, (log - 10) << 3][..], &size.to_le_bytes()].concat());
+        bytes.extend([&(size << 3 | 1).to_le_bytes()[..3], records].concat());
+        validate(&reseal(bytes))
+    };
+    assert_eq!(with_window(27), Ok(2));
+    assert_eq!(with_window(28), Err(BatchError::Undecodable(Compression::Zstd)));
+}
+
+#[test]
+fn a_gzip_name_or_comment_that_go_cannot_read_is_refused() {
+    let with_text = |flag: u8, len: usize| {
+        let mut bytes = build(Compression::Gzip, &sample());
+        bytes[HEADER_BYTES + 3] = flag;
+        let at = HEADER_BYTES + 10;
+        bytes.splice(at..at, vec![b'n'; len].into_iter().chain([0]));
+        validate(&reseal(bytes))
+    };
+    for flag in [8, 16] {
+        assert_eq!(with_text(flag, 511), Ok(2));
+        assert_eq!(with_text(flag, 512), Err(BatchError::Undecodable(Compression::Gzip)));
+    }
+}
