@@ -1,7 +1,9 @@
 //! `tagline node`: one log node, with its agent. After SIGTERM it hands over what it leads.
 
+use std::fs::{self, Permissions};
 use std::net::TcpListener;
 use std::num::NonZero;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -135,6 +137,11 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     if let Some(address) = topology.as_ref().and_then(|it| it.nodes.get(&id)) {
         ensure!(*address == node.address, "node {id} is at {address}, not {}", node.address);
+    }
+    if membership.is_some() {
+        // The records and the users' password hashes are in it.
+        fs::set_permissions(&args.dir, Permissions::from_mode(0o700))
+            .with_context(|| format!("closing {} to other accounts", args.dir.display()))?;
     }
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
