@@ -8,7 +8,7 @@ use tagline_log::{Client, NodeId, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
-use crate::{Catalog, Edit, Rejection, Reply, Request};
+use crate::{Account, Catalog, Edit, Rejection, Reply, Request};
 
 /// How long a request is retried.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -58,7 +58,15 @@ impl Admin {
     /// Has an edit made, at most once however often it must be sent, and returns a version of the
     /// catalog that has it.
     pub async fn edit(&self, edit: Edit) -> Result<u64, AdminError> {
-        let request = Request::Edit { token: rand::random(), edit };
+        self.submit(Request::Edit { token: rand::random(), edit }).await
+    }
+
+    /// The same on behalf of a user, who logged in when the account was `author`.
+    pub async fn edit_by(&self, author: Account, edit: Edit) -> Result<u64, AdminError> {
+        self.submit(Request::EditBy { author, token: rand::random(), edit }).await
+    }
+
+    async fn submit(&self, request: Request) -> Result<u64, AdminError> {
         if encode(&request).len() > MAX_REQUEST_BYTES {
             return Err(Rejection::TooLarge.into());
         }

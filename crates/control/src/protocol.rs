@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId, Symptom};
 
-use crate::{Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
+use crate::{Account, Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
 
 /// A node reads no larger request.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -34,6 +34,16 @@ pub enum Request {
     Sightings,
     /// What a user's [`Request::Catalog`] becomes: see [`Catalog::seen_by`].
     CatalogFor(String),
+    /// What a user's [`Request::Edit`] becomes. The controller judges it by the user's present
+    /// account, since the login may be older than a change to that.
+    EditBy {
+        /// The user's account as it was at the login.
+        author: Account,
+        /// The same in every retry, so that the edit is made once.
+        token: u64,
+        /// The wish.
+        edit: Edit,
+    },
 }
 
 /// A node's answer to a [`Request`].

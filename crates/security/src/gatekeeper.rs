@@ -94,13 +94,13 @@ impl Gatekeeper {
         let mut catalog = self.catalog.clone();
         // If the node is stopping, there may be no accounts, and that is answer enough.
         drop(catalog.wait_for(|it| it.version > 0).await);
-        let accounts = &catalog.borrow().accounts;
-        let account = accounts.get(name).cloned();
+        let catalog = catalog.borrow();
+        let account = catalog.accounts.get(name).cloned();
         let secret = account.as_ref().and_then(|it| it.secret.clone()).unwrap_or_else(|| {
             // A salt that is the same on every node and at every attempt, as a real one is.
-            let known = accounts.values().find_map(|it| it.secret.as_ref());
-            let key = known.map_or(&[][..], |it| &it.sha512.server_key);
-            let salt = Hash::Sha256.sign(key, name)[..16].try_into().expect("it is long enough");
+            // Its key must not follow from any password, or it would let that be guessed offline.
+            let key = catalog.decoy_key.unwrap_or_default();
+            let salt = Hash::Sha256.sign(&key, name)[..16].try_into().expect("it is long enough");
             let (sha256, sha512) = Default::default();
             Secret { salt, iterations: ITERATIONS, sha256, sha512 }
         });
@@ -108,20 +108,26 @@ impl Gatekeeper {
     }
 
     pub(crate) async fn decide(&self, claim: Claim, is_proved: bool) -> Result<Login, Denied> {
-        match claim.account {
-            Some(account) if is_proved => Ok(Login { account, catalog: self.catalog.clone() }),
-            account => {
-                // An unknown name is not logged, since it is often a password in the wrong field.
-                let user = account.as_ref().map(|it| it.name.as_str());
-                tracing::warn!(user, "refused a login");
-                sleep(PENALTY).await;
-                Err(Denied)
-            }
+        // The client chooses how long it takes over its proof, and the account may change meanwhile.
+        let proved = claim.account.as_ref().filter(|_| is_proved);
+        let present = proved.and_then(|it| self.catalog.borrow().present_account(it).cloned());
+        if let Some(account) = present {
+            return Ok(Login { account, catalog: self.catalog.clone() });
         }
+        // An unknown name is not logged, since it is often a password in the wrong field.
+        let user = claim.account.as_ref().map(|it| it.name.as_str());
+        tracing::warn!(user, "refused a login");
+        sleep(PENALTY).await;
+        Err(Denied)
     }
 }
 
 impl Login {
+    /// The account as it was at the login.
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
     /// Whether the user has `right` over the stream or group of this name.
     pub fn may(&self, right: Right, name: &str) -> bool {
         self.account.may(right, name)

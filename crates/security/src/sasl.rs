@@ -146,6 +146,10 @@ mod tests {
                         p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
 
     fn gatekeeper(password: &str) -> Gatekeeper {
+        Gatekeeper::new(watch::channel(catalog(password)).1)
+    }
+
+    fn catalog(password: &str) -> Catalog {
         let salt = BASE64_STANDARD.decode("W22ZaJ0SNY7soEsUEjb6gQ==").unwrap();
         let iterations = NonZero::new(4096).unwrap();
         let [sha256, sha512] =
@@ -154,7 +158,7 @@ mod tests {
         let mut catalog = Catalog::default();
         let account = Account { name: "user".into(), secret, grants: Default::default() };
         catalog.apply(&Change::Account(Arc::new(account)));
-        Gatekeeper::new(watch::channel(catalog).1)
+        catalog
     }
 
     async fn challenge(password: &str, first: &str, nonce: &str) -> (String, Challenge) {
@@ -182,6 +186,32 @@ mod tests {
         let answer = async |name| challenge("pencil", &format!("n,,n={name},r=x"), "y").await.0;
         assert_eq!(answer("nobody").await, answer("nobody").await);
         assert_ne!(answer("nobody").await, answer("somebody").await);
+    }
+
+    #[tokio::test]
+    async fn the_salt_of_an_unknown_name_follows_from_the_clusters_key_and_from_no_password() {
+        let salt = async |password, key| {
+            let mut catalog = catalog(password);
+            catalog.apply(&Change::DecoyKey([key; 32]));
+            Gatekeeper::new(watch::channel(catalog).1).claim("nobody").await.secret.salt
+        };
+        assert_eq!(salt("pencil", 1).await, salt("pen", 1).await);
+        assert_ne!(salt("pencil", 1).await, salt("pencil", 2).await);
+    }
+
+    #[tokio::test]
+    async fn a_login_that_began_before_a_removal_or_a_new_password_cannot_be_finished() {
+        for (later, is_let_in) in
+            [(catalog("pencil"), true), (catalog("pen"), false), (Catalog::default(), false)]
+        {
+            let (publisher, catalog) = watch::channel(catalog("pencil"));
+            let (gatekeeper, opening) = (Gatekeeper::new(catalog), Opening::parse(FIRST).unwrap());
+            let claim = gatekeeper.claim(opening.name).await;
+            let (_, challenge) = opening.challenge(Hash::Sha256, claim, NONCE);
+            publisher.send_replace(later);
+            let exchange = Exchange(State::Challenged(Box::new(challenge)));
+            assert_eq!(exchange.step(&gatekeeper, LAST.as_bytes()).await.is_ok(), is_let_in);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use tagline_batch::{Batch, Compression, Unpacker};
 use tagline_control::protocol::{self, decode, encode};
-use tagline_control::{Account, CATALOG_TAG, Catalog, Edit, Rejection, Right, Stream, UserEdit};
+use tagline_control::{Account, CATALOG_TAG, Catalog, Rejection, Right, Stream};
 use tagline_log::protocol::{End, Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::{Command, Item, Operation, Query, Refusal, Screened, Stamp, Tag};
 use tokio::sync::watch;
@@ -64,11 +64,9 @@ impl Screen {
 
     fn may_call(&self, operation: &Operation) -> bool {
         match operation {
-            Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| {
-                self.may_read(tag)
-                    || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
-            }),
-            Operation::Query(Query::Seek(tag, _) | Query::Last(tag)) => self.may_read(*tag),
+            Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| self.may_see(tag)),
+            Operation::Query(Query::Seek(tag, _)) => self.may_see(*tag),
+            Operation::Query(Query::Last(tag)) => self.may_read(*tag),
             Operation::Query(Query::Leader) => true,
             Operation::Query(Query::List | Query::Time | Query::OlderThan(_))
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
@@ -92,6 +90,11 @@ impl Screen {
         tag.space() != CATALOG_TAG.space() && self.account.may(Right::Read, name)
     }
 
+    /// Whether the user may know where the tag's slices are, if not what is in them.
+    fn may_see(&self, tag: Tag) -> bool {
+        self.may_read(tag) || self.stream(tag).is_some_and(|it| self.account.may_see(&it.name))
+    }
+
     fn may_write(&self, tag: Tag) -> bool {
         self.stream(tag)
             .is_some_and(|it| it.owner.is_none() && self.account.may(Right::Write, &it.name))
@@ -104,16 +107,11 @@ impl Screen {
         match Some(body).filter(|it| it.len() <= protocol::MAX_REQUEST_BYTES).and_then(decode) {
             Some(Catalog) => pass(CatalogFor(self.account.name.clone())),
             Some(Sightings) => pass(Sightings),
-            Some(Edit { token, edit }) if self.may_edit(&edit) => pass(Edit { token, edit }),
+            Some(Edit { token, edit }) if self.account.may_edit(&edit) => {
+                pass(EditBy { author: Account::clone(&self.account), token, edit })
+            }
             Some(Edit { .. }) => answer(protocol::Reply::Edited(Err(Rejection::Forbidden))),
             _ => answer(protocol::Reply::Unreadable),
-        }
-    }
-
-    fn may_edit(&self, edit: &Edit) -> bool {
-        match edit {
-            Edit::User(name, UserEdit::Password(_)) if *name == self.account.name => true,
-            _ => self.account.may(Right::Admin, edit.stream().unwrap_or_default()),
         }
     }
 }

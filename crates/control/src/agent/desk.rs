@@ -156,6 +156,9 @@ impl Desk {
             (Some(Request::Edit { token, edit }), Some(it)) => {
                 it.handle_edit(now, asker, token, &edit)
             }
+            (Some(Request::EditBy { author, token, edit }), Some(it)) => {
+                it.handle_edit_by(now, asker, &author, token, &edit)
+            }
             (Some(_), None) => {}
         }
         (!is_controller).then_some(Reply::NotController)

@@ -44,10 +44,11 @@ impl Office {
                 && let Some((catalog, run)) = inherit(&client, &cluster, &writer).await
             {
                 tracing::info!(term, version = catalog.version, "this node is the controller");
-                let controller = match run {
+                let mut controller = match run {
                     Some(run) => Controller::resume(epoch.elapsed(), catalog, run.bytes),
                     None => Controller::new(epoch.elapsed(), catalog),
                 };
+                controller.offer_decoy_key(rand::random());
                 return Self {
                     controller,
                     client,

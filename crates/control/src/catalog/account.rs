@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::edit::check_name;
-use crate::{Catalog, Change, Rejection};
+use crate::{Catalog, Change, Edit, Rejection};
 
 const MAX_ACCOUNTS: usize = 10_000;
 const MAX_GRANTS: usize = 256;
@@ -99,6 +99,14 @@ impl Account {
         self.may(Right::Admin, "")
     }
 
+    /// Whether the user may ask for this edit.
+    pub fn may_edit(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::User(name, UserEdit::Password(_)) if *name == self.name => true,
+            _ => self.may(Right::Admin, edit.stream().unwrap_or_default()),
+        }
+    }
+
     fn rights_over(&self, name: &str) -> impl Iterator<Item = Right> {
         self.grants.iter().filter(move |it| name.starts_with(&it.prefix)).map(|it| it.right)
     }
@@ -128,6 +136,12 @@ impl Secret {
 }
 
 impl Catalog {
+    /// What has become of an account whose password somebody has proved to know. It is `None` if
+    /// the user has since been removed or given another password.
+    pub fn present_account(&self, proved: &Account) -> Option<&Arc<Account>> {
+        self.accounts.get(&proved.name).filter(|present| present.secret == proved.secret)
+    }
+
     /// What the user of this name is shown: no password hashes, only the streams that the user has
     /// some right over, and other users only if it is an administrator.
     pub fn seen_by(&self, name: &str) -> Self {
@@ -137,7 +151,8 @@ impl Catalog {
         let accounts = self.accounts.values().filter(|it| is_administrator || it.name == name);
         let hidden = |it: &Arc<Account>| Arc::new(Account { secret: None, ..Account::clone(it) });
         let accounts = accounts.map(|it| (it.name.clone(), hidden(it))).collect();
-        let mut seen = Self { accounts, served: Default::default(), ..self.clone() };
+        let mut seen =
+            Self { accounts, served: Default::default(), decoy_key: None, ..self.clone() };
         for stream in self.streams.values().filter(|it| !sees(&it.name)) {
             seen.streams.remove(&stream.name);
             // The space stays listed, so that it is not taken for dead.

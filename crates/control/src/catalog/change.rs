@@ -62,6 +62,8 @@ pub enum Change {
     SkipVersion(u64),
     /// Sets how often a task has hung.
     Hangs(TaskId, u32),
+    /// Sets [`Catalog::decoy_key`].
+    DecoyKey([u8; 32]),
 }
 
 impl Catalog {
@@ -149,6 +151,7 @@ impl Catalog {
                 }
             }
             Change::Account(account) => drop(self.accounts.insert(account.name.clone(), account)),
+            Change::DecoyKey(key) => self.decoy_key = Some(key),
             Change::AccountGone(name) => drop(self.accounts.remove(&name)),
             Change::Draining(id, true) => _ = self.draining.insert(id),
             Change::Draining(id, false) => _ = self.draining.remove(&id),

@@ -71,6 +71,9 @@ pub struct Catalog {
     workers_used: u32,
     /// The tokens of the latest edits, so that a retried one is not made twice.
     served: Vector<u64>,
+    /// A secret of the cluster, from which the salts of names without an account are made. It is
+    /// set before the first account is.
+    pub decoy_key: Option<[u8; 32]>,
 }
 
 impl Catalog {

@@ -35,7 +35,8 @@ use weights::Weights;
 use word::Word;
 
 use crate::{
-    Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, Worker, WorkerBeat, WorkerId,
+    Account, Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, Worker, WorkerBeat,
+    WorkerId,
 };
 
 /// How often [`Controller::handle_tick`] should be called.
@@ -143,6 +144,31 @@ impl Controller {
         self.place_at.is_some() || !self.healer.is_content(self.scribe.ahead())
     }
 
+    /// Makes these random bytes the [decoy key](Catalog::decoy_key), unless there is one.
+    pub fn offer_decoy_key(&mut self, key: [u8; 32]) {
+        if self.scribe.ahead().decoy_key.is_none() {
+            self.scribe.stage([Change::DecoyKey(key)]);
+        }
+    }
+
+    /// Makes or refuses the edit of a user, who logged in when the account was `author`.
+    pub fn handle_edit_by(
+        &mut self,
+        now: Duration,
+        asker: Asker,
+        author: &Account,
+        token: u64,
+        edit: &Edit,
+    ) {
+        let catalog = self.scribe.ahead();
+        let is_allowed = catalog.present_account(author).is_some_and(|it| it.may_edit(edit));
+        // The edit that is sent again may be the very one that changed the account.
+        if is_allowed || catalog.has_served(token) || self.scribe.is_backlogged() {
+            return self.handle_edit(now, asker, token, edit);
+        }
+        self.scribe.reply_when_saved(asker, Reply::Edited(Err(Rejection::Forbidden)));
+    }
+
     /// Makes or refuses an edit.
     pub fn handle_edit(&mut self, now: Duration, asker: Asker, token: u64, edit: &Edit) {
         if self.scribe.is_backlogged() {
@@ -152,7 +178,8 @@ impl Controller {
             Ok(())
         } else {
             self.scribe.ahead().judge(edit).and_then(|changes| {
-                if edit.adds() && !self.scribe.fits(&changes, ROOM_FOR_EDITS) {
+                let room = if edit.is_upkeep() { ROOM_FOR_WORKERS } else { ROOM_FOR_EDITS };
+                if !self.scribe.fits(&changes, room) {
                     return Err(Rejection::Full);
                 }
                 self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));

@@ -16,7 +16,7 @@ use crate::{Catalog, Change, Entry, Reply};
 const MIN_RUN_BYTES: usize = 64 << 10;
 /// How large edits may make the catalog. The rest of a record is for what keeps jobs running.
 pub(super) const ROOM_FOR_EDITS: usize = 5 << 20;
-/// How large new workers may make it.
+/// How large new workers, and the edits that keep a cluster going, may make it.
 pub(super) const ROOM_FOR_WORKERS: usize = 7 << 20;
 /// A change adds at most this many times its own size: a stream's name is kept in three places.
 const MAX_GROWTH: usize = 3;
@@ -30,6 +30,12 @@ pub struct Draft {
     pub data: Bytes,
     /// Whether it makes the entries before it unnecessary.
     pub is_snapshot: bool,
+}
+
+/// What one change adds to the catalog's size.
+struct Growth {
+    most_bytes: isize,
+    is_exact: bool,
 }
 
 pub(crate) struct Scribe {
@@ -49,12 +55,19 @@ pub(crate) struct Scribe {
     /// The size of the entries since then.
     run_bytes: usize,
     staged_bytes: usize,
+    /// At least the size of `ahead`, but for the tokens of edits, whose number is limited.
+    size_bound: usize,
+    /// Whether measuring `ahead` would hardly lower that.
+    is_bound_tight: bool,
 }
 
 impl Scribe {
     pub fn new(catalog: Catalog) -> Self {
+        let bytes = encoded_len(&catalog);
         Self {
-            snapshot_bytes: encoded_len(&catalog),
+            snapshot_bytes: bytes,
+            size_bound: bytes,
+            is_bound_tight: true,
             base: catalog.version,
             ahead: catalog,
             staged: Vec::new(),
@@ -80,20 +93,42 @@ impl Scribe {
         self.unsaved.len() >= MAX_UNSAVED
     }
 
-    /// Whether the catalog would be within `room` after these changes. Measuring it takes
-    /// milliseconds, so that is done only if it might not be.
-    pub fn fits(&self, changes: &[Change], room: usize) -> bool {
-        let changed_bytes = self.run_bytes + self.staged_bytes + encoded_len(&changes);
-        if self.snapshot_bytes + MAX_GROWTH * changed_bytes <= room {
+    /// Whether these changes would leave the catalog within `room`, or no larger than it is.
+    /// Measuring it takes milliseconds, so that is done only if there is no other way to tell.
+    pub fn fits(&mut self, changes: &[Change], room: usize) -> bool {
+        let growths = Vec::from_iter(changes.iter().map(|change| self.growth(change)));
+        let most = growths.iter().map(|growth| growth.most_bytes.max(0) as usize).sum::<usize>();
+        if most == 0 || self.size_bound + most <= room {
             return true;
+        }
+        if !self.is_bound_tight {
+            (self.size_bound, self.is_bound_tight) = (encoded_len(&self.ahead), true);
+        }
+        if matches!(growths[..], [Growth { is_exact: true, .. }]) {
+            return self.size_bound + most <= room;
         }
         let mut after = self.ahead.clone();
         changes.iter().for_each(|change| after.apply(change));
-        encoded_len(&after) <= room
+        encoded_len(&after) <= room.max(self.size_bound)
+    }
+
+    fn growth(&self, change: &Change) -> Growth {
+        let (most_bytes, is_exact) = match change {
+            Change::Served(_) => (0, true),
+            Change::StreamGone(_) | Change::AccountGone(_) => (0, false),
+            Change::Stream(new) if let Some(old) = self.ahead.stream_in(new.space) => {
+                (encoded_len(new) as isize - encoded_len(old) as isize, true)
+            }
+            _ => ((MAX_GROWTH * encoded_len(change)) as isize, false),
+        };
+        Growth { most_bytes, is_exact }
     }
 
     pub fn stage(&mut self, changes: impl IntoIterator<Item = Change>) {
         for change in changes {
+            let Growth { most_bytes, is_exact } = self.growth(&change);
+            self.size_bound = self.size_bound.saturating_add_signed(most_bytes);
+            self.is_bound_tight &= is_exact;
             self.ahead.apply(&change);
             self.staged_bytes += encoded_len(&change);
             self.staged.push(change);
@@ -115,6 +150,7 @@ impl Scribe {
         let data = if is_snapshot {
             let data = encode(&Entry::Snapshot(Box::new(self.ahead.clone())));
             (self.has_snapshot, self.snapshot_bytes, self.run_bytes) = (true, data.len(), 0);
+            (self.size_bound, self.is_bound_tight) = (data.len(), true);
             data
         } else if changes.is_empty() && self.waiting.is_empty() {
             return None;

@@ -98,17 +98,18 @@ impl Edit {
         }
     }
 
-    /// Whether it can make the catalog much larger.
-    pub(crate) fn adds(&self) -> bool {
+    /// Whether an operator may need it to keep the cluster going, even if the catalog is full.
+    pub(crate) fn is_upkeep(&self) -> bool {
         matches!(
             self,
-            Self::CreateStream { .. }
-                | Self::GrowStream { .. }
-                | Self::NameTags(_)
-                | Self::StartJob { .. }
-                | Self::UpgradeJob { .. }
-                | Self::User(_, UserEdit::Add(..) | UserEdit::Grant(_))
-                | Self::Move(..)
+            Self::StopJob(_)
+                | Self::RemoveJob(_)
+                | Self::Configure(_)
+                | Self::AddNode(..)
+                | Self::User(_, UserEdit::Password(_) | UserEdit::Revoke(_))
+                | Self::Drain(..)
+                | Self::Forget(_)
+                | Self::AddShard(_)
         )
     }
 }

@@ -9,5 +9,6 @@ mod rollouts;
 mod shards;
 mod size;
 mod tasks;
+mod users;
 mod weights;
 mod world;

@@ -18,7 +18,11 @@ pub async fn edit(caller: &Caller<'_>, edit: Edit, only_judge: bool) -> Result<(
     if only_judge {
         return door.catalog().judge(&edit).map(drop).map_err(rejected);
     }
-    match door.host.admin.edit(edit).await {
+    let verdict = match &caller.login {
+        Some(login) => door.host.admin.edit_by(login.account().clone(), edit).await,
+        None => door.host.admin.edit(edit).await,
+    };
+    match verdict {
         Ok(version) => {
             door.await_catalog(version).await;
             Ok(())
@@ -34,6 +38,7 @@ pub fn rejected(rejection: Rejection) -> Complaint {
         Rejection::InvalidPartitions(_) => InvalidPartitions,
         Rejection::StreamExists(_) => TopicAlreadyExists,
         Rejection::UnknownStream(_) => UnknownTopicOrPartition,
+        Rejection::Forbidden => TopicAuthorizationFailed,
         _ => PolicyViolation,
     };
     Complaint::new(code, rejection)

@@ -1,6 +1,7 @@
 //! The `tagline` program as a member, as users, and as outsiders.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -121,4 +122,20 @@ fn billing_charges_each_click_once_on_a_secured_cluster_that_loses_a_node_and_a_
         Vec::from_iter(charges.lines().map(total)),
         Vec::from_iter((1..=10).map(|it| 7 * it))
     );
+}
+
+#[test]
+fn a_user_who_may_only_write_a_stream_is_shown_its_offsets() {
+    let rig = Rig::start(1, 0);
+    run(&mut rig.as_member(), "user add clerk --write payroll").unwrap();
+    let described = run(&mut rig.as_user("clerk"), "stream describe payroll --json").unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&described).unwrap()["offsets"][0]["end"], 1);
+    assert!(run(&mut rig.as_user("clerk"), "stream read payroll").is_err());
+}
+
+#[test]
+fn a_secured_nodes_folder_is_closed_to_other_accounts() {
+    let rig = Rig::start(1, 0);
+    let folder = rig.cluster.home().join("cluster/node-1");
+    assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o077, 0);
 }
