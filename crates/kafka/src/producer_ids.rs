@@ -6,15 +6,21 @@
 //! So a block is named by the time of its fence as well as by its instance number.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use tagline_log::{Fence, ShardId, WriterId, WriterSpec};
 use tokio::sync::Mutex;
 
 use crate::Door;
 
-/// Kafka's producers are the log's sources from here up, and others must stay below. The log is
-/// strict only with sources above all that it has forgotten, and new producers have higher ids.
+/// Kafka's producers are the log's sources from here up, and others must stay below.
 pub const FIRST_SOURCE: u64 = 1 << 63;
+/// The owner of Kafka's producers on a cluster that has no users.
+pub const ANONYMOUS_OWNER: u64 = 1;
+
+/// A shard is sure that it has not forgotten a producer only if its id is above all that it has
+/// forgotten. So a block is given up long before the producers of a later one can be forgotten.
+const BLOCK_LIFE: Duration = Duration::from_secs(60);
 
 /// The writer that is fenced. It never appends.
 const WRITER: WriterId = WriterId(102);
@@ -33,6 +39,7 @@ pub struct ProducerIds {
 #[derive(Default)]
 struct Block {
     ids: Range<i64>,
+    taken: Option<Instant>,
     /// After a failure, another shard is tried.
     failures: usize,
 }
@@ -41,7 +48,7 @@ impl ProducerIds {
     /// None if the log cannot be reached just now.
     pub async fn next(&self, door: &Door) -> Option<i64> {
         let mut block = self.block.lock().await;
-        if block.ids.is_empty() {
+        if block.ids.is_empty() || block.taken.is_some_and(|it| it.elapsed() > BLOCK_LIFE) {
             let mut shards: Vec<ShardId> = door.catalog().data_shards();
             shards.sort_by_key(|&shard| !door.leads(shard));
             let home = *shards.get(block.failures % shards.len().max(1))?;
@@ -50,7 +57,8 @@ impl ProducerIds {
                 block.failures += 1;
                 return None;
             };
-            *block = Block { ids: ids_of(writer.fence()), failures: 0 };
+            *block =
+                Block { ids: ids_of(writer.fence()), taken: Some(Instant::now()), failures: 0 };
         }
         block.ids.next()
     }

@@ -183,8 +183,9 @@ pub struct Part {
 /// An item's place in its source's own numbering of one tag.
 ///
 /// A source numbers items from 0 in each epoch, wrapping to 0 after `i32::MAX`. A repeat of one
-/// of its last five slices is not stored again. It is answered with the first one's offset or, if
-/// very many other sources have written since, with [`Refusal::AlreadyStored`].
+/// of its slices must declare the same [time](Item::time_ms), and is not stored again. It is answered
+/// with the first one's offset or, if it is not one of the last five or very many other sources have
+/// written since, with [`Refusal::AlreadyStored`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serial {
     /// Who sent it.
@@ -193,6 +194,9 @@ pub struct Serial {
     pub epoch: u16,
     /// The number of the slice's first item.
     pub first: u32,
+    /// Whose source it is. The same source of two owners is two sources, and each owner has a share
+    /// of a shard's room for them. A node sets it for a user, whatever the user has sent.
+    pub owner: u64,
 }
 
 /// A question to a shard's leader. The answer reflects every command answered before it was asked.
@@ -380,6 +384,17 @@ pub enum Refusal {
     /// A fence came with a lower claim than this one, which the shard has seen for the writer.
     #[error("the writer has been claimed with {0}, which is higher")]
     StaleClaim(u64),
+    /// The shard may have forgotten the item's source, and the item is too new to be a retry. It can
+    /// be sent again as the first of a new epoch.
+    #[error("the shard may have forgotten this producer, which must number its records afresh")]
+    UnknownProducer,
+    /// The shard may have forgotten the item's source, and the item is old enough to be a retry. It
+    /// was not stored this time, and sending it under another serial could store it twice.
+    #[error(
+        "the shard may have forgotten this producer, and cannot tell whether it has stored these \
+         records before; a new producer can send them, at the risk of storing them twice"
+    )]
+    MayBeStored,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -138,6 +138,11 @@ impl Login {
         self.account.may_see(name)
     }
 
+    /// The [owner](tagline_log::Serial::owner) of the user's Kafka producers.
+    pub fn kafka_owner(&self) -> u64 {
+        owner_of("kafka", &self.account.name)
+    }
+
     /// Ends soon after the account has been changed or removed. Close the connection then.
     pub fn revoked(&self) -> impl Future<Output = ()> + Send + use<> {
         let Self { account, mut catalog } = self.clone();
@@ -146,6 +151,13 @@ impl Login {
             sleep(GRACE).await;
         }
     }
+}
+
+/// The same on every node, and for no two users. Each protocol chooses sources in its own way.
+pub(crate) fn owner_of(protocol: &str, user: &str) -> u64 {
+    let digest =
+        ring::digest::digest(&ring::digest::SHA256, format!("{protocol}:{user}").as_bytes());
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes"))
 }
 
 pub(crate) fn parse_basic(header: &str) -> Option<(String, String)> {

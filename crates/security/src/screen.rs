@@ -13,6 +13,8 @@ use tagline_log::protocol::{End, Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::{Command, Item, Operation, Query, Refusal, Screened, Stamp, Tag};
 use tokio::sync::watch;
 
+use crate::gatekeeper::owner_of;
+
 /// How far ahead of the clock a reader may push a shard's stamps.
 const HORIZON: Duration = Duration::from_secs(3600);
 /// The largest batch that Kafka's consumers are sure to be served.
@@ -28,7 +30,11 @@ impl Screen {
         Self { account, catalog }
     }
 
-    pub fn judge(&self, request: Request) -> Screened {
+    pub fn judge(&self, mut request: Request) -> Screened {
+        if let Request::Call(_, _, Operation::Command(Command::Publish(items))) = &mut request {
+            let owner = owner_of("log", &self.account.name);
+            items.iter_mut().flat_map(|it| &mut it.parts).for_each(|it| it.serial.owner = owner);
+        }
         let refusal = match &request {
             Request::Ping | Request::Credit(..) | Request::Unsubscribe(_) => None,
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,

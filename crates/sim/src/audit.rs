@@ -22,7 +22,7 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     let shards: Vec<_> = world.topology().shards.keys().copied().collect();
     let user = world.launch(|topology, seed| User::new(history, topology, seed));
     for &shard in &shards {
-        let serial = Serial { source: 0, epoch: 0, first: 0 };
+        let serial = Serial { source: 0, epoch: 0, first: 0, owner: 0 };
         world.client(user).publish(&[((Tag::local(shard, PROBE_SPACE, 0), 1, 0), Some(serial))]);
     }
     expect(world, "every shard to take a record", |world| world.client(user).is_settled())?;

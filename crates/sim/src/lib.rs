@@ -15,6 +15,7 @@
 
 mod audit;
 mod check;
+mod forgetting;
 mod history;
 mod nemesis;
 mod operator;

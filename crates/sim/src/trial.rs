@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    judge, ms, tasks,
+    forgetting, judge, ms, tasks,
 };
 
 /// What a trial puts under load.
@@ -33,6 +33,8 @@ pub enum Subject {
     Bulk,
     /// A job whose workers have next to no memory, and caches that fail. Some seeds grow too.
     State,
+    /// Idempotent producers, on shards that soon forget them.
+    Producers,
 }
 
 /// A run that has yet to be made.
@@ -73,13 +75,18 @@ impl Trial {
         // Only a cluster with a data shard of its own can grow.
         let shards = shards
             + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk | Subject::State));
-        let mut world = World::with_bug(Shape { nodes, shards, replicas }, rng.random(), self.bug);
+        let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
+        let mut world = match self.subject {
+            Subject::Producers => World::forgetful(shape, seed, self.bug),
+            _ => World::with_bug(shape, seed, self.bug),
+        };
         world.narrate(self.verbosity);
 
         let history = SharedHistory::default();
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
+            Subject::Producers => forgetting::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
                 tasks::play(&mut world, self.subject)
             }

@@ -138,7 +138,10 @@ impl Workload {
             let (next, sent) = self.serials.entry(tag).or_default();
             let mut old = sent.iter().rev().skip(SERIALS_IN_FLIGHT - 1).take(1);
             if old.all(|&record| self.history.borrow()[record].settled.is_some()) {
-                items.push((slice, Some(Serial { source: self.source, epoch: 0, first: *next })));
+                items.push((
+                    slice,
+                    Some(Serial { source: self.source, epoch: 0, first: *next, owner: 0 }),
+                ));
                 *next += count;
             }
         }

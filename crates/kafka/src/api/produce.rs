@@ -20,12 +20,13 @@ use tagline_log::{Capacity, Failure, Refusal, Serial, ShardId, Tag};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use super::setbacks::Setbacks;
+use super::setbacks::{Circumstances, Numbers, Setbacks};
 use super::{Caller, Complaint, Library, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
 use crate::connection::Hangup;
 use crate::door::{Door, Found, tag_of};
+use crate::producer_ids::ANONYMOUS_OWNER;
 
 /// The most that one batch may take, as it is sent.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
@@ -61,7 +62,7 @@ pub async fn start(
     let (door, mut response) = (caller.door, ProduceResponse::default());
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
-    let parcels = pack(caller, &request, &mut response).await;
+    let (parcels, numbers) = pack(caller, &request, &mut response).await;
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let deadline = tokio::time::Instant::now() + patience;
     let is_mixed = caller.is_mixed.load(Ordering::Relaxed);
@@ -73,6 +74,7 @@ pub async fn start(
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
     let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
+    let leads_age = door.leads_changed.lock().elapsed();
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 
@@ -94,7 +96,11 @@ pub async fn start(
             Some(from_last) => from_last.await.unwrap_or_default(),
             None => Setbacks::default(),
         };
-        setbacks.amend(&mut response, &leading.borrow(), moves, is_librdkafka);
+        setbacks.amend(
+            &mut response,
+            &numbers,
+            Circumstances { leading: &leading.borrow(), moves, leads_age, is_librdkafka },
+        );
         _ = to_next.send(setbacks);
         if wants_answer {
             return Ok(Some(response));
@@ -107,13 +113,15 @@ pub async fn start(
     }
 }
 
-/// Lays out the response, reports in it what is refused at once, and packs the rest.
+/// Lays out the response, reports in it what is refused at once, and packs the rest. It also
+/// gives the numbers of each batch in the request.
 async fn pack(
     caller: &Caller<'_>,
     request: &ProduceRequest,
     response: &mut ProduceResponse,
-) -> Vec<(ShardId, Parcel)> {
-    let (mut parcels, mut work_bytes) = (Vec::new(), 0);
+) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
+    let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
+    let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
@@ -127,7 +135,9 @@ async fn pack(
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
             match admit(caller.door, request, &stream, partition, &mut work_bytes) {
-                Ok((batch, shard, objection)) => {
+                Ok((mut batch, shard, objection)) => {
+                    batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
+                    numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it, batch.count)));
                     let parcel = by_shard.entry(shard).or_insert_with(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
@@ -145,7 +155,9 @@ async fn pack(
                     parcel.places.push(((topic_index, answers.len()), objection));
                 }
                 Err(complaint) => {
-                    if complaint.0 == NotLeaderOrFollower {
+                    let is_astray = complaint.0 == NotLeaderOrFollower;
+                    numbers.push(is_astray.then(|| numbers_of(&stream, partition)).flatten());
+                    if is_astray {
                         caller.strays.lock().refuse(&topic.name, partition.index, Instant::now());
                     }
                     report(&mut answer, Err(complaint));
@@ -162,7 +174,21 @@ async fn pack(
         response.responses.push(topic.with_partition_responses(answers));
     }
     parcels.sort_by_key(|(_, parcel)| parcel.submission.priority);
-    parcels
+    (parcels, numbers)
+}
+
+fn numbers_of(stream: &Found, partition: &PartitionProduceData) -> Option<Numbers> {
+    let batch = Batch::parse(partition.records.as_ref()?).ok()?;
+    Some(Numbers::new(tag_of(stream, partition.index).ok()?, serial_of(batch)?, batch.count()))
+}
+
+fn serial_of(batch: Batch) -> Option<Serial> {
+    batch.producer().map(|producer| Serial {
+        source: FIRST_SOURCE + producer.id as u64,
+        epoch: producer.epoch as u16,
+        first: producer.sequence as u32,
+        owner: ANONYMOUS_OWNER,
+    })
 }
 
 /// A batch for the log, and its shard. A numbered batch that the topic no longer takes may be the
@@ -226,16 +252,11 @@ fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBat
     let validated = validated.map_err(invalid)?;
     // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
     let is_mergeable = batch.common_timestamp_ms().is_none() && validated.max_timestamp_ms >= 0;
-    let serial = batch.producer().map(|producer| Serial {
-        source: FIRST_SOURCE + producer.id as u64,
-        epoch: producer.epoch as u16,
-        first: producer.sequence as u32,
-    });
     Ok(ProducedBatch {
         tag,
         count: batch.count(),
         max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
-        serial,
+        serial: serial_of(batch),
         is_repeat: false,
         compression: batch.compression().map_err(invalid)?,
         mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
@@ -278,6 +299,9 @@ fn explain(failure: Failure) -> Complaint {
         Failure::Refused(Refusal::Invalid(_)) => InvalidRequest,
         Failure::Refused(Refusal::Replaced | Refusal::StaleClaim(_)) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
+        Failure::Refused(Refusal::UnknownProducer) => UnknownProducerId,
+        // No client sends the batch again after this, and none takes it to mean more than that.
+        Failure::Refused(Refusal::MayBeStored) => UnknownServerError,
         Failure::Refused(
             Refusal::NoRoom(_) | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,
         ) => PolicyViolation,

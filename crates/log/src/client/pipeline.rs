@@ -206,6 +206,8 @@ impl Pipeline {
             | Refusal::Unmovable
             | Refusal::GivenUp
             | Refusal::AlreadyStored
+            | Refusal::UnknownProducer
+            | Refusal::MayBeStored
             | Refusal::ClockSkew(_)
             | Refusal::StaleClaim(_)
             | Refusal::SendSingly

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::ProducerLimits;
+
 /// Limits on what a node gathers, keeps and sends.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -29,6 +31,8 @@ pub struct Tuning {
     pub comparison_ticks: u64,
     /// A shard that has had nothing to do for so many ticks stops its heartbeats.
     pub quiesce_after_ticks: u64,
+    /// The size of the producer table of each shard that the node founds.
+    pub producers: ProducerLimits,
 }
 
 impl Default for Tuning {
@@ -44,6 +48,7 @@ impl Default for Tuning {
             replay_bytes_per_second: 600 << 20,
             comparison_ticks: 1000,
             quiesce_after_ticks: 150,
+            producers: ProducerLimits::default(),
         }
     }
 }
@@ -62,6 +67,7 @@ impl Tuning {
             replay_bytes_per_second: 4 << 20,
             comparison_ticks: 100,
             quiesce_after_ticks: 10,
+            producers: ProducerLimits::default(),
         }
     }
 }

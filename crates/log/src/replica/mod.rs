@@ -93,12 +93,13 @@ impl Replica {
         disk: RecoveredShard,
         cx: &mut Context,
     ) -> Self {
+        let founded = || ShardState::new(shard, founders).with_producer_limits(cx.tuning.producers);
         let (applied, state) = match disk.checkpoint {
             Some(Checkpoint { end, state }) => (end, ShardState::decode(&state, shard)),
-            None => (LogEnd::default(), Some(ShardState::new(shard, founders))),
+            None => (LogEnd::default(), Some(founded())),
         };
         let is_unreadable = state.is_none();
-        let state = state.unwrap_or_else(|| ShardState::new(shard, founders));
+        let state = state.unwrap_or_else(founded);
 
         let mut ballot = disk.ballot;
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));

@@ -26,6 +26,7 @@ pub(crate) use clock::{Clock, ClockReading};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
+pub use producers::ProducerLimits;
 use producers::Producers;
 pub(crate) use tags::Tags;
 use writers::Writers;
@@ -110,6 +111,11 @@ impl ShardState {
             skipped: Vec::new(),
             digests: 0,
         }
+    }
+
+    /// A new shard's state, with another size of producer table.
+    pub fn with_producer_limits(self, limits: ProducerLimits) -> Self {
+        Self { producers: Producers::new(limits), ..self }
     }
 
     /// The state in a checkpoint, if a replica of `shard` can go on from it.

@@ -5,7 +5,7 @@ use rustc_hash::FxHashSet;
 
 use super::producers::{Producers, Verdict};
 use super::{Effects, ShardState};
-use crate::{Item, Part, Published, Refusal};
+use crate::{Item, Published, Refusal};
 
 impl ShardState {
     pub(super) fn publish<'a>(
@@ -22,9 +22,9 @@ impl ShardState {
                 _ if item.tag.is_shared() => Err(Refusal::ForeignTag(item.tag)),
                 _ if sent_back.contains(&item.tag) => Err(Refusal::SendSingly),
                 [] => self.settle(&item, Ok(Verdict::New), effects),
-                [Part { serial, count }] => {
+                [part] => {
                     let now_ms = self.clock.uptime_ms();
-                    producers.judge((item.tag, serial, count), now_ms, |verdict| {
+                    producers.judge((item.tag, part, item.time_ms), now_ms, |verdict| {
                         self.settle(&item, verdict, effects)
                     })
                 }
@@ -65,7 +65,11 @@ impl ShardState {
         let at =
             Published { offset: self.tags.end_offset(item.tag), logged_ms: self.clock.logged_ms() };
         self.check_item(item).is_ok()
-            && producers.record_if_all_new(item.tag, &item.parts, at, self.clock.uptime_ms())
+            && producers.record_if_all_new(
+                (item.tag, &item.parts, item.time_ms),
+                at,
+                self.clock.uptime_ms(),
+            )
     }
 
     /// All that can be said against an item that is not a retry, but for its serials.

@@ -60,7 +60,7 @@ impl Shard {
     }
 
     fn publish(&mut self, epoch: u16, first: u32, count: u32) -> Result<u64, Refusal> {
-        self.publish_as(Serial { source: 1, epoch, first }, count)
+        self.publish_as(Serial { source: 1, epoch, first, owner: 0 }, count)
     }
 
     fn publish_as(&mut self, serial: Serial, count: u32) -> Result<u64, Refusal> {

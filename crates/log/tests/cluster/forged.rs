@@ -21,7 +21,7 @@ fn commands(number: u64) -> Vec<Command> {
     let heads: [&[u8]; 2] = [b"\x02\x80\x80\x80\x32\x02\x1a", b"\x80\x80\x40\x03\x1a"];
     let run = [heads[0], &[b'x'; 13], heads[1], &[b'x'; 13]].concat().into();
     let (instance, after) = (number, Stamp(WALL_NS));
-    let serial = Some(Serial { source: 1, epoch: number as u16, first: 0 });
+    let serial = Some(Serial { source: 1, epoch: number as u16, first: 0, owner: 0 });
     vec![
         Command::Fence { writer, claim: 0, token: number },
         Command::Append(Append {

@@ -106,7 +106,7 @@ async fn mangled_requests_with_good_checksums_never_stop_a_node() {
     assert_serves(&cluster).await;
     let (id, shard) = (RequestId(1), SHARDS[0]);
     let tags = vec![(TAG, Some(Stamp(3))), (Tag::shared(shard, 101, 0), None)];
-    let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+    let serial = Some(Serial { source: 1, epoch: 0, first: 0, owner: 0 });
     let item = Item { time_ms: 5, ..Item::new(TAG, 2, serial, "0".into()) };
     let conversation = [
         Request::Subscribe(
@@ -246,7 +246,7 @@ async fn a_call_that_no_node_would_take_is_refused_and_not_sent_for_ever() {
     let cluster = Cluster::start().await;
     let publish = |len| {
         // Without a serial it could not be sent again, and so could end as unknown.
-        let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+        let serial = Some(Serial { source: 1, epoch: 0, first: 0, owner: 0 });
         let item = Item::new(TAG, 1, serial, vec![0; len].into());
         Command::Publish(vec![item])
     };

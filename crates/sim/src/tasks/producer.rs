@@ -104,7 +104,7 @@ impl Producer {
                 batch.push(0, None, Some(&serde_json::to_vec(event).expect("a payment is JSON")));
             }
             batch.finish(None, &mut data);
-            let serial = Serial { source: 1, epoch: 0, first: first as u32 };
+            let serial = Serial { source: 1, epoch: 0, first: first as u32, owner: 0 };
             Item::new(tag, events.len() as u32, Some(serial), data.into())
         };
         (!events.is_empty()).then(|| {

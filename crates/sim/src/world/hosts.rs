@@ -9,7 +9,7 @@ use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::store::{Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
 use tagline_log::{
     ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
-    ReplicaStatus, Role, ShardId, StartError, Tuning,
+    ReplicaStatus, Role, ShardId, StartError,
 };
 
 use super::{EPOCH, Event, Party, Visit, World};
@@ -77,7 +77,7 @@ impl World {
             },
             topology: self.topologies.choose(&mut self.rng).cloned(),
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
-            tuning: if self.is_cramped { Tuning::tiny() } else { Tuning::default() },
+            tuning: self.tuning.clone(),
         };
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");

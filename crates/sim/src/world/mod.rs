@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology};
+use tagline_log::{
+    ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
+};
 
 pub(crate) use census::Flows;
 pub use census::Usage;
@@ -79,6 +81,7 @@ pub struct World {
     shape: Shape,
     /// Whether nodes have limits so small that a light load meets them all, or the real ones.
     is_cramped: bool,
+    tuning: Tuning,
     /// Set once an operator accepts all clocks that are doubted: those accepted so far.
     accepted_clocks: Option<Vec<(ShardId, ClockSkew, Duration)>>,
     now: Duration,
@@ -106,20 +109,26 @@ impl World {
 
     /// The same, but its nodes behave as if they had `bug`.
     pub fn with_bug(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
-        Self::build(shape, shape.genesis(), seed, bug, true)
+        Self::build(shape, shape.genesis(), seed, bug, Some(Tuning::tiny()))
+    }
+
+    /// The same, with producer tables that are soon full.
+    pub(crate) fn forgetful(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
+        let tuning = Tuning { producers: crate::forgetting::LIMITS, ..Tuning::tiny() };
+        Self::build(shape, shape.genesis(), seed, bug, Some(tuning))
     }
 
     /// A new cluster whose nodes have the limits of real ones, for loads that would not fit
     /// otherwise.
     pub fn full_size(shape: Shape, seed: u64) -> Self {
-        Self::build(shape, shape.genesis(), seed, None, false)
+        Self::build(shape, shape.genesis(), seed, None, None)
     }
 
     /// The same with shards placed as given, on nodes that count from 1.
     pub fn with_topology(topology: Topology, seed: u64) -> Self {
         let (nodes, shards) = (topology.nodes.len() as u32, topology.shards.len() as u16);
         let replicas = topology.shards[&ShardId(shards - 1)].replicas.len() as u32;
-        Self::build(Shape { nodes, shards, replicas }, topology, seed, None, false)
+        Self::build(Shape { nodes, shards, replicas }, topology, seed, None, None)
     }
 
     fn build(
@@ -127,14 +136,15 @@ impl World {
         topology: Topology,
         seed: u64,
         bug: Option<Bug>,
-        is_cramped: bool,
+        cramped: Option<Tuning>,
     ) -> Self {
         let mut world = Self {
             weather: Weather::FAIR,
             rng: StdRng::seed_from_u64(seed),
             trace: Trace::new(),
             shape,
-            is_cramped,
+            is_cramped: cramped.is_some(),
+            tuning: cramped.unwrap_or_default(),
             accepted_clocks: None,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),

@@ -169,7 +169,7 @@ fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
     let mut stage = three_shards();
     let producer = stage.user();
     let offset_of = |stage: &mut Stage, first| {
-        let serial = Some(Serial { source: 1, epoch: 0, first });
+        let serial = Some(Serial { source: 1, epoch: 0, first, owner: 0 });
         let record = stage.client(producer).publish(&[((ORDERS, 10, 200), serial)])[0];
         let Fate::Published(at) = stage.outcome(record) else { panic!("it was not stored") };
         at.offset
@@ -185,7 +185,7 @@ fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
 fn the_new_home_knows_a_retry_of_what_the_old_one_stored() {
     let mut stage = three_shards();
     let (read, producer) = (stage.read(ReadSpec::new([ORDERS])), stage.user());
-    let serial = Some(Serial { source: 1, epoch: 0, first: 0 });
+    let serial = Some(Serial { source: 1, epoch: 0, first: 0, owner: 0 });
     let item = Item::new(ORDERS, 1, serial, "once".into());
     let send_to = |stage: &mut Stage, shard| {
         stage.client(producer).call(shard, Command::Publish(vec![item.clone()]));

@@ -58,6 +58,12 @@ fn the_log_keeps_every_promise_while_tags_that_are_in_use_are_retired() {
 }
 
 #[test]
+fn producers_that_are_forgotten_have_nothing_lost_doubled_or_reordered() {
+    let branches = ["told that they are unknown", "batches left in doubt"];
+    passes_and_reaches(Subject::Producers, 25, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }

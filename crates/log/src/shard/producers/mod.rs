@@ -1,11 +1,17 @@
 //! The producer table: recognises the retries of producers that number their items ([`Serial`]).
 //!
 //! Nobody can tell a producer that has ended from one that is about to retry, so none is forgotten
-//! before it has been silent for [`IDLE_MS`]. To make that affordable there are two tiers. The
-//! producers that wrote last are *active*, and their retries get their first offsets. The others
-//! are *summarised*, and their retries are only told that they were stored. A summarised producer
-//! that writes again becomes active again.
+//! unless its room is needed and it has long been silent. To make that affordable there are two
+//! tiers. The producers that wrote last are *active*, and their retries get their first offsets. The
+//! others are *summarised*, and their retries are only told that they were stored.
+//!
+//! The table never guesses. A producer begins a tag at zero, whatever was forgotten, and an item
+//! that could be the retry of a forgotten one is not stored.
+//!
+//! [`Serial`]: crate::Serial
 
+mod moved;
+mod owners;
 mod window;
 
 #[cfg(test)]
@@ -16,105 +22,106 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub(super) use moved::MovedProducers;
+use owners::{Forgotten, Key, Owners, Usage, has_room};
 pub(super) use window::Verdict;
-use window::{Summary, Window};
+use window::{CHUNK_WINDOWS, Summary, Window};
 
-use crate::{Capacity, Part, Published, Refusal, Serial, Spaces, Tag};
+use crate::{Capacity, Part, Published, Refusal, Spaces, Tag};
 
-/// Above this many windows, the producers that have been silent longest are summarised.
-const MAX_WINDOWS: usize = 200_000;
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
-/// The table is full at this many pairs of producer and tag, or at this many producers.
 const MAX_PAIRS: usize = 8_000_000;
 const MAX_PRODUCERS: usize = 250_000;
-/// A forgotten producer's retry would be stored again, so this is well above how long clients retry.
+/// Well above how long clients retry.
 const IDLE_MS: u64 = 15 * 60_000;
 /// Looking for idle producers is a walk over all that are summarised.
 const SWEEP_PAUSE_MS: u64 = 10_000;
-/// A move must fit in one message, so it waits while its summaries take more than this.
-const MAX_MOVED_BYTES: usize = 4 << 20;
-/// What a moved summary takes besides its own bytes.
-const MOVED_OVERHEAD_BYTES: usize = 14;
-/// So many windows are moved in full as well.
-const MAX_MOVED_WINDOWS: usize = 20_000;
+/// Idle producers are forgotten once the table is this full, and until it is down to the second.
+const CROWDED_PERCENT: u8 = 75;
+const ROOMY_PERCENT: u8 = 60;
+
+/// The size of a shard's table of producers. It is fixed when the shard is founded, and every
+/// founder must have the same. Only a simulation has a reason to change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerLimits {
+    /// Above this many windows, the producers that have been silent longest are summarised.
+    pub windows: usize,
+    /// The table is full at this many producers.
+    pub producers: usize,
+    /// No producer is forgotten before it has been silent for this long.
+    pub idle_ms: u64,
+}
+
+impl Default for ProducerLimits {
+    fn default() -> Self {
+        Self { windows: 200_000, producers: MAX_PRODUCERS, idle_ms: IDLE_MS }
+    }
+}
 
 /// Producers choose their own ids, so those are kept in trees, where they cannot be made to collide.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Producers {
-    active: BTreeMap<u64, Active>,
+    limits: ProducerLimits,
+    active: BTreeMap<Key, Producer<FxHashMap<Tag, Window>>>,
     /// None of these is active.
-    summarised: BTreeMap<u64, Summarised>,
+    summarised: BTreeMap<Key, Producer<Summary>>,
     active_pairs: usize,
     summarised_pairs: usize,
-    /// No producer above this was ever forgotten, so one that is unknown must start from zero.
-    highest_forgotten: Option<u64>,
+    owners: Owners,
     next_sweep_ms: u64,
     /// Set until the next sweep once a move was too large, since finding that out is costly.
     are_moves_paused: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Active {
-    heard_ms: u64,
-    windows: FxHashMap<Tag, Window>,
-}
-
 #[derive(Serialize, Deserialize)]
-struct Summarised {
+struct Producer<W> {
     heard_ms: u64,
-    summary: Summary,
+    /// Set if it may have been forgotten before: the latest time that its batches had declared then.
+    doubt_ms: Option<u64>,
+    windows: W,
 }
 
-/// What the table knows of the tags in a move.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct MovedProducers {
-    summaries: Vec<(u64, Summary)>,
-    /// Some of the same again, with their offsets.
-    windows: Vec<(u64, Tag, Window)>,
-    highest_forgotten: Option<u64>,
-}
-
-impl MovedProducers {
-    /// Its size, counted in windows.
-    pub fn len(&self) -> usize {
-        let bytes: usize = self.summaries.iter().map(|(_, summary)| summary.bytes()).sum();
-        self.windows.len() + (bytes + MOVED_OVERHEAD_BYTES * self.summaries.len()) / 128
-    }
+fn key_of(part: Part) -> Key {
+    (part.serial.owner, part.serial.source)
 }
 
 impl Producers {
-    /// Judges an item, and has `settle` store it or not. It is remembered if it was new and stored.
-    /// Doing both at once takes one lookup. Call [`Self::limit_windows`] first.
+    pub fn new(limits: ProducerLimits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// Judges an item that declares `time_ms`, and has `settle` store it or not. It is remembered if
+    /// it was new and stored. Doing both at once takes one lookup. Call [`Self::limit_windows`] first.
     #[inline]
     pub fn judge(
         &mut self,
-        (tag, serial, count): (Tag, Serial, u32),
+        (tag, part, time_ms): (Tag, Part, u64),
         now_ms: u64,
         settle: impl FnOnce(Result<Verdict, Refusal>) -> Result<Published, Refusal>,
     ) -> Result<Published, Refusal> {
-        let producer = match self.active.get_mut(&serial.source) {
-            Some(producer) => Some(producer),
-            None => self.reactivate(serial.source),
-        };
-        let is_known = producer.is_some();
-        if let Some(producer) = producer {
+        let key = key_of(part);
+        if let Some(producer) = self.active.get_mut(&key)
+            && let Some(window) = producer.windows.get_mut(&tag)
+        {
             producer.heard_ms = now_ms;
-            if let Some(window) = producer.windows.get_mut(&tag) {
-                let verdict = window.check(serial, count);
-                let is_new = matches!(verdict, Ok(Verdict::New));
-                let at = settle(verdict)?;
-                if is_new {
-                    window.record(serial, count, at);
-                }
-                return Ok(at);
+            let verdict = window.check(part, time_ms);
+            let is_new = matches!(verdict, Ok(Verdict::New));
+            let at = settle(verdict)?;
+            if is_new {
+                window.record(part, time_ms, at);
             }
+            return Ok(at);
         }
-        let at = settle(self.check_first(serial, is_known))?;
-        let producer = self.active.entry(serial.source).or_default();
-        producer.heard_ms = now_ms;
-        producer.windows.entry(tag).or_insert(Window::EMPTY).record(serial, count, at);
-        self.active_pairs += 1;
+        let window = self.hear(key, tag, now_ms);
+        let verdict = self.check(window, part, time_ms);
+        let is_new = matches!(verdict, Ok(Verdict::New));
+        let at = settle(verdict)?;
+        if is_new {
+            let mut window = window.unwrap_or(Window::EMPTY);
+            window.record(part, time_ms, at);
+            self.set_window(key, tag, Some(window), now_ms);
+        }
         Ok(at)
     }
 
@@ -122,149 +129,157 @@ impl Producers {
     /// sequence. Otherwise it remembers none. Call [`Self::limit_windows`] first.
     pub fn record_if_all_new(
         &mut self,
-        tag: Tag,
-        parts: &[Part],
+        (tag, parts, time_ms): (Tag, &[Part], u64),
         mut at: Published,
         now_ms: u64,
     ) -> bool {
         // Fetching all the windows first also lets their cache misses overlap.
-        let window = |part: &Part| {
-            self.active_or_reactivated(part.serial.source)?.windows.get(&tag).copied()
+        let before = Vec::from_iter(parts.iter().map(|&it| self.hear(key_of(it), tag, now_ms)));
+        // The item's time is that of its latest part, so it cannot show that another is no retry.
+        let is_in_doubt = |(&part, window): (&Part, &Option<Window>)| {
+            window.is_none() && self.doubt_ms(key_of(part)).is_some()
         };
-        let before = Vec::from_iter(parts.iter().map(window));
-        for (done, &Part { serial, count }) in parts.iter().enumerate() {
+        if parts.iter().zip(&before).any(is_in_doubt) {
+            return false;
+        }
+        for (done, &part) in parts.iter().enumerate() {
             let if_new = |verdict| match verdict {
                 Ok(Verdict::New) => Ok(at),
                 _ => Err(Refusal::SendSingly),
             };
-            if self.judge((tag, serial, count), now_ms, if_new).is_err() {
-                for (part, window) in parts[..done].iter().zip(before) {
-                    self.restore(part.serial.source, tag, window);
+            if self.judge((tag, part, time_ms), now_ms, if_new).is_err() {
+                for (&part, window) in parts[..done].iter().zip(before) {
+                    self.set_window(key_of(part), tag, window, now_ms);
                 }
                 return false;
             }
-            at.offset += u64::from(count);
+            at.offset += u64::from(part.count);
         }
         true
     }
 
-    fn active_or_reactivated(&mut self, id: u64) -> Option<&mut Active> {
-        if self.summarised.contains_key(&id) {
-            self.reactivate(id)
+    /// Notes that a producer has sent something, and gives its window on the tag.
+    fn hear(&mut self, key: Key, tag: Tag, now_ms: u64) -> Option<Window> {
+        if let Some(producer) = self.active.get_mut(&key) {
+            producer.heard_ms = now_ms;
+            return producer.windows.get(&tag).copied();
+        }
+        let room = self.limits.windows.saturating_sub(self.windows() + WINDOWS_PER_PRODUCER);
+        let producer = self.summarised.get_mut(&key)?;
+        producer.heard_ms = now_ms;
+        let window = producer.windows.get(tag);
+        // Wide producers that pushed each other out would be unpacked whole for every request.
+        if producer.windows.len() <= room.max(CHUNK_WINDOWS) {
+            self.reactivate(key);
+        }
+        window
+    }
+
+    /// Sets a producer's window on a tag, or that it has none.
+    fn set_window(&mut self, key: Key, tag: Tag, window: Option<Window>, now_ms: u64) {
+        let (owner, has) = (key.0, usize::from(window.is_some()));
+        let had = if let Some(producer) = self.summarised.get_mut(&key) {
+            let had = usize::from(producer.windows.get(tag).is_some());
+            producer.windows.set(tag, window);
+            self.summarised_pairs = self.summarised_pairs + has - had;
+            had
         } else {
-            self.active.get_mut(&id)
+            let producer = self.active.entry(key).or_insert_with(|| {
+                self.owners.charge(owner, Usage { producers: 1, pairs: 0 });
+                let doubt_ms = self.owners.doubt_ms(key);
+                Producer { heard_ms: now_ms, doubt_ms, windows: FxHashMap::default() }
+            });
+            producer.heard_ms = now_ms;
+            let old = match window {
+                Some(window) => producer.windows.insert(tag, window),
+                None => producer.windows.remove(&tag),
+            };
+            self.active_pairs = self.active_pairs + has - usize::from(old.is_some());
+            usize::from(old.is_some())
+        };
+        let is_gone = has == 0 && self.active.get(&key).is_some_and(|it| it.windows.is_empty());
+        if is_gone {
+            self.active.remove(&key);
+        }
+        self.owners.charge(owner, Usage { producers: 0, pairs: has });
+        self.owners.refund(owner, Usage { producers: is_gone.into(), pairs: had });
+    }
+
+    /// If the producer may have been forgotten, the latest time that its batches had declared.
+    fn doubt_ms(&self, key: Key) -> Option<u64> {
+        match (self.active.get(&key), self.summarised.get(&key)) {
+            (Some(producer), _) => producer.doubt_ms,
+            (_, Some(producer)) => producer.doubt_ms,
+            (None, None) => self.owners.doubt_ms(key),
         }
     }
 
-    /// Puts back the window that a producer had on a tag, or that it had none.
-    fn restore(&mut self, id: u64, tag: Tag, window: Option<Window>) {
-        let Some(Active { windows, .. }) = self.active.get_mut(&id) else { return };
-        match window {
-            Some(window) => drop(windows.insert(tag, window)),
-            None => self.active_pairs -= usize::from(windows.remove(&tag).is_some()),
+    fn check(&self, window: Option<Window>, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
+        if let Some(window) = window {
+            return window.check(part, time_ms);
         }
-        if windows.is_empty() {
-            self.active.remove(&id);
-        }
-    }
-
-    /// Judges an item whose producer has no window on its tag.
-    fn check_first(&self, serial: Serial, is_known: bool) -> Result<Verdict, Refusal> {
-        if self.pairs() >= MAX_PAIRS || !is_known && self.producers() >= MAX_PRODUCERS {
-            Err(Refusal::NoRoom(Capacity::Producers))
-        } else if serial.first == 0 || Some(serial.source) <= self.highest_forgotten {
-            Ok(Verdict::New)
-        } else {
-            Err(Refusal::OutOfOrder)
+        let key = key_of(part);
+        let own = self.owners.usage(key.0);
+        let is_known = self.active.contains_key(&key) || self.summarised.contains_key(&key);
+        let fits = has_room(own.pairs, self.pairs(), MAX_PAIRS)
+            && (is_known || has_room(own.producers, self.producers(), self.limits.producers));
+        match (self.doubt_ms(key), part.serial.first) {
+            (Some(doubt_ms), _) if time_ms <= doubt_ms => Err(Refusal::MayBeStored),
+            _ if !fits => Err(Refusal::NoRoom(Capacity::Producers)),
+            (_, 0) => Ok(Verdict::New),
+            (Some(_), _) => Err(Refusal::UnknownProducer),
+            (None, _) => Err(Refusal::OutOfOrder),
         }
     }
 
-    /// How full the table is. At 100, a producer that it does not know is refused.
+    /// How full the table is. At 100, the new producers of an owner that has most of it are refused.
     pub fn percent_full(&self) -> u8 {
         let share = |used: usize, limit: usize| (100 * used.min(limit) / limit) as u8;
-        share(self.pairs(), MAX_PAIRS).max(share(self.producers(), MAX_PRODUCERS))
+        share(self.pairs(), MAX_PAIRS).max(share(self.producers(), self.limits.producers))
     }
 
-    /// Forgets the summarised producers that are idle, if it is time to look. True if it was.
+    /// Forgets idle producers whose room is needed, if it is time to look. True if it was.
     pub fn sweep(&mut self, now_ms: u64) -> bool {
         if now_ms < self.next_sweep_ms {
             return false;
         }
-        (self.next_sweep_ms, self.are_moves_paused) =
-            (now_ms.saturating_add(SWEEP_PAUSE_MS), false);
-        let is_idle = |_: &u64, producer: &mut Summarised| {
-            now_ms.saturating_sub(producer.heard_ms) >= IDLE_MS
-        };
-        for (id, Summarised { summary, .. }) in self.summarised.extract_if(.., is_idle) {
-            self.summarised_pairs -= summary.len();
-            self.highest_forgotten = self.highest_forgotten.max(Some(id));
+        self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS.min(self.limits.idle_ms));
+        if std::mem::take(&mut self.are_moves_paused) {
+            self.forget_idle(now_ms, None);
+        } else if self.percent_full() >= CROWDED_PERCENT {
+            self.forget_idle(now_ms, Some(ROOMY_PERCENT));
         }
         true
     }
 
+    /// Forgets summarised producers that are idle, the idlest first.
+    #[cold]
+    fn forget_idle(&mut self, now_ms: u64, down_to_percent: Option<u8>) {
+        let ages = self.summarised.iter().map(|(&key, producer)| (producer.heard_ms, key));
+        let idle = ages.filter(|it| now_ms.saturating_sub(it.0) >= self.limits.idle_ms);
+        let mut idlest_first = Vec::from_iter(idle);
+        idlest_first.sort_unstable();
+        for (_, key @ (owner, id)) in idlest_first {
+            if Some(self.percent_full()) <= down_to_percent {
+                break;
+            }
+            let summary = self.summarised.remove(&key).expect("it was just listed").windows;
+            self.summarised_pairs -= summary.len();
+            self.owners.refund(owner, Usage { producers: 1, pairs: summary.len() });
+            let forgotten = Forgotten { highest_id: id, peak_ms: summary.peak_ms };
+            self.owners.note_forgotten(owner, forgotten);
+        }
+    }
+
     /// Whether the totals are right, as they are in any table that a shard made.
     pub fn is_sound(&self) -> bool {
-        let active = self.active.values().map(|producer| producer.windows.len());
-        let summarised = self.summarised.values().map(|producer| producer.summary.len());
-        (self.active_pairs, self.summarised_pairs) == (active.sum(), summarised.sum())
-            && self.active.keys().all(|id| !self.summarised.contains_key(id))
-    }
-
-    /// All that must go with `tags`, which are in order. Once they are sealed this only shrinks,
-    /// so a seal that is repeated is never too large.
-    pub fn pack(&mut self, tags: &[Tag]) -> Result<MovedProducers, Refusal> {
-        let moved = if self.are_moves_paused { None } else { self.try_pack(tags) };
-        self.are_moves_paused = moved.is_none();
-        moved.ok_or(Refusal::Busy)
-    }
-
-    fn try_pack(&self, tags: &[Tag]) -> Option<MovedProducers> {
-        let is_moving = |(tag, _): &(Tag, Window)| tags.binary_search(tag).is_ok();
-        let active = self.active.iter().map(|(&id, producer)| {
-            let windows = producer.windows.iter().map(|(&tag, &window)| (tag, window));
-            (id, Vec::from_iter(windows.filter(is_moving)))
-        });
-        let summarised = self.summarised.iter().map(|(&id, producer)| {
-            (id, Vec::from_iter(producer.summary.windows().filter(is_moving)))
-        });
-        let (mut summaries, mut windows, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for (id, moving) in active.chain(summarised).filter(|(_, moving)| !moving.is_empty()) {
-            let summary = Summary::new(moving.iter().map(|(tag, window)| (*tag, window)));
-            bytes += summary.bytes() + MOVED_OVERHEAD_BYTES;
-            if bytes > MAX_MOVED_BYTES {
-                return None;
-            }
-            summaries.push((id, summary));
-            if windows.len() + moving.len() <= MAX_MOVED_WINDOWS && self.active.contains_key(&id) {
-                windows.extend(moving.into_iter().map(|(tag, window)| (id, tag, window)));
-            }
-        }
-        Some(MovedProducers { summaries, windows, highest_forgotten: self.highest_forgotten })
-    }
-
-    /// Takes in the producers of the tags that have arrived. They count as heard just now.
-    pub fn unpack(
-        &mut self,
-        moved: MovedProducers,
-        has_arrived: impl Fn(Tag) -> bool,
-        now_ms: u64,
-        retired: &Spaces,
-    ) {
-        let MovedProducers { summaries, windows, highest_forgotten } = moved;
-        self.highest_forgotten = self.highest_forgotten.max(highest_forgotten);
-        let summarised = summaries.into_iter().flat_map(|(id, summary)| {
-            summary.windows().map(move |(tag, window)| (id, tag, window))
-        });
-        let mut previous = None;
-        for (id, tag, window) in summarised.chain(windows).filter(|&(_, tag, _)| has_arrived(tag)) {
-            if previous.replace(id) != Some(id) {
-                self.limit_windows(retired);
-                self.reactivate(id);
-            }
-            let producer = self.active.entry(id).or_default();
-            producer.heard_ms = now_ms;
-            self.active_pairs += usize::from(producer.windows.insert(tag, window).is_none());
-        }
+        let active = || self.active.iter().map(|(&key, it)| (key, it.windows.len()));
+        let summarised = || self.summarised.iter().map(|(&key, it)| (key, it.windows.len()));
+        self.active_pairs == active().map(|it| it.1).sum::<usize>()
+            && self.summarised_pairs == summarised().map(|it| it.1).sum::<usize>()
+            && self.active.keys().all(|key| !self.summarised.contains_key(key))
+            && self.owners.adds_up(active().chain(summarised()))
+            && (1..=MAX_PRODUCERS).contains(&self.limits.producers)
     }
 
     fn pairs(&self) -> usize {
@@ -279,18 +294,19 @@ impl Producers {
         self.active_pairs + WINDOWS_PER_PRODUCER * self.active.len()
     }
 
-    fn reactivate(&mut self, id: u64) -> Option<&mut Active> {
-        let Summarised { heard_ms, summary } = self.summarised.remove(&id)?;
+    fn reactivate(&mut self, key: Key) {
+        let Some(producer) = self.summarised.remove(&key) else { return };
+        let Producer { heard_ms, doubt_ms, windows: summary } = producer;
         let windows = FxHashMap::from_iter(summary.windows());
         self.summarised_pairs -= summary.len();
         self.active_pairs += windows.len();
-        Some(self.active.entry(id).or_insert(Active { heard_ms, windows }))
+        self.active.insert(key, Producer { heard_ms, doubt_ms, windows });
     }
 
     /// Summarises some producers if too many are active.
     #[inline]
     pub fn limit_windows(&mut self, retired: &Spaces) {
-        if self.windows() > MAX_WINDOWS {
+        if self.windows() > self.limits.windows {
             self.summarise_oldest(retired);
         }
     }
@@ -298,20 +314,23 @@ impl Producers {
     /// Frees an eighth of the windows, so that many newcomers share the cost of the sort.
     #[cold]
     fn summarise_oldest(&mut self, retired: &Spaces) {
-        let ages = self.active.iter().map(|(&id, producer)| (producer.heard_ms, id));
+        let ages = self.active.iter().map(|(&key, producer)| (producer.heard_ms, key));
         let mut oldest_first = Vec::from_iter(ages);
         oldest_first.sort_unstable();
-        for (_, id) in oldest_first {
-            if self.windows() <= MAX_WINDOWS / 8 * 7 {
+        for (_, key) in oldest_first {
+            if self.windows() <= self.limits.windows / 8 * 7 {
                 break;
             }
-            let Active { heard_ms, windows } = self.active.remove(&id).expect("it was just listed");
-            let live = windows.iter().filter(|&(&tag, _)| !retired.has(tag));
-            let summary = Summary::new(live.map(|(&tag, window)| (tag, window)));
-            self.active_pairs -= windows.len();
-            self.summarised_pairs += summary.len();
-            if summary.len() > 0 {
-                self.summarised.insert(id, Summarised { heard_ms, summary });
+            let Producer { heard_ms, doubt_ms, windows } =
+                self.active.remove(&key).expect("it was just listed");
+            let had = windows.len();
+            let summary = Summary::new(windows.into_iter().filter(|it| !retired.has(it.0)));
+            let has = summary.len();
+            self.active_pairs -= had;
+            self.summarised_pairs += has;
+            self.owners.refund(key.0, Usage { producers: (has == 0).into(), pairs: had - has });
+            if has > 0 {
+                self.summarised.insert(key, Producer { heard_ms, doubt_ms, windows: summary });
             }
         }
     }

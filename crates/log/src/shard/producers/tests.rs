@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::*;
 use crate::shard::{ClockReading, Proposal, ShardState};
-use crate::{Answer, Command, Item, Move, NodeId, ShardId, Stamp};
+use crate::{Answer, Command, Item, Move, NodeId, Serial, ShardId, Stamp};
 
 const HERE: ShardId = ShardId(1);
 const THERE: ShardId = ShardId(2);
@@ -17,6 +17,10 @@ struct Shard {
     now_ms: u64,
     /// How far the wall clocks are ahead of `now_ms`.
     clock_error_ms: u64,
+    /// Those of the batches that are sent.
+    owner: u64,
+    epoch: u16,
+    declared_ms: u64,
 }
 
 fn tag(partition: u32) -> Tag {
@@ -25,7 +29,23 @@ fn tag(partition: u32) -> Tag {
 
 impl Shard {
     fn new(id: ShardId) -> Self {
-        Self { state: ShardState::new(id, &[NodeId(1)]), now_ms: 0, clock_error_ms: 0 }
+        let state = ShardState::new(id, &[NodeId(1)]);
+        Self { state, now_ms: 0, clock_error_ms: 0, owner: 0, epoch: 0, declared_ms: 0 }
+    }
+
+    /// One that is full at 100 producers.
+    fn small(id: ShardId) -> Self {
+        let limits = ProducerLimits { windows: 40, producers: 100, ..ProducerLimits::default() };
+        let shard = Self::new(id);
+        Self { state: shard.state.with_producer_limits(limits), ..shard }
+    }
+
+    /// Has it forget the producers that have written so far. Batches declare a later time from now.
+    fn forget(&mut self) {
+        self.now_ms += 1;
+        self.serve(100..180, 1);
+        self.now_ms += IDLE_MS;
+        self.declared_ms += IDLE_MS;
     }
 
     fn run(&mut self, command: Command<&[u8]>) -> Result<Answer, Refusal> {
@@ -39,8 +59,9 @@ impl Shard {
 
     /// Sends the producer's batch with this number, of two records, to each partition.
     fn send_all(&mut self, source: u64, batch: u32, partitions: Range<u32>) -> Vec<Fate> {
-        let (serial, data) = (Some(Serial { source, epoch: 0, first: 2 * batch }), &b"x"[..]);
-        let item = |tag| Item::new(tag, 2, serial, data);
+        let Self { owner, epoch, declared_ms: time_ms, .. } = *self;
+        let (serial, data) = (Some(Serial { source, epoch, first: 2 * batch, owner }), &b"x"[..]);
+        let item = |tag| Item { time_ms, ..Item::new(tag, 2, serial, data) };
         match self.run(Command::Publish(partitions.map(tag).map(item).collect())) {
             Ok(Answer::Published(fates)) => {
                 fates.into_iter().map(|fate| fate.map(|at| at.offset)).collect()
@@ -91,7 +112,7 @@ fn a_summarised_producer_is_held_to_its_numbering_and_goes_on() {
     (0..7).for_each(|batch| assert_eq!(shard.send(0, batch), Ok(2 * u64::from(batch))));
     shard.serve(1..4000, 64);
     assert_eq!(shard.send(0, 8), Err(Refusal::OutOfOrder));
-    assert_eq!(shard.send(0, 1), Err(Refusal::OutOfOrder), "it is not one of the last five");
+    assert_eq!(shard.send(0, 1), Err(Refusal::AlreadyStored), "it is not one of the last five");
     let seventh = shard.send(0, 7).unwrap();
     assert_eq!(shard.send(0, 7), Ok(seventh));
     (2..7).for_each(|batch| assert_eq!(shard.send(0, batch), Err(Refusal::AlreadyStored)));
@@ -103,13 +124,143 @@ fn a_summarised_producer_is_held_to_its_numbering_and_goes_on() {
 
 #[test]
 fn a_batch_that_was_never_stored_is_not_called_stored() {
+    let mut shard = Shard::small(HERE);
+    (0..4).for_each(|batch| assert!(shard.send(0, batch).is_ok()));
+    shard.forget();
+    assert_eq!([shard.send(0, 5), shard.send(0, 4)], [Err(Refusal::UnknownProducer); 2]);
+    shard.epoch = 1;
+    assert_eq!(shard.send(0, 1), Err(Refusal::UnknownProducer), "its first batch is missing");
+    assert!(shard.send(0, 0).is_ok() && shard.send(0, 1).is_ok());
+}
+
+#[test]
+fn forgetting_some_producers_lets_no_other_begin_a_partition_with_its_second_batch() {
+    let mut shard = Shard::small(HERE);
+    shard.forget();
+    assert_eq!(shard.send(7, 1), Err(Refusal::UnknownProducer), "its id is below a forgotten one");
+    assert_eq!(shard.send(200, 1), Err(Refusal::OutOfOrder));
+    assert!([7, 200].iter().all(|&id| shard.send(id, 0).is_ok() && shard.send(id, 1).is_ok()));
+}
+
+#[test]
+fn the_retry_of_a_forgotten_producer_is_not_stored_under_any_epoch_nor_on_another_shard() {
+    let (mut old, mut new) = (Shard::small(HERE), Shard::small(THERE));
+    (0..2).for_each(|batch| assert!(old.send_all(0, batch, 0..2).iter().all(Result::is_ok)));
+    old.forget();
+    old.epoch = 1;
+    assert!(old.send(0, 0).is_ok(), "it is known again, on the other partition");
+    let retry = |shard: &mut Shard| {
+        for (epoch, batch) in [(0, 0), (0, 1), (1, 0)] {
+            (shard.epoch, shard.declared_ms) = (epoch, 0);
+            assert_eq!(shard.send_all(0, batch, 1..2), [Err(Refusal::MayBeStored)]);
+        }
+    };
+    old.restart();
+    retry(&mut old);
+
+    let serial = Some(Serial { source: 0, epoch: 0, first: 0, owner: 0 });
+    let own = Item::new(Tag::local(THERE, 100, 9), 1, serial, &b"x"[..]);
+    new.run(Command::Publish(vec![own])).unwrap();
+    new.run(Command::Expect(move_of(2))).unwrap();
+    let Ok(Answer::Sealed(handover)) = old.run(Command::Seal(move_of(2))) else { panic!() };
+    new.run(Command::Adopt(handover)).unwrap();
+    retry(&mut new);
+}
+
+#[test]
+fn the_retry_of_a_forgotten_producer_does_not_get_in_by_being_merged_with_a_newer_batch() {
+    let mut shard = Shard::small(HERE);
+    shard.send(0, 0).unwrap();
+    shard.forget();
+    let part = |source| Part { serial: Serial { source, epoch: 0, first: 0, owner: 0 }, count: 2 };
+    let (parts, time_ms) = (vec![part(200), part(0)], shard.declared_ms);
+    let merged = Item { parts, time_ms, ..Item::new(tag(0), 4, None, &b"x"[..]) };
+    let sent_back = Answer::Published(vec![Err(Refusal::SendSingly)]);
+    assert_eq!(shard.run(Command::Publish(vec![merged])), Ok(sent_back));
+}
+
+#[test]
+fn old_records_are_taken_from_a_producer_that_cannot_have_been_forgotten() {
+    let mut shard = Shard::small(HERE);
+    shard.serve(100..180, 1);
+    shard.now_ms = IDLE_MS - 1;
+    shard.send(0, 0).unwrap();
+    shard.now_ms += SWEEP_PAUSE_MS;
+    assert_eq!(shard.send(100, 0), Err(Refusal::MayBeStored));
+    assert!(shard.send_all(0, 0, 1..2)[0].is_ok(), "it has been known all along");
+    assert!(shard.send(200, 0).is_ok(), "it is newer than all that were forgotten");
+    shard.owner = 1;
+    assert!(shard.send(100, 0).is_ok(), "none of its owner's was forgotten");
+}
+
+#[test]
+fn no_producer_is_forgotten_while_there_is_room() {
     let mut shard = Shard::new(HERE);
-    shard.serve(10..4000, 64);
-    shard.now_ms = IDLE_MS;
-    assert!(shard.send(0, 3).is_ok(), "it may have been forgotten, so it may start anywhere");
-    shard.serve(4000..8000, 64);
-    assert_eq!(shard.send(0, 3), Err(Refusal::AlreadyStored));
-    assert_eq!(shard.send(0, 2), Err(Refusal::OutOfOrder));
+    shard.serve(0..4000, 64);
+    shard.now_ms = 100 * IDLE_MS;
+    assert_eq!(shard.send(0, 0), Err(Refusal::AlreadyStored));
+}
+
+#[test]
+fn a_retry_is_recognised_however_far_back_it_is_but_new_records_under_old_numbers_are_not() {
+    let mut shard = Shard::new(HERE);
+    (0..50).for_each(|batch| assert!(shard.send(0, batch).is_ok()));
+    (0..45).for_each(|batch| assert_eq!(shard.send(0, batch), Err(Refusal::AlreadyStored)));
+    let before_the_first = (1 << 30) - 1;
+    assert_eq!(shard.send(0, before_the_first), Err(Refusal::OutOfOrder));
+    shard.declared_ms += 1;
+    assert_eq!(shard.send(0, 0), Err(Refusal::OutOfOrder));
+}
+
+#[test]
+fn a_retry_is_recognised_across_the_wrap_and_a_batch_that_is_ahead_is_not_taken_for_one() {
+    let part =
+        |first, count| Part { serial: Serial { source: 0, epoch: 0, first, owner: 0 }, count };
+    let (mut window, at, last) =
+        (Window::EMPTY, Published { offset: 0, logged_ms: 0 }, i32::MAX as u32);
+    window.record(part(0, last), 0, at);
+    window.record(part(last, 2), 0, at);
+    (1..10).for_each(|first| window.record(part(first, 1), 0, at));
+    assert!(matches!(window.check(part(last, 2), 0), Ok(Verdict::Repeat(None))));
+    assert!(matches!(window.check(part(11, 1), 0), Err(Refusal::OutOfOrder)));
+}
+
+#[test]
+fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
+    let mut shard = Shard::small(HERE);
+    shard.serve(0..100, 1);
+    assert_eq!(shard.send(100, 0), Err(FULL));
+    shard.owner = 1;
+    assert_eq!(shard.send(99, 0), Ok(200), "it is no retry of the other owner's batch");
+    shard.serve(0..30, 1);
+    shard.owner = 2;
+    shard.serve(0..10, 1);
+    shard.restart();
+}
+
+#[test]
+fn wide_producers_that_do_not_all_fit_are_served_without_being_unpacked_in_turn() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..25, 10_000);
+    let active = |shard: &Shard| Vec::from_iter(shard.state.producers.active.keys().copied());
+    for batch in 1..4 {
+        let before = active(&shard);
+        for source in 0..25 {
+            shard.now_ms += 1;
+            assert!(shard.send_all(source, batch, 5000..5100).iter().all(Result::is_ok));
+            assert!(before.iter().all(|key| active(&shard).contains(key)));
+        }
+    }
+    for source in 0..25 {
+        let slices = shard.state.counters.slices;
+        let fates = shard.send_all(source, 3, 5099..5101);
+        assert!(matches!(
+            fates[..],
+            [Ok(_) | Err(Refusal::AlreadyStored), Err(Refusal::OutOfOrder)]
+        ));
+        assert_eq!(shard.state.counters.slices, slices);
+    }
+    shard.restart();
 }
 
 #[test]
@@ -134,7 +285,7 @@ fn a_full_table_says_so_and_refuses_newcomers_rather_than_forget_one_that_may_st
     shard.now_ms = IDLE_MS;
     assert_eq!(shard.send(full, 0), Ok(2 * full + 2));
     assert_eq!(shard.send(1, 1), Ok(2 * full));
-    assert!(shard.state.producer_table_percent() <= 20);
+    assert!((ROOMY_PERCENT..CROWDED_PERCENT).contains(&shard.state.producer_table_percent()));
 }
 
 #[test]
@@ -176,7 +327,7 @@ fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
     shard.run(Command::Retire(Vec::from_iter([100..101, 200..201]).into())).unwrap();
     let (tag, data) = (Tag::local(HERE, 101, 0), &b"x"[..]);
     for source in 2900..10_000 {
-        let serial = Some(Serial { source, epoch: 0, first: 0 });
+        let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
         let item = Item::new(tag, 1, serial, data);
         shard.run(Command::Publish(vec![item])).unwrap();
     }
@@ -185,6 +336,24 @@ fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
 }
 
 proptest::proptest! {
+    /// Each step gives a partition a window with so many records, or none.
+    #[test]
+    fn a_summary_that_is_changed_in_place_holds_what_a_map_would(
+        steps in proptest::collection::vec((0..300u32, 0..5u32), 0..600),
+    ) {
+        let (mut summary, mut model) = (Summary::new([].into_iter()), BTreeMap::new());
+        for (partition, count) in steps {
+            let (serial, mut window) = (Serial { source: 0, epoch: 0, first: 0, owner: 0 }, Window::EMPTY);
+            window.record(Part { serial, count }, 0, Published { offset: 0, logged_ms: 0 });
+            let window = Summary::new([(tag(0), window)].into_iter()).get(tag(0)).filter(|_| count > 0);
+            proptest::prop_assert_eq!(summary.get(tag(partition)), model.remove(&tag(partition)));
+            summary.set(tag(partition), window);
+            model.extend(window.map(|window| (tag(partition), window)));
+        }
+        proptest::prop_assert_eq!(summary.len(), model.len());
+        proptest::prop_assert!(summary.windows().eq(model));
+    }
+
     /// Each step is a group of batches, each a producer and how far it is from its next number.
     #[test]
     fn merging_batches_changes_no_fate_if_those_sent_back_go_singly(
@@ -203,7 +372,7 @@ proptest::proptest! {
             };
             let batches = Vec::from_iter(group.iter().map(number));
             let singly = |shard: &mut Shard| Vec::from_iter(batches.iter().map(|&(id, nth)| shard.send(id, nth)));
-            let part = |&(source, nth): &(u64, u32)| Part { serial: Serial { source, epoch: 0, first: 2 * nth }, count: 2 };
+            let part = |&(source, nth): &(u64, u32)| Part { serial: Serial { source, epoch: 0, first: 2 * nth, owner: 0 }, count: 2 };
             let parts = Vec::from_iter(batches.iter().map(part));
             let item = Item { count: 2 * parts.len() as u32, parts, ..Item::new(tag(0), 1, None, &b"x"[..]) };
             let Ok(Answer::Published(fates)) = merging.run(Command::Publish(vec![item])) else { panic!() };
@@ -221,7 +390,7 @@ proptest::proptest! {
 fn what_follows_a_merged_item_that_is_sent_back_is_sent_back_too() {
     let mut shard = Shard::new(HERE);
     shard.send(1, 0).unwrap();
-    let part = |source| Part { serial: Serial { source, epoch: 0, first: 0 }, count: 2 };
+    let part = |source| Part { serial: Serial { source, epoch: 0, first: 0, owner: 0 }, count: 2 };
     let plain = |partition| Item::new(tag(partition), 4, None, &b"x"[..]);
     let items =
         vec![Item { parts: vec![part(2), part(1)], ..plain(0) }, plain(0), plain(1), plain(1)];

@@ -4,122 +4,171 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Published, Refusal, Serial, Tag};
+use crate::{Part, Published, Refusal, Tag};
 
-/// An idempotent Kafka producer has at most this many batches of a partition in flight.
+/// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 const BATCHES: usize = 5;
 /// Sequence numbers wrap to zero after this.
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
 /// Half of all sequence numbers, so that one that is ahead never passes for one that is behind.
-const MAX_MERGED: u32 = 1 << 30;
+const MAX_STORED: u32 = 1 << 30;
+/// Reading or changing one window of a summary decodes at most this many.
+pub(super) const CHUNK_WINDOWS: usize = 64;
 
 pub(in crate::shard) enum Verdict {
     New,
-    /// It was stored before. Where is no longer known if its producer was summarised since.
+    /// It was stored before. Where is known only of the last few batches of an active producer.
     Repeat(Option<Published>),
 }
 
-/// The last batches that one producer stored in one tag.
+/// What one producer has stored in one tag, in its present epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Window {
     epoch: u16,
     /// The sequence number that the next batch must start with.
     next: u32,
-    /// Newest first, with no gap between them. A place that is unused has a count of zero.
+    /// So many sequence numbers just before `next` are known to be stored.
+    stored: u32,
+    /// No batch that was stored, in any epoch, declared a later time.
+    peak_ms: u64,
+    /// The last of those, newest first and with no gap. A place that is unused has a count of zero.
     batches: [Batch; BATCHES],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Batch {
     count: u32,
-    /// Set if it stands for all the batches that were in a summary. Then `at` means nothing.
-    is_merged: bool,
     at: Published,
 }
 
-const UNUSED: Batch =
-    Batch { count: 0, is_merged: false, at: Published { offset: 0, logged_ms: 0 } };
+const UNUSED: Batch = Batch { count: 0, at: Published { offset: 0, logged_ms: 0 } };
 
 impl Window {
-    pub const EMPTY: Self = Self { epoch: 0, next: 0, batches: [UNUSED; BATCHES] };
+    pub const EMPTY: Self =
+        Self { epoch: 0, next: 0, stored: 0, peak_ms: 0, batches: [UNUSED; BATCHES] };
 
-    pub fn check(&self, serial: Serial, count: u32) -> Result<Verdict, Refusal> {
+    pub fn check(&self, Part { serial, count }: Part, time_ms: u64) -> Result<Verdict, Refusal> {
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
             return if serial.first == 0 { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) };
         }
-        let mut first = self.next;
+        let behind = u64::from(self.next.wrapping_sub(serial.first) & MAX_SEQUENCE);
+        if behind == 0 {
+            return Ok(Verdict::New);
+        }
+        let mut recent = 0;
         for batch in &self.batches {
-            first = first.wrapping_sub(batch.count) & MAX_SEQUENCE;
-            let start = serial.first.wrapping_sub(first) & MAX_SEQUENCE;
-            if batch.is_merged && start.saturating_add(count) <= batch.count {
-                return Ok(Verdict::Repeat(None));
-            } else if start == 0 && count == batch.count {
+            recent += u64::from(batch.count);
+            if behind == recent && count == batch.count {
                 return Ok(Verdict::Repeat(Some(batch.at)));
             }
         }
-        if serial.first == self.next { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) }
+        // The bounds of older batches are not known. The time keeps the new records of a producer
+        // that has begun to count again from passing for those.
+        let is_older = (recent + u64::from(count)..=self.stored.into()).contains(&behind);
+        let is_repeat = is_older && time_ms <= self.peak_ms;
+        if is_repeat { Ok(Verdict::Repeat(None)) } else { Err(Refusal::OutOfOrder) }
     }
 
-    pub fn record(&mut self, serial: Serial, count: u32, at: Published) {
+    pub fn record(&mut self, Part { serial, count }: Part, time_ms: u64, at: Published) {
         if self.epoch != serial.epoch {
-            *self = Self { epoch: serial.epoch, ..Self::EMPTY };
+            *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
         self.batches.copy_within(..BATCHES - 1, 1);
-        self.batches[0] = Batch { count, is_merged: false, at };
+        self.batches[0] = Batch { count, at };
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
+        self.stored = self.stored.saturating_add(count).min(MAX_STORED);
+        self.peak_ms = self.peak_ms.max(time_ms);
     }
 }
 
 /// Windows of one producer, reduced to the sequence numbers that they cover. It is kept encoded,
 /// at about five bytes a tag, so that a checkpoint only has to copy it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Summary(Bytes);
+pub(super) struct Summary {
+    /// The highest of its windows'.
+    pub peak_ms: u64,
+    /// Lists of [`SequenceRange`], in order of tag. None is empty.
+    chunks: Vec<Bytes>,
+}
 
 /// One window in a [`Summary`].
 #[derive(Serialize, Deserialize)]
 struct SequenceRange {
-    /// The tag's bits less those of the tag before it.
+    /// The tag's bits less those of the tag before it in its chunk.
     tag_step: u64,
     epoch: u16,
     next: u32,
-    /// So many sequence numbers just before `next` are known to be stored.
-    count: u32,
+    stored: u32,
 }
 
 impl Summary {
-    pub fn new<'a>(windows: impl Iterator<Item = (Tag, &'a Window)>) -> Self {
+    pub fn new(windows: impl Iterator<Item = (Tag, Window)>) -> Self {
         let mut windows = Vec::from_iter(windows);
         windows.sort_unstable_by_key(|&(tag, _)| tag);
-        let mut previous = 0;
-        let ranges = windows.into_iter().map(|(tag, &Window { epoch, next, batches })| {
-            let tag_step = tag.to_bits() - std::mem::replace(&mut previous, tag.to_bits());
-            let count = batches.iter().map(|batch| batch.count).fold(0, u32::saturating_add);
-            SequenceRange { tag_step, epoch, next, count: count.min(MAX_MERGED) }
-        });
-        let bytes = postcard::to_stdvec(&Vec::from_iter(ranges)).expect("it can be serialized");
-        Self(bytes.into_boxed_slice().into())
+        let peak_ms = windows.iter().map(|(_, window)| window.peak_ms).max().unwrap_or(0);
+        Self { peak_ms, chunks: windows.chunks(CHUNK_WINDOWS).map(encode).collect() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.chunks.iter().map(|chunk| 2 + chunk.len()).sum()
     }
 
-    /// How many windows it has. Their list is encoded with its length in front.
+    /// How many windows it has. Each list is encoded with its length in front.
     pub fn len(&self) -> usize {
-        postcard::from_bytes::<u32>(&self.0).unwrap_or(0) as usize
+        let len = |chunk: &Bytes| postcard::from_bytes::<u32>(chunk).unwrap_or(0) as usize;
+        self.chunks.iter().map(len).sum()
     }
 
-    /// A summary that no shard made yields nothing.
-    pub fn windows(&self) -> impl Iterator<Item = (Tag, Window)> + use<> {
-        let ranges: Vec<SequenceRange> = postcard::from_bytes(&self.0).unwrap_or_default();
-        let mut bits = 0u64;
-        ranges.into_iter().map(move |SequenceRange { tag_step, epoch, next, count }| {
-            bits = bits.wrapping_add(tag_step);
-            let mut window = Window { epoch, next, ..Window::EMPTY };
-            window.batches[0] = Batch { count, is_merged: true, ..UNUSED };
-            (Tag::from_bits(bits), window)
-        })
+    pub fn windows(&self) -> impl Iterator<Item = (Tag, Window)> {
+        self.chunks.iter().flat_map(|chunk| decode(chunk, self.peak_ms))
     }
+
+    pub fn get(&self, tag: Tag) -> Option<Window> {
+        let mut windows = decode(self.chunks.get(self.chunk_of(tag))?, self.peak_ms);
+        windows.find(|it| it.0 == tag).map(|it| it.1)
+    }
+
+    /// Sets the window of a tag, or that it has none.
+    pub fn set(&mut self, tag: Tag, window: Option<Window>) {
+        self.peak_ms = self.peak_ms.max(window.map_or(0, |it| it.peak_ms));
+        let index = self.chunk_of(tag);
+        let place = index..self.chunks.len().min(index + 1);
+        let old = self.chunks[place.clone()].iter().flat_map(|chunk| decode(chunk, 0));
+        let mut windows = Vec::from_iter(old.filter(|it| it.0 != tag));
+        if let Some(window) = window {
+            windows.insert(windows.partition_point(|it| it.0 < tag), (tag, window));
+        }
+        let len = if windows.len() > CHUNK_WINDOWS { CHUNK_WINDOWS / 2 + 1 } else { CHUNK_WINDOWS };
+        self.chunks.splice(place, windows.chunks(len).map(encode));
+    }
+
+    fn chunk_of(&self, tag: Tag) -> usize {
+        let starts_by = |chunk: &Bytes| {
+            let len_and_first = postcard::from_bytes::<(u32, u64)>(chunk);
+            len_and_first.is_ok_and(|(_, first)| first <= tag.to_bits())
+        };
+        self.chunks.partition_point(starts_by).saturating_sub(1)
+    }
+}
+
+fn encode(windows: &[(Tag, Window)]) -> Bytes {
+    let mut previous = 0;
+    let ranges = windows.iter().map(|&(tag, Window { epoch, next, stored, .. })| {
+        let tag_step = tag.to_bits().wrapping_sub(std::mem::replace(&mut previous, tag.to_bits()));
+        SequenceRange { tag_step, epoch, next, stored }
+    });
+    let bytes = postcard::to_stdvec(&Vec::from_iter(ranges)).expect("it can be serialized");
+    bytes.into_boxed_slice().into()
+}
+
+/// A chunk that no shard made yields nothing.
+fn decode(chunk: &[u8], peak_ms: u64) -> impl Iterator<Item = (Tag, Window)> + use<> {
+    let ranges: Vec<SequenceRange> = postcard::from_bytes(chunk).unwrap_or_default();
+    let mut bits = 0u64;
+    ranges.into_iter().map(move |SequenceRange { tag_step, epoch, next, stored }| {
+        bits = bits.wrapping_add(tag_step);
+        (Tag::from_bits(bits), Window { epoch, next, stored, peak_ms, ..Window::EMPTY })
+    })
 }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tagline_batch::{Batch, BatchBuilder};
 use tagline_control::Stream;
 use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
-use tagline_log::{Answer, Client, Command, Item, Refusal, Serial, Tag};
+use tagline_log::{Answer, Client, Command, Item, Part, Refusal, Serial, Tag};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 /// How much is gathered before it is sent, unless the input pauses first.
@@ -67,8 +67,8 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
 struct Producer {
     source: u64,
     keyless_partition: u32,
-    /// The records that wait for each partition, and the number of the first of them.
-    partitions: BTreeMap<Tag, (BatchBuilder, u32)>,
+    /// The records that wait for each partition, and the epoch and number of the first of them.
+    partitions: BTreeMap<Tag, (BatchBuilder, (u16, u32))>,
     gathered_bytes: usize,
     /// How many records have been gathered in all.
     count: u64,
@@ -117,24 +117,40 @@ impl Producer {
     /// Saves what was gathered. The client retries across leader changes, which serials make safe.
     async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
         let mut calls = Vec::new();
-        for (&tag, (builder, first)) in self.partitions.iter_mut().filter(|it| !it.1.0.is_empty()) {
+        for (&tag, (builder, next)) in self.partitions.iter_mut().filter(|it| !it.1.0.is_empty()) {
             let (count, mut data) = (builder.count(), Vec::new());
             builder.finish(None, &mut data);
-            let serial = Some(Serial { source: self.source, epoch: 0, first: *first });
-            *first = (*first + count) & i32::MAX as u32;
             let time_ms = Batch::parse(&data)?.max_timestamp_ms() as u64;
-            let item = Item { time_ms, ..Item::new(tag, count, serial, data.into()) };
-            calls.push(client.call(tag.anchor(), Command::Publish(vec![item])));
+            let item = Item { time_ms, ..Item::new(tag, count, None, data.into()) };
+            calls.push(publish(client, item, self.source, next));
         }
         self.gathered_bytes = 0;
         let stopped = "the records from here on may not have been written";
-        for answer in try_join_all(calls).await.context(stopped)? {
-            let Answer::Published(fates) = answer else { bail!(stopped) };
-            let mut fates = fates.into_iter().filter(|fate| *fate != Err(Refusal::AlreadyStored));
-            fates.try_for_each(|fate| fate.map(drop)).context(stopped)?;
-        }
-        Ok(())
+        try_join_all(calls).await.context(stopped).map(drop)
     }
+}
+
+/// Saves an item under the next numbers, or under a new epoch if the shard has forgotten the source.
+async fn publish(
+    client: &Client,
+    mut item: Item,
+    source: u64,
+    (epoch, first): &mut (u16, u32),
+) -> anyhow::Result<()> {
+    loop {
+        let serial = Serial { source, epoch: *epoch, first: *first, owner: 0 };
+        item.parts = vec![Part { serial, count: item.count }];
+        let answer = client.call(item.tag.anchor(), Command::Publish(vec![item.clone()])).await?;
+        let Answer::Published(fates) = answer else { bail!("the shard gave another answer") };
+        match fates[..] {
+            [Ok(_) | Err(Refusal::AlreadyStored)] => break,
+            [Err(Refusal::UnknownProducer)] => (*epoch, *first) = (epoch.wrapping_add(1), 0),
+            [Err(refusal)] => bail!(refusal),
+            _ => bail!("the shard gave another answer"),
+        }
+    }
+    *first = (*first + item.count) & i32::MAX as u32;
+    Ok(())
 }
 
 /// The size of a batch that has only this record.

@@ -1,0 +1,80 @@
+//! What the producer table keeps for each [owner](crate::Serial::owner): how much of the table it
+//! takes, and enough about its forgotten producers to know when a batch could be a retry of theirs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// A producer's owner, and its id among that owner's.
+pub(super) type Key = (u64, u64);
+
+/// An amount of the table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Usage {
+    pub producers: usize,
+    pub pairs: usize,
+}
+
+/// Upper bounds on all that was forgotten of one owner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Forgotten {
+    pub highest_id: u64,
+    /// No batch that was forgotten declared a later time. A retry declares the same time again.
+    pub peak_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Owners {
+    usage: BTreeMap<u64, Usage>,
+    forgotten: BTreeMap<u64, Forgotten>,
+}
+
+impl Owners {
+    pub fn usage(&self, owner: u64) -> Usage {
+        self.usage.get(&owner).copied().unwrap_or_default()
+    }
+
+    pub fn charge(&mut self, owner: u64, more: Usage) {
+        let usage = self.usage.entry(owner).or_default();
+        usage.producers += more.producers;
+        usage.pairs += more.pairs;
+    }
+
+    pub fn refund(&mut self, owner: u64, less: Usage) {
+        let usage = self.usage.get_mut(&owner).expect("it was charged");
+        usage.producers -= less.producers;
+        usage.pairs -= less.pairs;
+        if usage.producers == 0 {
+            self.usage.remove(&owner);
+        }
+    }
+
+    /// Whether the charges are right for producers with so many pairs each.
+    pub fn adds_up(&self, producers: impl Iterator<Item = (Key, usize)>) -> bool {
+        let mut counted = Self::default();
+        producers.for_each(|(key, pairs)| counted.charge(key.0, Usage { producers: 1, pairs }));
+        counted.usage == self.usage
+    }
+
+    pub fn note_forgotten(&mut self, owner: u64, more: Forgotten) {
+        let forgotten = self.forgotten.entry(owner).or_default();
+        forgotten.highest_id = forgotten.highest_id.max(more.highest_id);
+        forgotten.peak_ms = forgotten.peak_ms.max(more.peak_ms);
+    }
+
+    pub fn all_forgotten(&self) -> Vec<(u64, Forgotten)> {
+        self.forgotten.iter().map(|(&owner, &forgotten)| (owner, forgotten)).collect()
+    }
+
+    /// If this producer may have been forgotten, the latest time that its batches can have declared.
+    pub fn doubt_ms(&self, (owner, id): Key) -> Option<u64> {
+        self.forgotten.get(&owner).filter(|it| id <= it.highest_id).map(|it| it.peak_ms)
+    }
+}
+
+/// Whether an owner that has `own` of the `total` may take more. Alone, it may take `limit`. The
+/// more it has the sooner it is refused, so it never takes the last room from one that has less,
+/// and the total stays below one and a half times the limit.
+pub(super) fn has_room(own: usize, total: usize, limit: usize) -> bool {
+    own + 2 * total < 3 * limit
+}
