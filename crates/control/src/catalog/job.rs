@@ -147,7 +147,7 @@ pub struct Job {
     pub running: bool,
     /// Counts its releases, from 1. A task that was assigned under an earlier one is outdated.
     pub revision: u32,
-    /// The release before this one.
+    /// The release that it had before its last upgrade. After a rollback, that is the present one.
     pub previous: Option<Release>,
 }
 

@@ -194,6 +194,7 @@ impl Controller {
                 | Edit::Configure(_)
                 | Edit::Drain(..)
                 | Edit::UpgradeJob { .. }
+                | Edit::RollBackJob { .. }
         ) {
             self.place_at = Some(now);
         }

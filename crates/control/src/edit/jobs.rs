@@ -80,6 +80,15 @@ impl Catalog {
         Ok(job)
     }
 
+    /// The release that is undone is forgotten, so that no rollback can bring it back.
+    pub(super) fn roll_back_job(&self, name: &str, from: (JobId, u32)) -> Result<Job, Rejection> {
+        let job = self.known_job(name)?;
+        let previous = job.previous.filter(|_| from == (job.id, job.revision));
+        let previous = previous.ok_or_else(|| Rejection::Outdated(name.into()))?;
+        let job = self.upgrade_job(name, from, &previous)?;
+        Ok(Job { previous: Some(previous), ..job })
+    }
+
     pub(super) fn remove_job(&self, job: &Job) -> Vec<Change> {
         let outputs = self.streams.values().filter(|stream| stream.owner == Some(job.id));
         let freed = outputs.map(|stream| {

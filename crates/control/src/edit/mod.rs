@@ -86,6 +86,13 @@ pub enum Edit {
     AddShard(Vec<NodeId>),
     /// Has a partition or a task moved to a shard. [`Catalog::moves`] lists it until that is over.
     Move(Movable, ShardId),
+    /// Undoes a job's last upgrade. Asking again changes nothing.
+    RollBackJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when this was asked for. If they have changed, it is refused.
+        from: (JobId, u32),
+    },
 }
 
 impl Edit {
@@ -220,6 +227,7 @@ impl Catalog {
             Edit::UpgradeJob { name, from, release } => {
                 self.upgrade_job(name, *from, release)?.into()
             }
+            Edit::RollBackJob { name, from } => self.roll_back_job(name, *from)?.into(),
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,
             Edit::Move(what, to) => self.start_move(what, *to)?,

@@ -105,7 +105,8 @@ impl RolloutArgs {
         let (job, name) = (find(admin, &self.name).await?, &self.name);
         let previous =
             job.previous.clone().with_context(|| format!("{name} was never upgraded"))?;
-        let version = admin.edit(replacement(&job, previous.clone())).await?;
+        let undo = Edit::RollBackJob { name: name.clone(), from: (job.id, job.revision) };
+        let version = admin.edit(undo).await?;
         self.follow(admin, version, &previous.code, &previous.params).await
     }
 

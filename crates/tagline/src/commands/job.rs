@@ -138,7 +138,7 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
     if let Some(before) = job.previous_version {
         let (now, version) = (job.revision, job.version);
         line(format_args!(
-            "\nrevision {now} is of version {version}; the one before was of {before}"
+            "\nrevision {now} is of version {version}; before the last upgrade it was {before}"
         ))?;
     }
     if let Some(failure) = &job.rollout_failure {

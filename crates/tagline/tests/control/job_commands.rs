@@ -93,3 +93,21 @@ fn every_shell_can_complete_the_subcommands() {
         assert!(script.contains("rollback"), "{shell}");
     }
 }
+
+#[test]
+fn a_repeated_rollback_does_not_bring_the_upgrade_back() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    let is_at = |lateness: &str| run("job list").contains(&format!("lateness={lateness}"));
+    run("job start billing --partitions 1 --param lateness=30s");
+    run("job upgrade billing --param lateness=0s");
+    for _ in 0..2 {
+        run("job rollback billing");
+        assert!(is_at("30s"));
+    }
+    // An upgrade to what it had before is an upgrade like any other.
+    run("job upgrade billing --param lateness=1s");
+    run("job upgrade billing --param lateness=30s");
+    run("job rollback billing");
+    assert!(is_at("1s"));
+}
