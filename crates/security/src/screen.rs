@@ -73,8 +73,8 @@ impl Screen {
             Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| self.may_see(tag)),
             Operation::Query(Query::Seek(tag, _)) => self.may_see(*tag),
             Operation::Query(Query::Last(tag)) => self.may_read(*tag),
-            Operation::Query(Query::Leader) => true,
-            Operation::Query(Query::List | Query::Time | Query::OlderThan(_))
+            Operation::Query(Query::Leader | Query::Time) => true,
+            Operation::Query(Query::List | Query::OlderThan(_))
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))

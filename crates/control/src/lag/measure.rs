@@ -1,6 +1,6 @@
 //! Asking the log for what [`Lag::judge`] needs. Nothing here runs unless somebody wants to know.
 //!
-//! A task is left out of an answer if a shard that it depends on does not reply within the
+//! A task is not measured if a shard that it depends on does not reply within the
 //! client's patience.
 
 use std::collections::BTreeMap;
@@ -15,24 +15,27 @@ use crate::{Access, Catalog, TaskId};
 /// A tag's state on each home that it has had, oldest first.
 type Trail = Vec<(ShardId, TagInfo)>;
 
-/// Those of `tasks` that have saved no marker for `time`. It takes two questions to each home.
+/// Whether each of `tasks` has saved no marker for `time`. It takes two questions to each home.
 pub async fn quiet_tasks(
     client: &Client,
     catalog: &Catalog,
     tasks: &[TaskId],
     time: Duration,
-) -> Vec<TaskId> {
+) -> BTreeMap<TaskId, Result<bool, Failure>> {
     let changelog = |task: &TaskId| catalog.jobs[&task.job].changelog(task.index);
     let homes = group(tasks.iter().map(|task| (catalog.home(changelog(task)), *task)));
     let ask = async |(home, tasks): (ShardId, Vec<TaskId>)| {
         let tags = tasks.iter().map(changelog).collect();
-        let (infos, now_ms) = try_join(client.describe(home, tags), client.time_ms(home)).await?;
-        let oldest_ms = now_ms.saturating_sub(time.as_millis() as u64);
-        let is_quiet = |info: &TagInfo| info.last.is_none_or(|mark| mark.logged_ms <= oldest_ms);
-        let quiet = tasks.into_iter().zip(infos).filter(|(_, info)| is_quiet(info));
-        Ok::<_, Failure>(Vec::from_iter(quiet.map(|(task, _)| task)))
+        let answer = try_join(client.describe(home, tags), client.time_ms(home)).await;
+        let is_quiet = |at: usize| {
+            let (infos, now_ms) = answer.as_ref().map_err(Failure::clone)?;
+            let oldest_ms = now_ms.saturating_sub(time.as_millis() as u64);
+            let last = infos.get(at).ok_or(Failure::Unknown)?.last;
+            Ok(last.is_none_or(|mark| mark.logged_ms <= oldest_ms))
+        };
+        Vec::from_iter(tasks.into_iter().zip((0..).map(is_quiet)))
     };
-    join_all(homes.into_iter().map(ask)).await.into_iter().flatten().flatten().collect()
+    join_all(homes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// The lag of each of `tasks`. It reads each one's last marker, asks every shard where their

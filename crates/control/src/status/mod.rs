@@ -135,6 +135,9 @@ pub struct JobStatus {
     pub paced: u64,
     /// How many of its tasks are [stalled](TaskStatus::stalled).
     pub tasks_stalled: usize,
+    /// How many the log did not answer about. Their lag is only their own word, and they may be
+    /// stalled.
+    pub tasks_unconfirmed: usize,
     /// The longest that any of its tasks has had input [waiting](TaskStatus::waiting_ms).
     pub waiting_ms: u64,
     /// The least watermark of its input partitions, if they all have one.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tagline_log::Client;
+use tagline_log::{Client, Refusal};
 
 use super::{JobStatus, Status, TaskStatus};
 use crate::lag::{Lag, measure, quiet_tasks};
@@ -28,8 +28,21 @@ impl Status {
         let tasks = catalog.jobs.values().flat_map(|job| job.tasks()).map(|(task, _)| task);
         let tasks = Vec::from_iter(tasks.filter(has_leader));
         let quiet = quiet_tasks(client, catalog, &tasks, BELIEVED_FOR).await;
-        let doubted = BTreeSet::from_iter(failed.filter(has_leader).chain(quiet));
-        let lags = measure(client, catalog, &Vec::from_iter(doubted)).await;
+        if quiet.values().any(|it| *it == Err(Refusal::Forbidden.into())) {
+            self.warnings.push(
+                "this user cannot tell whether a job is stalled, and is shown only the lag that its \
+                 tasks report: that takes the right to read every stream"
+                    .into(),
+            );
+            return;
+        }
+        let idle = quiet.iter().filter(|(_, it)| **it == Ok(true)).map(|(&task, _)| task);
+        let doubted = BTreeSet::from_iter(failed.filter(has_leader).chain(idle));
+        let lags = measure(client, catalog, &Vec::from_iter(doubted.iter().copied())).await;
+        let is_confirmed = |task: &TaskId| {
+            lags.contains_key(task)
+                || quiet.get(task) == Some(&Ok(false)) && !doubted.contains(task)
+        };
 
         for row in &mut self.tasks {
             lags.get(&row.id).into_iter().for_each(|lag| row.take_lag(lag));
@@ -41,6 +54,7 @@ impl Status {
             row.lag = each.chain(of_stopped.map(|lag| lag.records)).fold(0, u64::saturating_add);
             row.paced = tasks.iter().map(|task| task.report.paced).sum();
             row.tasks_stalled = tasks.iter().filter(|task| task.stalled).count();
+            row.tasks_unconfirmed = job.tasks().filter(|it| !is_confirmed(&it.0)).count();
             row.waiting_ms = tasks.iter().map(|task| task.waiting_ms).max().unwrap_or(0);
             let worst =
                 tasks.into_iter().filter(|task| task.stalled).max_by_key(|it| it.waiting_ms);

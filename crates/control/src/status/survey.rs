@@ -134,6 +134,7 @@ impl Survey {
                 lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
                 paced: 0,
                 tasks_stalled: 0,
+                tasks_unconfirmed: job.plan.tasks.len(),
                 waiting_ms: 0,
                 watermark_ms,
                 held_by,

@@ -77,7 +77,7 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             },
             format!("{}/{}", job.tasks_running, job.tasks),
             job.standbys.to_string(),
-            lag(job.lag, job.paced),
+            lag(job.lag, job.paced) + if job.tasks_unconfirmed > 0 { " (unconfirmed)" } else { "" },
             list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
         ]
     });

@@ -139,3 +139,25 @@ fn a_secured_nodes_folder_is_closed_to_other_accounts() {
     let folder = rig.cluster.home().join("cluster/node-1");
     assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o077, 0);
 }
+
+#[test]
+fn a_user_is_shown_a_stall_or_is_told_that_it_cannot_be() {
+    let rig = Rig::start(1, 0);
+    run(&mut rig.as_member(), "user add oncall --read *").unwrap();
+    let start = || run(&mut rig.as_member(), "job start tally --partitions 1 --wait 1s");
+    let status = |user| {
+        let text = run(&mut rig.as_user(user), "status --json").unwrap_or_default();
+        serde_json::from_str::<Value>(&text).unwrap_or_default()
+    };
+    eventually("the job exists", || start().is_err() && status("root")["jobs"][0].is_object());
+    run(&mut rig.as_member(), "stream write touches -K : a: b:").unwrap();
+    eventually("who reads all is shown the stall", || {
+        let job = &status("oncall")["jobs"][0];
+        job["lag"] == 2 && job["tasks_stalled"] == 1 && job["tasks_unconfirmed"] == 0
+    });
+    eventually("others are warned", || {
+        let told = status("rob");
+        told["warnings"].to_string().contains("cannot tell")
+            && told["jobs"][0]["tasks_unconfirmed"] == 1
+    });
+}
