@@ -77,6 +77,8 @@ pub struct ReplicaStatus {
     pub counters: Counters,
     /// Set while the shard refuses producers because it does not believe its nodes' clocks.
     pub clock_skew: Option<ClockSkew>,
+    /// If it leads, the voters that take more than two seconds to acknowledge what is committed.
+    pub lagging: Vec<NodeId>,
 }
 
 /// What a replica is doing.

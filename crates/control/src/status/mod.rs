@@ -84,7 +84,8 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     /// Its voters.
     pub replicas: Vec<NodeId>,
-    /// The voters that answered, and have all that they may ever have acknowledged.
+    /// The voters that answered, have all that they may ever have acknowledged, and are within two
+    /// seconds of their leader.
     pub in_sync: Vec<NodeId>,
     /// The nodes that it should be on, its preferred leader first.
     pub wanted: Vec<NodeId>,

@@ -207,7 +207,8 @@ impl Survey {
         let replicas = leader.map_or(&place.replicas, |(_, it)| &it.voters).clone();
         let in_sync = self.replicas(id).filter(|(node, it)| {
             let whole = matches!(it.role, log::Role::Leader | log::Role::Follower);
-            whole && it.damaged == 0 && replicas.contains(node)
+            let lags = leader.is_some_and(|(_, leader)| leader.lagging.contains(node));
+            whole && !lags && it.damaged == 0 && replicas.contains(node)
         });
         let highest = |of: fn(&ReplicaStatus) -> u64| self.replicas(id).map(|it| of(it.1)).max();
         ShardStatus {

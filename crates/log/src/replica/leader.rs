@@ -12,6 +12,7 @@ use raft::StateRole;
 use super::Replica;
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
+use super::follower_lag::FollowerLag;
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::Proposal;
@@ -37,6 +38,7 @@ pub(super) struct Leadership {
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
     pub steering: Steering,
+    pub follower_lag: FollowerLag,
     pub clock_reader: ClockReader,
 }
 
@@ -63,6 +65,7 @@ impl Leadership {
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
             steering: Steering::default(),
+            follower_lag: FollowerLag::default(),
             clock_reader: ClockReader::default(),
         }
     }

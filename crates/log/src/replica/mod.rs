@@ -13,6 +13,7 @@ mod copier;
 mod election;
 mod entry;
 mod feed;
+mod follower_lag;
 mod halt;
 mod leader;
 mod mail;
@@ -168,6 +169,7 @@ impl Replica {
         if let Some(leadership) = &mut self.leadership {
             leadership.clock_reader.handle_tick(self.shard, &self.state.clock, cx);
         }
+        self.time_followers(cx);
         self.copier.handle_tick();
         self.shrink_tail(cx);
         self.ask_for_trims(cx);
@@ -255,6 +257,7 @@ impl Replica {
             differs_from: self.comparison.differing.clone(),
             counters: self.state.counters,
             clock_skew: self.state.clock.skew(),
+            lagging: self.lagging(cx),
         }
     }
 

@@ -4,6 +4,7 @@ mod clean_stops;
 mod clocks;
 mod crowd;
 mod holes;
+mod lagging;
 mod moves;
 mod overload;
 mod packets;

@@ -1,0 +1,51 @@
+//! Which replicas keep up with their leader. It is only reported, and decides nothing.
+//!
+//! A replica whose disk hangs, or that has yet to learn how far behind it is, takes itself for a
+//! sound follower. Its leader knows better: a replica keeps up if it acknowledges what was committed
+//! within [`MAX_LAG`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Replica;
+use crate::NodeId;
+use crate::node::Context;
+
+const MAX_LAG: Duration = Duration::from_secs(2);
+
+/// What each replica is being timed on, by its Raft id.
+#[derive(Default)]
+pub(super) struct FollowerLag(BTreeMap<u64, Target>);
+
+struct Target {
+    index: u64,
+    due: Duration,
+    /// Whether the replica reached the target before this one in time.
+    was_on_time: bool,
+}
+
+impl Replica {
+    pub(super) fn time_followers(&mut self, cx: &Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (raft, FollowerLag(targets)) = (&self.raft.raft, &mut leadership.follower_lag);
+        let (index, due) = (raft.raft_log.committed, cx.time() + MAX_LAG);
+        targets.retain(|&id, _| raft.prs().get(id).is_some());
+        for (&id, progress) in raft.prs().iter() {
+            let target = targets.entry(id).or_insert(Target { index, due, was_on_time: false });
+            if progress.matched >= target.index {
+                *target = Target { index, due, was_on_time: cx.time() <= target.due };
+            }
+        }
+    }
+
+    /// The voters that do not keep up, if this replica leads.
+    pub(super) fn lagging(&self, cx: &Context) -> Vec<NodeId> {
+        let Some(leadership) = &self.leadership else { return Vec::new() };
+        let (raft, FollowerLag(targets)) = (&self.raft.raft, &leadership.follower_lag);
+        let keeps_up = |id: u64| {
+            raft.prs().get(id).is_some_and(|it| it.matched >= raft.raft_log.committed)
+                || targets.get(&id).is_some_and(|it| it.was_on_time && cx.time() <= it.due)
+        };
+        self.state.members.voters.iter().copied().filter(|node| !keeps_up(node.0.into())).collect()
+    }
+}
