@@ -13,10 +13,12 @@ use axum::response::Response;
 use axum::routing::get;
 use parking_lot::Mutex;
 use tagline_control::{Duties, Duty, Latencies, Phase, TaskId, TaskReport};
-use tagline_log::Membership;
+use tagline_log::{Contact, Membership, Tag};
 use tagline_monitor::{Challenge, Distribution, Health, Labels, Metrics, Site};
 use tagline_security::refer_basic;
 use tokio::net::TcpListener;
+
+use super::reachability::Reachability;
 
 /// The worker's duties, and the last report on each. Clones share them.
 #[derive(Clone, Default)]
@@ -49,18 +51,20 @@ impl Board {
         }
     }
 
-    /// Serves on `listener` for ever. A member speaks only TLS, and has `nodes` check passwords.
+    /// Serves on `listener` for ever. A member speaks only TLS, and has the nodes check passwords.
     pub async fn serve(
         self,
         listener: TcpListener,
-        nodes: String,
+        cluster: Contact,
         membership: Option<Membership>,
     ) -> std::io::Result<()> {
-        let guard = from_fn_with_state(Arc::new((nodes, membership.clone())), admit);
+        let guard =
+            from_fn_with_state(Arc::new((cluster.addresses.clone(), membership.clone())), admit);
+        let log = Arc::new(Reachability::new(cluster));
         let routes = Router::new()
             .route("/metrics", get(metrics).layer(guard))
             .route("/healthz", get(async || Health::default()))
-            .route("/readyz", get(readiness));
+            .route("/readyz", get(move |board| readiness(board, log)));
         let site = Site::start(routes.with_state(self))?;
         loop {
             match (listener.accept().await, membership.clone()) {
@@ -71,6 +75,11 @@ impl Board {
                 (Err(_), _) => tokio::time::sleep(Duration::from_millis(100)).await,
             }
         }
+    }
+
+    fn changelogs(&self) -> Vec<Tag> {
+        let duties = &self.0.lock().duties;
+        duties.tasks.keys().map(|task| duties.jobs[&task.job].changelog(task.index)).collect()
     }
 
     fn rows(&self) -> Vec<Row> {
@@ -106,10 +115,12 @@ async fn admit(
     Ok(next.run(request).await)
 }
 
-async fn readiness(State(board): State<Board>) -> Health {
+async fn readiness(State(board): State<Board>, log: Arc<Reachability>) -> Health {
+    let is_cut_off = !log.can_reach(&board.changelogs()).await;
     let rows = board.rows().into_iter();
     let unready = rows.filter(|it| !matches!(it.report.phase, Phase::Running | Phase::Following));
-    Health(unready.map(|it| format!("{} {}: {}", it.job, it.task, it.phase())).collect())
+    let problems = unready.map(|it| format!("{} {}: {}", it.job, it.task, it.phase()));
+    Health(problems.chain(is_cut_off.then(|| "the log does not answer".into())).collect())
 }
 
 async fn metrics(State(board): State<Board>) -> Metrics {

@@ -6,6 +6,7 @@
 mod board;
 mod budget;
 mod config;
+mod reachability;
 mod serve;
 mod start;
 mod state;

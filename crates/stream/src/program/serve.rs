@@ -121,7 +121,7 @@ impl WorkerArgs {
 
         let (duties, news) = watch::channel(Duties::default());
         let (hangs, all_hangs) = watch::channel(BTreeMap::new());
-        let nodes = cluster.addresses.clone();
+        let nodes = cluster.clone();
         let serve = async { Some(board.clone().serve(listener?, nodes, membership).await) };
         let mut terminate = signal(SignalKind::terminate())?;
         let stop = async {

@@ -80,3 +80,22 @@ fn a_web_site_cannot_read_a_local_cluster_under_a_name_of_its_own() {
     assert_eq!(get_as("localhost:9092", cluster.address(), "/api/streams").0, 200);
     assert_eq!(get_as("localhost.example.com", cluster.address(), "/api/streams").0, 403);
 }
+
+#[tokio::test]
+async fn a_worker_without_its_cluster_is_alive_but_not_ready_whether_it_has_tasks_or_not() {
+    let layout = Layout { log_nodes: 1, restart: false, ..Layout::default() };
+    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    cluster.cli().run(&["job", "start", "tally", "--partitions", "1"]).unwrap();
+    let mut workers = connect(&cluster).await.status().await.nodes;
+    workers.retain(|it| it.role == Role::Worker);
+    assert_eq!(workers.len(), 2);
+    let all_say = async |path, code| {
+        let do_all =
+            async || workers.iter().all(|it| get(&it.address, path).0 == code).then_some(());
+        eventually(&format!("{path} gives {code}"), do_all).await
+    };
+    all_say("/readyz", 200).await;
+    kill(log_node(&cluster, 1)).await;
+    all_say("/readyz", 503).await;
+    all_say("/healthz", 200).await;
+}
