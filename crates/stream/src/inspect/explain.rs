@@ -40,7 +40,8 @@ pub struct InputRange {
     pub partition: Option<u32>,
     /// The shard that stores them. A shuffle has offsets of its own on each.
     pub shard: ShardId,
-    /// The first offset, unless the marker that knew it has been trimmed.
+    /// The first offset, unless the marker that knew it has been trimmed, or this is the task's first
+    /// reading of a partition whose beginning has been.
     pub from: Option<u64>,
     /// The offset after the last.
     pub to: u64,
@@ -77,11 +78,29 @@ pub async fn explain(
         let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
         if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
             let explanation = retrace(client, &wiring, index, mark, position).await;
-            return explanation.ok_or(InspectError::NotRetained { position, task: name(index) });
+            let mut explanation =
+                explanation.ok_or(InspectError::NotRetained { position, task: name(index) })?;
+            doubt_beginnings(client, job, &mut explanation.inputs).await?;
+            return Ok(explanation);
         }
     }
     let task = Vec::from_iter(writers.into_iter().map(name)).join(" or ");
     Err(InspectError::NotRetained { position, task })
+}
+
+/// A task begins at the oldest record that is retained, and no marker says which that was. So it is
+/// known to have begun at zero only while nothing has been deleted.
+async fn doubt_beginnings(
+    client: &Client,
+    job: &Job,
+    inputs: &mut [InputRange],
+) -> Result<(), Failure> {
+    for input in inputs.iter_mut().filter(|it| it.from == Some(0)) {
+        let Some(tag) = input.partition.and_then(|it| job.tag(&input.input, it)) else { continue };
+        let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
+        input.from = first.map(|mark| mark.offset).filter(|&offset| offset == 0);
+    }
+    Ok(())
 }
 
 /// The tasks that may write a partition. If an input is wider than the stream, several may.

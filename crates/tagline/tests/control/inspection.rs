@@ -200,3 +200,18 @@ async fn state_and_explanations_reach_across_a_move() {
     job.charge("ada", 3).await;
     assert_eq!(job.totals(""), json!({"ada": 30}));
 }
+
+#[tokio::test]
+async fn an_explanation_names_no_record_that_was_deleted_before_the_job_started() {
+    let job = Job(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
+    job.run("stream create touches --partitions 1 --retention 1ms").unwrap();
+    job.run("stream write touches -K : a: b:").unwrap();
+    let is_trimmed =
+        async || (job.json("stream describe touches")["offsets"][0]["start"] == 2).then_some(());
+    eventually("the records are deleted", is_trimmed).await;
+    job.run("job start tally --partitions 1 --param history=1h").unwrap();
+    job.run("stream write touches -K : c:").unwrap();
+    let marker = job.json(&format!("log explain {}", job.await_output("tallies", 1).await));
+    let input = &marker["inputs"][0];
+    assert_eq!(json!([input["from"], input["to"]]), json!([null, 3]), "{marker}");
+}
