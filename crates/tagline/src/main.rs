@@ -33,7 +33,6 @@ fn cores() -> usize {
 fn main() -> ExitCode {
     let code = match run(parse_with_config()) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) if output::is_closed(&error) => ExitCode::SUCCESS,
         Err(error) => {
             print_to_stderr(format_args!("error: {error:#}"));
             ExitCode::FAILURE

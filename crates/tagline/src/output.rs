@@ -1,14 +1,27 @@
-//! Printing for people and for scripts. A reader that goes away, as `head` does, is not an error.
+//! Printing for people and for scripts. A reader that goes away, as `head` does, is not an error,
+//! and ends only a command that does nothing but print.
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 
-/// Prints one line.
+/// Prints one line, if anybody reads.
 pub fn line(text: impl Display) -> io::Result<()> {
-    writeln!(io::stdout(), "{text}")
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Stored bytes as JSON: a string if they are UTF-8, and otherwise `{"base64": "…"}`.
+pub fn bytes(bytes: &[u8]) -> serde_json::Value {
+    match str::from_utf8(bytes) {
+        Ok(text) => text.into(),
+        Err(_) => serde_json::json!({ "base64": BASE64_STANDARD.encode(bytes) }),
+    }
 }
 
 /// Prints a value as JSON, on one line.
@@ -36,9 +49,12 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     if items.is_empty() { "-".into() } else { items.join(",") }
 }
 
-/// Whether this error only says that nobody reads the output any more.
-pub fn is_closed(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == ErrorKind::BrokenPipe)
+/// The outcome of a command that only prints, and that stops once nobody reads.
+pub fn until_closed(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_closed = |it: &io::Error| it.kind() == ErrorKind::BrokenPipe;
+    outcome.or_else(
+        |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },
+    )
 }
 
 /// A date if the time is within the years 1970 to 9999, else the number.

@@ -9,6 +9,7 @@ mod job_commands;
 mod jobs;
 mod monitoring;
 mod nodes;
+mod printing;
 mod races;
 mod raw_log;
 mod restores;

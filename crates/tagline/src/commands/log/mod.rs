@@ -3,6 +3,7 @@
 mod explain;
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
@@ -77,10 +78,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let catalog = admin.catalog().await?;
     match args.action {
         Action::Append(it) => append(&admin, catalog, it).await,
-        Action::Read(it) => read(&admin, catalog, it, args.json).await,
+        Action::Read(it) => output::until_closed(read(&admin, catalog, it, args.json).await),
         Action::Last { tag } => {
             let last = admin.client().last(known(&catalog, &tag)?).await?;
-            Ok(last.iter().try_for_each(|slice| print(&tag, slice, args.json))?)
+            let printed = last.iter().try_for_each(|slice| print(&tag, slice, args.json));
+            output::until_closed(printed.map_err(Into::into))
         }
         Action::Trim { tag, through } => {
             let (tag, cursor) = (known(&catalog, &tag)?, Cursor::after(through));
@@ -139,7 +141,7 @@ async fn append(admin: &Admin, catalog: Catalog, args: Append) -> anyhow::Result
     let printing = async {
         while let Some(fate) = fates.recv().await {
             // Elsewhere a reader that goes away is no error, but here records may be left unsent.
-            if let Err(error) = line(fate.await?) {
+            if let Err(error) = writeln!(io::stdout(), "{}", fate.await?) {
                 bail!("cannot print a position ({error}); later records may not have been saved");
             }
         }
@@ -183,13 +185,13 @@ async fn read(admin: &Admin, mut catalog: Catalog, args: Read, json: bool) -> an
     Ok(())
 }
 
-fn print(tag: &str, slice: &Slice, json: bool) -> std::io::Result<()> {
-    let (position, data) = (slice.position().to_string(), String::from_utf8_lossy(&slice.data));
+fn print(tag: &str, slice: &Slice, json: bool) -> io::Result<()> {
+    let (position, mut out) = (slice.position().to_string(), io::stdout().lock());
     if !json {
-        return line(format_args!("{position}\t{tag}\t{data}"));
+        return out
+            .write_all(&[format!("{position}\t{tag}\t").as_bytes(), &slice.data, b"\n"].concat());
     }
-    let logged_ms = slice.mark.logged_ms;
-    output::json(&serde_json::json!({
-        "position": position, "tag": tag, "logged_ms": logged_ms, "data": data,
-    }))
+    let (logged_ms, data) = (slice.mark.logged_ms, output::bytes(&slice.data));
+    let row = serde_json::json!({ "position": position, "tag": tag, "logged_ms": logged_ms, "data": data });
+    writeln!(out, "{row}")
 }

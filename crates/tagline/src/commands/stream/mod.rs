@@ -106,7 +106,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
         Action::Write(it) => write::run(client, known(&catalog, &it.name)?, it).await,
-        Action::Read(it) => read::run(client, known(&catalog, &it.name)?, it, args.json).await,
+        Action::Read(it) => output::until_closed(read::run(&admin, &catalog, it, args.json).await),
     }
 }
 

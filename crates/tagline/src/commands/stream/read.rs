@@ -1,11 +1,23 @@
 //! `tagline stream read`: a stream's records, in the order of the log across its partitions.
+//!
+//! Partitions that are added while it follows are read from their start, by a reader of their own.
 
 use std::io::{self, BufWriter, Write};
+use std::pin::pin;
+use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
+use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
-use tagline_control::Stream;
-use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, ShardId, Stamp, Start, Tag, TagInfo};
+use tagline_control::{Admin, Catalog, Stream};
+use tagline_log::{
+    Client, Cursor, Position, ReadSpec, Seek, ShardId, Slice, Stamp, Start, Tag, TagInfo,
+};
+
+use crate::output;
+
+/// How often a stream that is followed is looked up again.
+const CATALOG_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +42,8 @@ pub struct Args {
     key_separator: Option<char>,
 }
 
-pub async fn run(client: &Client, stream: &Stream, args: Args, json: bool) -> anyhow::Result<()> {
+pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> anyhow::Result<()> {
+    let (client, stream) = (admin.client(), super::known(catalog, &args.name)?);
     let tags = match args.partition {
         Some(partition) => vec![super::partition_tag(stream, partition)?],
         None => stream.tags().collect(),
@@ -46,13 +59,23 @@ pub async fn run(client: &Client, stream: &Stream, args: Args, json: bool) -> an
         spec.through = infos.iter().map(last_stamp).max();
     }
 
-    let (mut reader, mut unpacker) = (client.reader(spec), Unpacker::new());
+    let is_following = spec.through.is_none();
+    let (mut readers, mut unpacker) = (SelectAll::from_iter([read(client, spec)]), Unpacker::new());
+    let known = (catalog.version, stream.clone());
+    let mut additions = pin!(try_unfold(known, |known| next_addition(admin, known)));
     let mut out = BufWriter::new(io::stdout());
     let mut left = args.limit.unwrap_or(usize::MAX);
-    while left > 0
-        && let Some(batch) = reader.next().await?
-    {
-        for slice in &batch.slices {
+    while left > 0 {
+        let slices = tokio::select! {
+            slices = readers.next() => slices.transpose()?,
+            Some(tags) = additions.next(), if is_following => {
+                let added = ReadSpec::new(tags?);
+                readers.extend(args.partition.is_none().then(|| read(client, added)));
+                continue;
+            }
+        };
+        let Some(slices) = slices else { break };
+        for slice in &slices {
             let skipped = args.offset.unwrap_or(0).saturating_sub(slice.mark.offset) as usize;
             for record in unpacker.records(Batch::parse(&slice.data)?)?.skip(skipped).take(left) {
                 let record = record?;
@@ -67,6 +90,32 @@ pub async fn run(client: &Client, stream: &Stream, args: Args, json: bool) -> an
         out.flush()?;
     }
     Ok(())
+}
+
+fn read(client: &Client, spec: ReadSpec) -> BoxStream<'static, anyhow::Result<Vec<Slice>>> {
+    let batches = try_unfold(client.reader(spec), async |mut reader| {
+        Ok(reader.next().await?.map(|batch| (batch.slices, reader)))
+    });
+    batches.boxed()
+}
+
+/// Waits until a stream has more partitions than in that version of the catalog, and gives their tags.
+async fn next_addition(
+    admin: &Admin,
+    (version, stream): (u64, Stream),
+) -> anyhow::Result<Option<(Vec<Tag>, (u64, Stream))>> {
+    loop {
+        tokio::time::sleep(CATALOG_PAUSE).await;
+        // Reading goes on while there is no catalog to be had.
+        let Ok(catalog) = admin.catalog_with(version).await else { continue };
+        let now = catalog
+            .stream_in(stream.space)
+            .with_context(|| format!("{} has been deleted", stream.name))?;
+        let added = Vec::from_iter(now.tags().skip(stream.partitions() as usize));
+        if !added.is_empty() {
+            return Ok(Some((added, (catalog.version, Stream::clone(now)))));
+        }
+    }
 }
 
 fn last_stamp(info: &TagInfo) -> Stamp {
@@ -101,7 +150,7 @@ fn print(out: &mut impl Write, record: &Record, separator: Option<char>) -> io::
 }
 
 fn to_json(partition: u32, offset: u64, record: &Record) -> serde_json::Value {
-    let text = |bytes: Option<&[u8]>| bytes.map(|it| String::from_utf8_lossy(it).into_owned());
+    let text = |bytes: Option<&[u8]>| bytes.map(output::bytes);
     let headers: Vec<_> = record.headers().map(|(name, value)| (name, text(value))).collect();
     serde_json::json!({
         "partition": partition, "offset": offset, "timestamp": record.timestamp_ms,
