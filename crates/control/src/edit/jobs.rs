@@ -83,7 +83,8 @@ impl Catalog {
     /// The release that is undone is forgotten, so that no rollback can bring it back.
     pub(super) fn roll_back_job(&self, name: &str, from: (JobId, u32)) -> Result<Job, Rejection> {
         let job = self.known_job(name)?;
-        let previous = job.previous.filter(|_| from == (job.id, job.revision));
+        let previous =
+            job.previous.filter(|it| from == (job.id, job.revision) || *it == job.plan.release);
         let previous = previous.ok_or_else(|| Rejection::Outdated(name.into()))?;
         let job = self.upgrade_job(name, from, &previous)?;
         Ok(Job { previous: Some(previous), ..job })

@@ -90,7 +90,7 @@ pub enum Edit {
     RollBackJob {
         /// The job's name.
         name: String,
-        /// Its id and revision when this was asked for. If they have changed, it is refused.
+        /// Its id and revision when this was asked for. It is refused if an upgrade has come since.
         from: (JobId, u32),
     },
 }
