@@ -1,6 +1,6 @@
 # `status` listed a hung or far-behind replica as in sync
 
-**How it showed.** A follower whose disk hung, or that had not yet learned how far behind it was, stayed in `in_sync`. An operator could take that for leave to stop another node.
+**How it showed.** In `lagging-replica-is-listed-as-in-sync`, a follower whose disk hung stayed in `in_sync`. So did one that had not yet learned how far behind it was. An operator could take that for leave to stop another node.
 
 **Cause.** `status` asked each replica only about itself.
 
