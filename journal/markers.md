@@ -30,6 +30,6 @@ with 352 partitions, and 2.3 s with two, against the 5 s allowed (on a busy mach
 
 ## Watermarks only where they matter
 
-Each operator tells the clocks before it how finely it reads them. The ledger has no timers, so its shuffle carries no watermarks at all;
+Each operator tells the clocks before it how finely it reads them. Any process may ask for its watermark, so the ledger's shuffle carries one when it moves, at most ten times a second;
 the windows' shuffle carries one a minute from each task. An idle task has no alarm set and is never polled. Eight idle workers with 400
 tasks took 0.12 cores together (busy machine); they have 24 threads, each of which wakes for its session's 10 ms tick.

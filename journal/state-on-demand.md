@@ -35,7 +35,7 @@ a fingerprint has all live keys that have it, and the index is a plain map in wh
 
 - Coroutines suspend any lookup, but fetch one block at a time, and a task that catches up needs hundreds.
 - Logging the events that wait would let other keys commit meanwhile. But it reorders events, and makes a process's input a stored type.
-- A process announces its keys, and events wait in order, each with the watermarks that it would have seen. All that one turn lacks is fetched at once, and the commit waits
+- A process announces its keys, and events wait in order, and watermarks wait among them. All that one turn lacks is fetched at once, and the commit waits
   for it. So other keys *of that task* do wait, for one round trip to the shard that their commit needs anyway. No other task does.
 
 **A cache with names,** which a restarted worker could use again, would have to be checked against markers, clusters and restores. One without a name needs none of that.

@@ -34,18 +34,45 @@ struct Dial {
     time: Option<Cell<Time>>,
     /// Only multiples of this matter downstream. Zero if nothing does.
     grain: Cell<Time>,
+    /// Whether any result waits for it.
+    is_awaited: Cell<bool>,
+    /// Whether results depend on what it shows at each event.
+    needs_order: Cell<bool>,
+    /// Whether its owner makes the same events in whatever order it gets its own.
+    forgets_order: bool,
+    /// See [`Clock::foresee`].
+    foreseen: Cell<Time>,
     parents: Vec<Clock>,
+}
+
+impl Dial {
+    fn new(time: Option<Time>, parents: Vec<Clock>) -> Self {
+        Self {
+            time: time.map(Cell::new),
+            grain: Cell::new(0),
+            is_awaited: Cell::new(false),
+            needs_order: Cell::new(false),
+            forgets_order: false,
+            foreseen: Cell::new(Time::MIN),
+            parents,
+        }
+    }
 }
 
 impl Clock {
     /// A clock that its owner raises, never past any of `parents`.
     pub fn behind(parents: Vec<Clock>) -> Self {
-        Self(Rc::new(Dial { time: Some(Cell::new(Time::MIN)), grain: Cell::new(0), parents }))
+        Self(Rc::new(Dial::new(Some(Time::MIN), parents)))
+    }
+
+    /// The same for the rows of windows, which do not depend on the order of their events.
+    pub fn behind_window(parent: Clock) -> Self {
+        Self(Rc::new(Dial { forgets_order: true, ..Dial::new(Some(Time::MIN), vec![parent]) }))
     }
 
     /// A clock that shows the least of `parents`.
     pub fn least(parents: Vec<Clock>) -> Self {
-        Self(Rc::new(Dial { time: None, grain: Cell::new(0), parents }))
+        Self(Rc::new(Dial::new(None, parents)))
     }
 
     #[inline]
@@ -63,10 +90,46 @@ impl Clock {
         time.set(time.get().max(to));
     }
 
-    /// Asks to be told whenever the watermark passes a multiple of `grain`.
+    /// Lets timers fire up to the watermark that the next record will bring, while that record waits.
+    /// Nothing else moves, so the record still finds the state and the watermark that it would have.
+    pub fn foresee(&self, to: Time) {
+        self.0.foreseen.set(self.0.foreseen.get().max(to));
+    }
+
+    /// How far timers may fire.
+    #[inline]
+    pub fn foreseen(&self) -> Time {
+        match &self.0.time {
+            Some(time) => time.get().max(self.0.foreseen.get()),
+            None => self.0.parents.iter().map(Self::foreseen).min().unwrap_or(Time::MAX),
+        }
+    }
+
+    /// Asks to be told whenever the watermark passes a multiple of `grain`, since results wait for that.
     pub fn demand(&self, grain: Time) {
         self.0.grain.set(gcd(grain, self.0.grain.get()));
+        self.0.is_awaited.set(true);
         self.0.parents.iter().for_each(|parent| parent.demand(grain));
+    }
+
+    /// Asks to be told of every change, although nothing waits for one.
+    pub fn observe(&self) {
+        self.0.grain.set(1);
+        self.0.parents.iter().for_each(Self::observe);
+    }
+
+    /// Asks that the order of events, and what the clock shows at each, depend only on the input.
+    pub fn demand_order(&self) {
+        self.0.needs_order.set(true);
+        self.0.parents.iter().filter(|_| !self.0.forgets_order).for_each(Self::demand_order);
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.0.is_awaited.get()
+    }
+
+    pub fn needs_order(&self) -> bool {
+        self.0.needs_order.get()
     }
 
     pub fn grain(&self) -> Option<Time> {

@@ -5,16 +5,17 @@
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_log::Tag;
 
 use super::anatomy::Anatomy;
+use super::deferred::Deferred;
 use super::hidden_parts::Findings;
+use super::shuffle::Shuffle;
 use super::stored_type::StoredType;
-use crate::encoding::Misfit;
 use crate::state::{SharedStore, View};
 use crate::task::{Origin, Outbox};
 use crate::time::Clock;
@@ -32,9 +33,11 @@ pub(crate) struct Step {
     pub fuel: usize,
     /// When an operator that left work undone wants to go on.
     pub wake: Option<Duration>,
-    /// How many events wait in processes for their state. Their input counts as read, so the task
-    /// must not commit until there are none.
-    pub waiting_events: usize,
+    /// The lane that is being run.
+    pub lane: usize,
+    /// An event that waits for its state, and all that is to happen after it. Their input counts as
+    /// read, so the task must not commit until there is none.
+    pub deferred: VecDeque<Deferred>,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,
     /// How many lanes the task's stage has in all of its tasks.
@@ -100,9 +103,33 @@ impl<T> Clone for Outlet<T> {
 
 /// Something that acts when event time passes.
 pub(crate) trait Operator {
-    /// Does what its input's watermark has made due, as far as [`Step::spend`] allows. Its own
-    /// watermark follows only when all of that is done.
+    /// Raises its own watermark as far as what it has done allows, and says what its input's watermark
+    /// has made due next. All of that is done before the lane takes another event.
+    fn poll(&mut self, step: &mut Step) -> Option<Due>;
+
+    /// Does the one thing that [`Operator::poll`] has just named.
+    fn fire(&mut self, _step: &mut Step) {}
+
+    /// At the end of a turn, does what no event has to wait for, as far as [`Step::spend`] allows.
     fn advance(&mut self, step: &mut Step);
+}
+
+/// A timer or a window that the watermark has reached.
+#[derive(Clone, Copy)]
+pub(crate) struct Due {
+    pub time: Time,
+    /// Whether it was set for a time that its operator's own watermark had passed. No commit may come
+    /// before it, since a successor works out that watermark from what is still due.
+    pub is_overdue: bool,
+}
+
+impl Due {
+    /// Raises `output` to `input`, or to just before what is due.
+    #[inline]
+    pub fn holding_back(time: Option<Time>, input: &Clock, output: &Clock) -> Option<Self> {
+        output.raise(input.get().min(time.map_or(Time::MAX, |time| time.saturating_sub(1))));
+        time.map(|time| Self { time, is_overdue: time <= output.get() })
+    }
 }
 
 /// A task reads all its inputs of one feed together, so they keep the log's order among them.
@@ -163,26 +190,12 @@ pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>)>;
 /// Decodes one record for its timing alone. A record that would be rejected has none.
 pub(crate) type Peek = Box<dyn Fn(&Message<'_>) -> Option<Timing>>;
 
-/// Takes one event from the front of a shuffled slice, and pushes it on if it is given a step.
-pub(crate) type Receiver = Box<dyn FnMut(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;
-
-/// A way from every task of one stage to every task of a later one.
-pub(crate) struct Shuffle {
-    pub from: usize,
-    pub to: usize,
-    pub feed: Feed,
-    /// The watermark of what one lane sends.
-    pub sent: Clock,
-    /// The least watermark of all senders.
-    pub received: Clock,
-    pub receive: Receiver,
-    pub event: StoredType,
-}
-
 /// A stream that a stage writes. There is one for each sink.
 pub(crate) struct Output {
     pub stage: usize,
     pub stream: String,
+    /// One of the shuffles that brought its events to the stage.
+    pub shuffle: Option<usize>,
 }
 
 /// One piece of a stage's state.
@@ -204,6 +217,9 @@ impl NamedStore {
 #[derive(Default)]
 pub(crate) struct Graph {
     pub inlets: Vec<Inlet>,
+    /// Each inlet's watermark as operators see it, which is behind the inlet's own while events are
+    /// [deferred](Step::deferred).
+    pub source_clocks: Vec<Clock>,
     pub shuffles: Vec<Shuffle>,
     pub outputs: Vec<Output>,
     /// Each with its stage, upstream first.
@@ -276,14 +292,20 @@ impl Graph {
         for (number, it) in self.shuffles.iter().enumerate() {
             let Shuffle { from, to, feed, .. } = it;
             let time = if it.received.grain().is_some() { "with" } else { "without" };
-            let fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
+            let mut fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
+            if it.received.needs_order() {
+                fact += ", in their order";
+            }
+            if it.group != number {
+                fact += &format!(", together with shuffle {}", it.group);
+            }
             facts.push((format!("shuffle {number}"), fact));
         }
         for Pairing { inlets, .. } in &self.pairings {
             let [one, other] = inlets.map(|it| &self.inlets[it].stream);
             facts.push((format!("input {one}"), format!("paced with {other}")));
         }
-        for Output { stage, stream } in &self.outputs {
+        for Output { stage, stream, .. } in &self.outputs {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
         for (subject, anatomy, _) in self.anatomies() {

@@ -55,6 +55,7 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
+        graph.complete_groups();
         graph.fixed = self.known.into_iter().collect();
         self.error.map_or(Ok(graph), Err)
     }
@@ -89,7 +90,9 @@ impl Job {
     /// The events of a stream. It is created when the job starts, if it does not exist.
     pub fn read<T: 'static>(&mut self, source: Source<T>) -> Stream<T> {
         let (clock, inlet) = (Clock::behind(Vec::new()), self.graph.borrow().inlets.len());
-        let events = Stream::new(self.graph.clone(), clock.clone(), vec![inlet]);
+        let events =
+            Stream::new(self.graph.clone(), Clock::behind(vec![clock.clone()]), vec![inlet]);
+        self.graph.borrow_mut().source_clocks.push(events.clock.clone());
         let inlet = source.into_inlet(clock, events.outlet.clone(), self.rejects.clone());
         self.graph.borrow_mut().inlets.push(inlet);
         events

@@ -23,7 +23,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let interval = (format!("join {name:?}"), format!("within {within:?} ms"));
         self.stream.graph.borrow_mut().constants.push(interval);
         let width = most.saturating_sub(least).max(0) / BUCKETS_PER_INTERVAL + 1;
-        self.connect(right).process(|state| IntervalJoin {
+        self.connect(right).process_in_any_order(|state| IntervalJoin {
             lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },
             rights: Buckets {
                 events: state.queues(&format!("{name} right")),
@@ -39,8 +39,9 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
 impl<K: Key, L: Data> Keyed<K, L> {
     /// Each event with the latest `row` of its key, if there has been one.
     ///
-    /// "Latest" is in the order in which the task reads the two. Unless one of them runs
-    /// [ahead](Keyed::ahead), that is the order in which they were committed to the shuffle.
+    /// "Latest" is in the order in which the task reads the two. Those of one input partition keep
+    /// its order. Unless both run [ahead](Keyed::ahead), the rest come in the order in which they were
+    /// committed to the shuffle.
     pub fn table_join<R: Data + Clone>(
         self,
         name: &str,

@@ -1,6 +1,7 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
 mod anatomy;
+mod deferred;
 mod definition;
 mod graph;
 mod guesses;
@@ -18,12 +19,14 @@ mod stored_type;
 mod stream;
 mod window;
 
+pub(crate) use deferred::Deferred;
 pub use definition::{Definition, Params};
-pub(crate) use graph::{Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
+pub(crate) use graph::{Due, Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
 pub use job::Job;
 pub use keyed::Keyed;
 pub use process::{Out, Process, Side, State, Timers};
 pub use session::Sessions;
+pub(crate) use shuffle::Link;
 pub use sink::Sink;
 pub use source::{Decoded, Message, Reject, Source};
 pub use stream::{Either, Stream};

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use super::graph::{Operator, Step};
+use super::graph::{Due, Operator, Step};
 use crate::state::{Agenda, KeyBatch};
 use crate::task::Origin;
 use crate::time::floor;
@@ -23,6 +23,9 @@ pub(super) struct PaneFolder<K, T, A, F> {
     /// Each with its time, and the record that is to blame if `add` panics.
     events: Vec<(T, Time, Option<Origin>)>,
     keys: KeyBatch,
+    /// Whether its panes are closed between events, and not only at the end of a turn. Those of a
+    /// stage's only lane always are.
+    is_prompt: bool,
 }
 
 impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F> {
@@ -31,8 +34,9 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F
         width: Time,
         key_of: Rc<dyn Fn(&T) -> K>,
         add: F,
+        is_prompt: bool,
     ) -> Self {
-        Self { panes, width, key_of, add, events: Vec::new(), keys: KeyBatch::default() }
+        Self { panes, width, key_of, add, events: Vec::new(), keys: KeyBatch::default(), is_prompt }
     }
 
     #[inline]
@@ -47,6 +51,13 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F
 }
 
 impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneFolder<K, T, A, F> {
+    fn poll(&mut self, step: &mut Step) -> Option<Due> {
+        if self.is_prompt || step.stage_lanes == 1 {
+            self.advance(step);
+        }
+        None
+    }
+
     fn advance(&mut self, step: &mut Step) {
         if self.events.is_empty() {
             return;

@@ -1,12 +1,10 @@
 //! Processes: a job's own logic, with state and timers.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::Rc;
 
-use super::graph::{Graph, Operator, Outlet, Step};
+use super::graph::{Due, Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
-use crate::task::Origin;
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
 
@@ -17,6 +15,11 @@ const BLOCK_FUEL: usize = 16;
 ///
 /// All that one call does, to state and as output, is committed together or not at all. Only what
 /// came from the [`State`] is saved: any other field is as new after a restart.
+///
+/// Before each event, every timer that the watermark has reached fires and every entry that it has
+/// passed expires. So that this depends only on the input, a process with timers or expiring state that
+/// is fed by several partitions takes their events in the order of those partitions' watermarks. An event
+/// then waits until every partition's watermark is above the one that its own had before it.
 pub trait Process: 'static {
     /// What its events are grouped by.
     type Key: Key;
@@ -45,8 +48,8 @@ pub struct Out<'a, T> {
     step: &'a mut Step,
     outlet: &'a Outlet<T>,
     input: &'a Clock,
-    /// The input's watermark when the event came, if it has had to wait.
-    watermark_then: Option<Time>,
+    /// How far time has come for the timer that is being handled, if one is.
+    firing: Option<Time>,
 }
 
 impl<T> Out<'_, T> {
@@ -55,10 +58,12 @@ impl<T> Out<'_, T> {
         self.step.time
     }
 
-    /// The watermark of all the process's input, as of this very record. Timers and expiry follow it
-    /// a little later, by an amount that depends on how busy the task is.
+    /// The watermark of all the process's input, as of this very record or timer.
+    ///
+    /// Without timers or expiring state, events from several partitions do not wait for each other, so
+    /// it is then only as far as the task has heard from all of them.
     pub fn watermark(&self) -> Time {
-        self.watermark_then.unwrap_or_else(|| self.input.get())
+        self.input.get().min(self.firing.unwrap_or(Time::MAX))
     }
 
     /// Makes an event with the time of what is being handled.
@@ -87,8 +92,8 @@ pub enum Side {
 pub struct Timers<K> {
     agenda: Rc<RefCell<Agenda<K, ()>>>,
     clock: Clock,
-    /// What the clock showed when the event in hand came, if that has had to wait.
-    watermark_then: Rc<Cell<Option<Time>>>,
+    /// How far time has come for the timer that the process is handling, if it is.
+    firing: Rc<Cell<Option<Time>>>,
 }
 
 impl<K: Key> Timers<K> {
@@ -100,7 +105,7 @@ impl<K: Key> Timers<K> {
 
     /// The watermark that these timers follow.
     pub fn watermark(&self) -> Time {
-        self.watermark_then.get().unwrap_or_else(|| self.clock.get())
+        self.firing.get().map_or_else(|| self.clock.get(), |time| time.min(self.clock.foreseen()))
     }
 }
 
@@ -111,6 +116,9 @@ pub struct State<K> {
     stage: usize,
     clock: Clock,
     sides: Option<[Clock; 2]>,
+    /// The clocks that its timers and expiry follow.
+    followed: Vec<Clock>,
+    firing: Rc<Cell<Option<Time>>>,
     timers: Vec<Timers<K>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     evictors: Vec<Evictor>,
@@ -142,7 +150,7 @@ impl<K: Key> State<K> {
     /// A compact map whose entries expire with the watermark of all the process's input.
     pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
         let arena = Rc::new(RefCell::new(Arena::new()));
-        self.clock.demand(1);
+        self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
         Expiring::new(arena)
@@ -161,13 +169,12 @@ impl<K: Key> State<K> {
 
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
-        clock.demand(1);
+        self.followed.push(clock.clone());
         self.keep::<K, ()>("timers", name, agenda.clone(), Agenda::view(agenda.clone()));
-        let watermark_then = Rc::<Cell<_>>::default();
-        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), watermark_then };
-        let timers = Timers { agenda, clock, watermark_then: own.watermark_then.clone() };
+        let firing = self.firing.clone();
+        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), firing: firing.clone() };
         self.timers.push(own);
-        timers
+        Timers { agenda, clock, firing }
     }
 
     fn add_overflow<Q: Data, V: Data>(&mut self, table: &mut Table<Q, V>) -> SharedStore {
@@ -197,90 +204,73 @@ struct Running<P: Process> {
     input: Clock,
     output: Clock,
     outlet: Outlet<P::Out>,
-    /// An event whose state is being fetched, and all that have come after it.
-    waiting: VecDeque<Waiting<P>>,
-}
-
-/// An event, with all that would have been seen of time had it been handled at once.
-struct Waiting<P: Process> {
-    key: P::Key,
-    event: P::In,
-    time: Time,
-    /// The record that is to blame if handling it panics.
-    origin: Option<Origin>,
-    watermark: Time,
-    timers_watermarks: Vec<Time>,
+    firing: Rc<Cell<Option<Time>>>,
 }
 
 impl<P: Process> Running<P> {
+    /// Handles an event, or defers it if its state is being fetched or another event waits.
     #[inline]
-    fn push(&mut self, step: &mut Step, key: P::Key, event: P::In) {
-        self.is_all_here =
-            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
-        if (self.is_all_here || self.is_ready_for(&key, &event)) && self.waiting.is_empty() {
-            let (outlet, input) = (&self.outlet, &self.input);
-            let out = &mut Out { step, outlet, input, watermark_then: None };
-            return self.process.on_event(&key, event, out);
+    fn push(this: &Rc<RefCell<Self>>, step: &mut Step, key: P::Key, event: P::In) {
+        let running = &mut *this.borrow_mut();
+        if running.is_ready_for(&key, &event) && !step.is_deferring() {
+            let Self { process, outlet, input, .. } = running;
+            return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
         }
-        let (time, origin, watermark) = (step.time, step.origin, self.input.get());
-        let timers_watermarks = self.timers.iter().map(Timers::watermark).collect();
-        self.waiting.push_back(Waiting { key, event, time, origin, watermark, timers_watermarks });
-        step.waiting_events += 1;
+        let this = this.clone();
+        step.defer(Some(Box::new(move |step| Self::push(&this, step, key, event))));
     }
 
     /// Whether the event's state is here. What is not is asked for.
+    #[inline]
     fn is_ready_for(&mut self, key: &P::Key, event: &P::In) -> bool {
+        self.is_all_here =
+            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
+        if self.is_all_here {
+            return true;
+        }
         self.process.prefetch(key, event);
         self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
     }
 
-    /// Handles the waiting events in order, as far as their state has come.
-    fn handle_waiting(&mut self, step: &mut Step) {
-        while let Some(waiting) = self.waiting.pop_front() {
-            if !self.is_ready_for(&waiting.key, &waiting.event) {
-                return self.waiting.push_front(waiting);
-            }
-            let Waiting { key, event, time, origin, watermark, timers_watermarks } = waiting;
-            step.origin = origin;
-            let timers = self.timers.iter().map(|timers| &timers.watermark_then);
-            timers.clone().zip(timers_watermarks).for_each(|(it, then)| it.set(Some(then)));
-            (step.time, step.waiting_events) = (time, step.waiting_events - 1);
-            let (outlet, input, watermark_then) = (&self.outlet, &self.input, Some(watermark));
-            self.process.on_event(&key, event, &mut Out { step, outlet, input, watermark_then });
-            timers.for_each(|it| it.set(None));
-            step.origin = None;
-        }
+    /// The time of the first timer that is due, and which of the timers have it.
+    #[inline]
+    fn next_timer(&self) -> Option<(Time, usize)> {
+        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.foreseen());
+        self.timers.iter().enumerate().filter_map(|(at, it)| Some((due(it)?, at))).min()
     }
 }
 
 impl<P: Process> Operator for Running<P> {
+    fn poll(&mut self, _: &mut Step) -> Option<Due> {
+        let (before, next) = (self.output.get(), self.next_timer().map(|(time, _)| time));
+        let due = Due::holding_back(next, &self.input, &self.output);
+        // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
+        let watermark = self.output.get();
+        if watermark > before {
+            self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark));
+        }
+        due
+    }
+
+    fn fire(&mut self, step: &mut Step) {
+        let (time, at) = self.next_timer().expect("a timer is due");
+        let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
+        // How far the watermark has run beyond the timer depends on when the task heard of it.
+        let firing = Some(time.max(self.output.get()));
+        self.firing.set(firing);
+        step.time = time.saturating_sub(1);
+        let (outlet, input) = (&self.outlet, &self.input);
+        self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
+        self.firing.set(None);
+    }
+
     fn advance(&mut self, step: &mut Step) {
-        self.handle_waiting(step);
-        if !self.waiting.is_empty() {
-            return;
-        }
-        loop {
-            let due = self.timers.iter().filter_map(|timers| {
-                Some((timers.agenda.borrow().due_by(timers.watermark())?, timers))
-            });
-            let Some((time, timers)) = due.min_by_key(|&(time, _)| time) else { break };
-            if !step.spend(2) {
-                return;
-            }
-            let (key, ()) = timers.agenda.borrow_mut().pop();
-            step.time = time.saturating_sub(1);
-            let (outlet, input) = (&self.outlet, &self.input);
-            self.process.on_timer(&key, &mut Out { step, outlet, input, watermark_then: None });
-        }
-        // Only now, so that a timer still finds whatever had not expired by its time.
-        let watermark = self.input.get();
         for arena in &self.arenas {
-            while arena.borrow_mut().expire(watermark) && step.spend(BLOCK_FUEL) {}
+            while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
         }
         for evict in &mut self.evictors {
             while evict() && step.spend(1) {}
         }
-        self.output.raise(watermark);
     }
 }
 
@@ -311,18 +301,37 @@ impl<K: Key, T: Data> Keyed<K, T> {
     where
         P: Process<Key = K, In = T>,
     {
+        self.process_in_any_order(|state| {
+            let process = make(state);
+            state.followed.iter().for_each(Clock::demand_order);
+            process
+        })
+    }
+
+    /// The same for a process that makes the same events of those that are on time, in whatever order
+    /// they and its timers come. Its events need not wait for the watermark.
+    pub(super) fn process_in_any_order<P>(
+        self,
+        make: impl FnOnce(&mut State<K>) -> P,
+    ) -> Stream<P::Out>
+    where
+        P: Process<Key = K, In = T>,
+    {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
-        let (timers, arenas, evictors) = Default::default();
+        let (followed, firing, timers, arenas, evictors) = Default::default();
+        let clock = input.clone();
         let mut state =
-            State { graph, stage, clock: input.clone(), sides, timers, arenas, evictors };
+            State { graph, stage, clock, sides, followed, firing, timers, arenas, evictors };
         let process = make(&mut state);
-        let State { graph, timers, arenas, evictors, .. } = state;
+        let State { graph, followed, firing, timers, arenas, evictors, .. } = state;
+        followed.iter().for_each(|clock| clock.demand(1));
+        // Any process may ask for `Out::watermark`.
+        input.observe();
 
         let output = Clock::behind(vec![input.clone()]);
         let next = Stream { clock: output.clone(), ..stream.sibling() };
         let outlet = next.outlet.clone();
-        let waiting = VecDeque::new();
         let running = Running {
             process,
             timers,
@@ -332,12 +341,12 @@ impl<K: Key, T: Data> Keyed<K, T> {
             input,
             output,
             outlet,
-            waiting,
+            firing,
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
         let push =
-            move |step: &mut Step, event| running.borrow_mut().push(step, key_of(&event), event);
+            move |step: &mut Step, event| Running::push(&running, step, key_of(&event), event);
         stream.outlet.attach(push);
         next
     }

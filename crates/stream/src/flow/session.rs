@@ -47,7 +47,7 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             add(&mut run.value, event);
         });
         let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned();
-        keyed.process(|state| Sessionize {
+        keyed.process_in_any_order(|state| Sessionize {
             open: state.table(name),
             ends: state.timers(&format!("{name} ends")),
             width,

@@ -1,15 +1,126 @@
 //! Moving events to the task of a later stage, through the log.
 //!
+//! Shuffles whose events meet again, in a `connect`, a `merge` or one output stream, form a *group*.
+//! Those of a group that come from one stage share the tags of the first of them, their *carrier*, so
+//! a sender's events keep their order whichever shuffle each takes.
+//!
 //! ```text
-//! slice = (time, event)*
+//! slice = (header, time, event)*
+//! header = [shuffle], [sender], watermark*          see `Link`
 //! ```
 
-use super::graph::{Feed, Shuffle, Step};
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use super::graph::{Feed, Graph, Step};
 use super::stored_type::StoredType;
-use crate::encoding::{partition_hash, put, spell, take};
+use crate::encoding::{Misfit, partition_hash, put, spell, take};
 use crate::read_back::put_readable;
 use crate::time::Clock;
-use crate::{Data, Key, Stream};
+use crate::{Data, Key, Stream, Time};
+
+/// Takes a time and an event from the front of a shuffled slice, and pushes the event on if it is
+/// given a step.
+type Receiver = Box<dyn Fn(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;
+
+/// A way from every task of one stage to every task of a later one.
+pub(crate) struct Shuffle {
+    pub from: usize,
+    pub to: usize,
+    pub feed: Feed,
+    /// The first shuffle of its group.
+    pub group: usize,
+    /// One of the shuffles that brought its events to the stage that sends them.
+    previous: Option<usize>,
+    /// The watermark of what one lane sends.
+    pub sent: Clock,
+    /// The least watermark of all senders, as of the events that have been pushed on.
+    pub received: Clock,
+    pub receive: Receiver,
+    pub event: StoredType,
+    /// Set by the task, since it depends on how many senders there are.
+    pub link: Rc<OnceCell<Link>>,
+}
+
+/// How a shuffle's events travel. It is the same for all that have one carrier.
+pub(crate) struct Link {
+    pub carrier: usize,
+    /// Whether the carrier has other shuffles too, so that each event must name its own.
+    pub is_shared: bool,
+    /// This lane's number among the senders, if receivers sort the events of several.
+    pub sender: Option<u32>,
+    /// The shuffles whose watermarks go with each event, and the sender's clocks for them.
+    pub watermarks: Vec<(usize, Clock)>,
+}
+
+impl Link {
+    fn put_header(&self, shuffle: usize, out: &mut Vec<u8>) {
+        if self.is_shared {
+            put(out, &shuffle);
+        }
+        self.sender.iter().for_each(|sender| put(out, sender));
+        self.watermarks.iter().for_each(|(_, clock)| put(out, &clock.get()));
+    }
+
+    /// Gives the next event's shuffle and sender, and replaces `watermarks` with those that it has.
+    pub fn take_header(
+        &self,
+        input: &mut &[u8],
+        watermarks: &mut Vec<(usize, Time)>,
+    ) -> Result<(usize, u32), Misfit> {
+        let shuffle = if self.is_shared { take(input)? } else { self.carrier };
+        let sender = if self.sender.is_some() { take(input)? } else { 0 };
+        watermarks.clear();
+        for &(number, _) in &self.watermarks {
+            watermarks.push((number, take(input)?));
+        }
+        Ok((shuffle, sender))
+    }
+}
+
+impl Graph {
+    /// The shuffles of a group, in order.
+    pub fn members(&self, group: usize) -> Vec<usize> {
+        (0..self.shuffles.len()).filter(|&it| self.shuffles[it].group == group).collect()
+    }
+
+    /// The shuffle in whose tags this one's events travel.
+    pub fn carrier(&self, shuffle: usize) -> usize {
+        let way = |it: &Shuffle| (it.group, it.from, it.feed);
+        let own = way(&self.shuffles[shuffle]);
+        self.shuffles.iter().position(|it| way(it) == own).expect("it is among them")
+    }
+
+    /// Notes that the events of two shuffles meet, if they end in the same stage.
+    pub(super) fn unite(&mut self, one: Option<usize>, other: Option<usize>) {
+        let Some((one, other)) = one.zip(other) else { return };
+        let [one, other] = [one, other].map(|it| self.shuffles[it].group);
+        if one == other || self.shuffles[one].to != self.shuffles[other].to {
+            return;
+        }
+        let members = [self.members(one), self.members(other)].concat();
+        for &member in &members {
+            self.shuffles[member].group = one.min(other);
+            for &peer in &members {
+                let Shuffle { from, feed, previous, .. } = self.shuffles[peer];
+                let it = &mut self.shuffles[member];
+                // Two feeds have no order between them, so one side cannot run ahead alone.
+                if (it.from, it.feed, feed) == (from, Feed::Ahead, Feed::Ordered) {
+                    it.feed = Feed::Ordered;
+                }
+                let own_previous = it.previous;
+                self.unite(own_previous, previous);
+            }
+        }
+    }
+
+    /// Has every shuffle send watermarks if one of its group needs them for its order.
+    pub(super) fn complete_groups(&self) {
+        for shuffle in self.shuffles.iter().filter(|it| it.received.needs_order()) {
+            self.members(shuffle.group).iter().for_each(|&it| self.shuffles[it].received.observe());
+        }
+    }
+}
 
 impl<T: Data> Stream<T> {
     /// The same events in stage `to`, each in the task that has its hash.
@@ -20,8 +131,14 @@ impl<T: Data> Stream<T> {
         mut hash_of: impl FnMut(&Step, &T) -> u32 + 'static,
     ) -> Self {
         let received = Clock::behind(vec![self.clock.clone()]);
-        let next =
-            Stream { clock: received.clone(), stage: to, inlets: Vec::new(), ..self.sibling() };
+        let number = self.graph.borrow().shuffles.len();
+        let next = Stream {
+            clock: received.clone(),
+            stage: to,
+            inlets: Vec::new(),
+            shuffle: Some(number),
+            ..self.sibling()
+        };
         let outlet = next.outlet.clone();
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
             let (time, event) = take(input)?;
@@ -30,21 +147,24 @@ impl<T: Data> Stream<T> {
             }
             Ok(())
         });
-        let shuffles = &mut self.graph.borrow_mut().shuffles;
-        let number = shuffles.len();
-        let (from, sent) = (self.stage, self.clock);
-        shuffles.push(Shuffle {
-            from,
+        let link = Rc::<OnceCell<Link>>::default();
+        self.graph.borrow_mut().shuffles.push(Shuffle {
+            from: self.stage,
             to,
             feed,
-            sent,
+            group: number,
+            previous: self.shuffle.filter(|_| feed != Feed::Bulk),
+            sent: self.clock,
             received,
             receive,
             event: StoredType::of::<T>(),
+            link: link.clone(),
         });
-        self.outlet.attach(move |step, event| {
+        self.outlet.attach_in_order(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
-            step.outbox.send(number, to, hash, |out| {
+            let link = link.get().expect("a task links its shuffles");
+            step.outbox.send(link.carrier, to, hash, |out| {
+                link.put_header(number, out);
                 put(out, &time);
                 put_readable(out, &event);
             });

@@ -48,12 +48,19 @@ impl<T: 'static> Stream<T> {
     /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
-        self.graph.borrow_mut().outputs.push(Output { stage: self.stage, stream: sink.stream });
+        for other in 0..number {
+            let mut graph = self.graph.borrow_mut();
+            let Output { stream, shuffle, .. } = &graph.outputs[other];
+            let shuffle = shuffle.filter(|_| *stream == sink.stream);
+            graph.unite(self.shuffle, shuffle);
+        }
+        let output = Output { stage: self.stage, stream: sink.stream, shuffle: self.shuffle };
+        self.graph.borrow_mut().outputs.push(output);
         for &inlet in &self.origins {
             self.graph.borrow_mut().inlets[inlet].is_awaited = true;
         }
         let (mut key, mut value) = (Vec::new(), Vec::new());
-        self.outlet.attach(move |step, event| {
+        self.outlet.attach_in_order(move |step, event| {
             value.clear();
             (sink.value)(&event, &mut value);
             let has_key = sink.key.as_mut().map(|encode| encode(&event, &mut key)).is_some();

@@ -33,11 +33,14 @@ pub struct Stream<T> {
     pub(super) inlets: Vec<usize>,
     /// The inlets whose events come here without passing through a window.
     pub(super) origins: Vec<usize>,
+    /// One of the shuffles that brought its events to this stage. They are all of one group.
+    pub(super) shuffle: Option<usize>,
 }
 
 impl<T: 'static> Stream<T> {
     pub(super) fn new(graph: Rc<RefCell<Graph>>, clock: Clock, inlets: Vec<usize>) -> Self {
-        Self { graph, outlet: Outlet::new(), clock, stage: 0, origins: inlets.clone(), inlets }
+        let origins = inlets.clone();
+        Self { graph, outlet: Outlet::new(), clock, stage: 0, origins, inlets, shuffle: None }
     }
 
     /// An empty stream in the same place, with the same watermark.
@@ -50,6 +53,7 @@ impl<T: 'static> Stream<T> {
             stage: self.stage,
             inlets,
             origins: self.origins.clone(),
+            shuffle: self.shuffle,
         }
     }
 
@@ -104,11 +108,14 @@ impl<T: 'static> Stream<T> {
     pub fn split_late(self) -> (Self, Self) {
         let clock = self.clock.clone();
         clock.demand(1);
-        let sort = move |step: &mut Step, event, next: &Outlet<_>| match step.time < clock.get() {
+        clock.demand_order();
+        let sorted = self.sibling();
+        let next = sorted.outlet.clone();
+        self.outlet.attach_in_order(move |step, event| match step.time < clock.get() {
             false => next.push(step, Either::Left(event)),
             true => next.push(step, Either::Right(event)),
-        };
-        self.then(sort).split()
+        });
+        sorted.split()
     }
 
     /// The events of both streams. Its watermark is the lesser of theirs.
@@ -128,6 +135,7 @@ impl<T: 'static> Stream<T> {
         let clock = Clock::least(vec![self.clock.clone(), other.clock.clone()]);
         let inlets = [&self.inlets[..], &other.inlets[..]].concat();
         let origins = [&self.origins[..], &other.origins[..]].concat();
+        self.graph.borrow_mut().unite(self.shuffle, other.shuffle);
         let merged = Stream { clock, inlets, origins, ..self.sibling() };
         for part in [self, other] {
             let outlet = merged.outlet.clone();

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::graph::{Feed, Operator, Outlet, Step};
+use super::graph::{Due, Feed, Operator, Outlet, Step};
 use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
 use crate::time::{Clock, floor, gcd};
@@ -67,9 +67,10 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
         let pace = self.shuffle.map(|_| Pace::default());
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
-        let folder = Rc::new(RefCell::new(PaneFolder::new(agenda.clone(), width, key_of, add)));
+        let folder = PaneFolder::new(agenda.clone(), width, key_of, add, pace.is_none());
+        let folder = Rc::new(RefCell::new(folder));
         stream.graph.borrow_mut().operators.push((stream.stage, folder.clone()));
-        stream.outlet.attach(move |step, event| folder.borrow_mut().push(step, event));
+        stream.outlet.attach_in_order(move |step, event| folder.borrow_mut().push(step, event));
         let panes = stream.emit_when_due(agenda, &name, width, pace);
         let keyed = panes.key_by(|(key, _): &(K, A)| key.clone());
         Keyed { shuffle: self.shuffle.map(|_| Feed::Bulk), ..keyed }.shuffled()
@@ -99,7 +100,7 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         let windows = panes.emit_when_due(agenda.clone(), name, width, None);
-        panes.outlet.attach(move |step, (key, pane)| {
+        panes.outlet.attach_in_order(move |step, (key, pane)| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
@@ -132,7 +133,7 @@ impl<T: 'static> Stream<T> {
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
         input.demand(width);
-        let output = Clock::behind(vec![input.clone()]);
+        let output = Clock::behind_window(input.clone());
         let next = Stream { clock: output.clone(), origins: Vec::new(), ..self.sibling() };
         let closer =
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
@@ -178,7 +179,8 @@ impl Pace {
     }
 }
 
-/// Emits the entries of an agenda as the watermark reaches them.
+/// Emits the entries of an agenda as the watermark reaches them. With a pace they go to a shuffle, and
+/// no event waits for that.
 struct Closer<K, A> {
     agenda: Rc<RefCell<Agenda<K, A>>>,
     pace: Option<Pace>,
@@ -188,17 +190,32 @@ struct Closer<K, A> {
 }
 
 impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
+    fn poll(&mut self, step: &mut Step) -> Option<Due> {
+        // One lane makes no wall, and without a pace its late events get the same rows every time.
+        self.pace.take_if(|_| step.stage_lanes == 1);
+        if self.pace.is_some() {
+            return None;
+        }
+        Due::holding_back(self.agenda.borrow().due_by(self.input.get()), &self.input, &self.output)
+    }
+
+    fn fire(&mut self, step: &mut Step) {
+        let mut agenda = self.agenda.borrow_mut();
+        let end = agenda.due_by(Time::MAX).expect("an entry is due");
+        self.outlet.push_at(step, end.saturating_sub(1), agenda.pop());
+    }
+
     fn advance(&mut self, step: &mut Step) {
+        let Some(pace) = &mut self.pace else { return };
         let (mut agenda, watermark) = (self.agenda.borrow_mut(), self.input.get());
         while let Some(end) = agenda.due_by(watermark) {
             let last = end.saturating_sub(1);
             self.output.raise(last);
-            self.pace.iter_mut().for_each(|pace| pace.stagger(step, end, watermark));
-            let paced = self.pace.as_mut().is_none_or(|pace| pace.allows(step, agenda.len()));
-            if !(paced && step.spend(2)) {
+            pace.stagger(step, end, watermark);
+            if !(pace.allows(step, agenda.len()) && step.spend(2)) {
                 return;
             }
-            self.pace.iter_mut().for_each(|pace| pace.rows -= 1);
+            pace.rows -= 1;
             self.outlet.push_at(step, last, agenda.pop());
         }
         self.output.raise(watermark);

@@ -130,7 +130,8 @@ impl Definition {
             let name = &outline.stages[number].name;
             let streams = planner.streams_of(|stage| is_lone || stage == number);
             let shuffles = || graph.shuffles.iter().enumerate();
-            let received = || shuffles().filter(|(_, shuffle)| is_lone || shuffle.to == number);
+            let carriers = || shuffles().filter(|&(at, _)| graph.carrier(at) == at);
+            let received = || carriers().filter(|(_, shuffle)| is_lone || shuffle.to == number);
             tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
                 let partitions = stage.partitions_of(task);
                 let home = homes[partitions[0] as usize];

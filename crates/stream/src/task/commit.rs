@@ -80,7 +80,7 @@ impl Task {
     }
 
     fn commit_due(&self) -> Option<Duration> {
-        if !self.markers.has_room() || self.step.waiting_events > 0 {
+        if !self.markers.has_room() || self.step.is_deferring() {
             return None;
         } else if self.is_blocked() {
             return Some(Duration::ZERO);

@@ -20,7 +20,7 @@ use crate::{Table, Time};
 pub(super) enum Input {
     /// A partition of a stream.
     Source { lane: usize, inlet: usize },
-    /// The events of the shuffle with this number.
+    /// The events of the shuffle with this number, and of those that it carries.
     Events { lane: usize, shuffle: usize },
     /// Its senders' watermarks.
     Watermarks { lane: usize, shuffle: usize },

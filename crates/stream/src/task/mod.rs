@@ -9,26 +9,30 @@ mod backlog;
 mod commit;
 mod divergence;
 mod inputs;
+mod lane;
 mod marker;
 mod meter;
 mod on_demand;
 mod outbox;
 mod pacing;
 mod pins;
+mod sorter;
 mod trail;
 mod turn;
 mod watermarks;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
 use inputs::{Input, Inputs};
+use lane::Lane;
 use marker::Markers;
 pub(crate) use marker::Part;
 use meter::Meter;
@@ -36,15 +40,16 @@ pub(crate) use outbox::Outbox;
 use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
+use sorter::Sorter;
 pub(crate) use trail::Trail;
 use watermarks::{Announcer, Gatherer, stagger};
 
 use crate::encoding::Misfit;
-use crate::flow::{Feed, Graph, NamedStore, Output, Step};
+use crate::flow::{Feed, NamedStore, Output, Step};
 use crate::plan::Wiring;
 use crate::state::{Changelog, Shown, Viewer};
 use crate::time::Clock;
-use crate::{Definition, PlanError, Time};
+use crate::{Definition, PlanError, Table, Time};
 
 const AFTER_A_BAD_RESTORE: &str = "restore every node from backups of one moment, or remove the \
                                    job and start it afresh (see \"Backups\" in docs/operations.md)";
@@ -85,36 +90,11 @@ impl From<ReadError> for Fault {
 }
 
 /// One input record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Origin {
     tag: Tag,
     shard: ShardId,
     offset: u64,
-}
-
-/// One copy of the job's graph. The first stage has one for each partition, because event time and
-/// joins are a partition's own affair. A later stage has one in all.
-struct Lane {
-    graph: Graph,
-    stage: usize,
-    /// The partitions that it may write.
-    writable: Rc<[u32]>,
-    /// When its operators should next be advanced.
-    wake: Option<Duration>,
-}
-
-impl Lane {
-    fn new(
-        definition: &Definition,
-        wiring: &Wiring,
-        stage: usize,
-        writable: &[u32],
-    ) -> Result<Self, Fault> {
-        let mut graph = definition.build(&wiring.job.plan.release.params)?;
-        graph.operators.retain(|&(its_stage, _)| its_stage == stage);
-        graph.stores.retain(|it| it.stage == stage);
-        Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO) })
-    }
 }
 
 pub(crate) struct Task {
@@ -126,6 +106,8 @@ pub(crate) struct Task {
     pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
+    /// The watermark of each shuffle whose events bring watermarks of their own.
+    received: Table<usize, Time>,
     changelog: Changelog,
     markers: Markers,
     cadence: Cadence,
@@ -146,7 +128,7 @@ impl Task {
         let mut lanes = Vec::new();
         for stage in stages {
             for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
-                lanes.push(Lane::new(definition, &wiring, stage, writable)?);
+                lanes.push(Lane::new(definition, &wiring, (stage, number), writable)?);
             }
         }
 
@@ -165,12 +147,16 @@ impl Task {
             let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
             if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
                 let events = wiring.events(shuffle, it.to, number);
-                inputs.add(events, it.feed, Input::Events { lane, shuffle });
+                if lanes[0].graph.carrier(shuffle) == shuffle {
+                    inputs.add(events, it.feed, Input::Events { lane, shuffle });
+                }
                 if grain.is_some() {
                     inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
                     let senders = wiring.layout.stages[it.from].tasks;
-                    let received = lanes[lane].graph.shuffles[shuffle].received.clone();
-                    gatherers.insert(shuffle, Gatherer::new(senders, received));
+                    let Lane { graph, sorters, .. } = &lanes[lane];
+                    let sorted = sorters.iter().find_map(|it| it.announced(shuffle));
+                    let clock = sorted.unwrap_or(&graph.shuffles[shuffle].received);
+                    gatherers.insert(shuffle, Gatherer::new(senders, clock.clone()));
                 }
             }
             let sending = lanes.iter().filter(|lane| lane.stage == it.from);
@@ -187,7 +173,10 @@ impl Task {
         let jobs =
             lanes.iter().flat_map(|lane| &lane.graph.stores).flat_map(NamedStore::parts).cloned();
         let pacing = Pacing::new();
-        let changelog = Changelog::new(own.chain(jobs).chain([pacing.store()]).collect());
+        let received = Table::new();
+        let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
+        let stores = own.chain(jobs).chain([pacing.store(), received.store()]).chain(sorted);
+        let changelog = Changelog::new(stores.collect());
         let streams = &wiring.job.plan.streams;
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
@@ -201,7 +190,8 @@ impl Task {
                 now: Duration::ZERO,
                 fuel: 0,
                 wake: None,
-                waiting_events: 0,
+                lane: 0,
+                deferred: VecDeque::new(),
                 stagger: wait,
                 stage_lanes,
                 outbox,
@@ -217,6 +207,7 @@ impl Task {
             pacing,
             announcers,
             gatherers,
+            received,
             changelog,
         })
     }
@@ -242,7 +233,11 @@ impl Task {
         self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
         self.inputs.consumed = self.markers.progress().consumed;
-        self.gatherers.values_mut().for_each(Gatherer::resume);
+        self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
+        for lane in &mut self.lanes {
+            lane.sorters.iter_mut().for_each(Sorter::resume);
+            self.received.for_each(|shuffle, &to| lane.graph.shuffles[shuffle].received.raise(to));
+        }
         self.inputs.reached.for_each(|(tag, _), reached| {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =
                 (reached.watermark, self.inputs.roles[&tag])
@@ -288,7 +283,8 @@ impl Task {
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
         let (stages, _) = self.wiring.locate(self.id.index);
-        let shuffles = self.lanes[0].graph.shuffles.iter().enumerate();
+        let graph = &self.lanes[0].graph;
+        let shuffles = graph.shuffles.iter().enumerate().filter(|&(at, _)| graph.carrier(at) == at);
         let events =
             shuffles.filter(|(_, it)| stages.contains(&it.from)).flat_map(|(shuffle, it)| {
                 let tasks = 0..self.wiring.layout.stages[it.to].tasks;
@@ -343,7 +339,7 @@ impl Task {
         };
         let clocks =
             self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
-        let heeded = clocks.filter(|(clock, _)| clock.grain().is_some());
+        let heeded = clocks.filter(|(clock, _)| clock.is_awaited());
         let (time, tag) = heeded.map(|(clock, tag)| (clock.get(), tag)).min()?;
         let is_partition = matches!(self.inputs.roles[&tag].1, Input::Source { .. });
         Some((time, is_partition.then(|| self.name_of(tag))))

@@ -2,7 +2,7 @@
 //!
 //! The last marker says [where the recent ones start](Task::recent_start). The task replays those, and
 //! then [fetches](Task::poll_fetch) the sealed indexes of its large stores. From then on it runs. An
-//! event whose entry is not here waits in its process, with those behind it, and the task takes no more
+//! event whose entry is not here is deferred, with all that comes after it, and the task takes no more
 //! input and does not commit until the entries have been [supplied](Task::supply). All that one turn's
 //! input lacks is fetched at once, so that costs one round trip to the task's own shard.
 
@@ -105,7 +105,7 @@ mod tests {
         let turn = |task: &mut Task| task.turn(Duration::ZERO, &mut Unpacker::new());
 
         turn(&mut task).unwrap();
-        assert!(task.step.waiting_events >= 2);
+        assert!(task.step.deferred.iter().filter(|it| it.origin.is_some()).count() >= 2);
         while let Some(fetch) = task.poll_fetch() {
             let (tag, stamps) = (task.changelog(), fetch.span.from..=fetch.span.through);
             let wanted = log.iter().filter(|it| it.tag == tag && stamps.contains(&it.mark.stamp));

@@ -220,9 +220,15 @@ impl Task {
             return Ok(Some(end));
         }
         // The record's watermark goes first, or a leap in time would bring the whole backlog into
-        // memory before any of it could expire. It must not expire what a late event in the backlog
-        // would have found, and the first stream's watermark could.
-        inlet.clock.raise(if paced.is_first { watermark.min(earliest_late) } else { watermark });
+        // memory before any of it could expire. The first stream's watermark only fires timers, and
+        // none for a late event in the backlog: the record must find the state that it would unpaced.
+        if paced.is_first {
+            let clock = self.lanes[paced.lane].graph.source_clocks[paced.inlet].clone();
+            self.step.lane = paced.lane;
+            self.step.in_order(move |_| clock.foresee(watermark.min(earliest_late)));
+        } else {
+            inlet.clock.raise(watermark);
+        }
         self.lanes[paced.lane].wake = Some(Duration::ZERO);
         Ok(None)
     }

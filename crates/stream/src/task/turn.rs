@@ -7,6 +7,7 @@ use tagline_batch::{Batch, Unpacker};
 use tagline_log::Slice;
 
 use super::inputs::{Input, Reached};
+use super::lane::settle;
 use super::pacing::Admission;
 use super::watermarks::Announcer;
 use super::{Fault, Origin, Task};
@@ -25,7 +26,9 @@ impl Task {
         self.step.now = now;
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
         let (mut events, mut served) = (0, None);
-        let takes_input = self.step.waiting_events == 0;
+        // A turn that finds events deferred takes no others, so that a commit can follow it.
+        let takes_input = !self.step.is_deferring();
+        self.run_deferred();
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
@@ -53,13 +56,29 @@ impl Task {
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
-        for lane in self.lanes.iter_mut().filter(|it| it.wake.is_some_and(|wake| wake <= now)) {
-            self.step.outbox.writable.clone_from(&lane.writable);
-            for (_, operator) in &lane.graph.operators {
-                operator.borrow_mut().advance(&mut self.step);
+        let step = &mut self.step;
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            if lane.wake.is_none_or(|wake| wake > now) {
+                continue;
             }
-            lane.wake = self.step.wake.take();
+            step.wake = None;
+            lane.enter(index, step);
+            if takes_input {
+                lane.show_source_clocks(step);
+                lane.release_sorted(step)?;
+            } else if !lane.sorters.is_empty() {
+                step.wake_at(now);
+            }
+            if takes_input || !step.is_deferring() {
+                settle(&lane.graph, step);
+            }
+            // Otherwise every lane is woken when the state comes.
+            if !step.is_deferring() {
+                lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().advance(step));
+            }
+            lane.wake = step.wake.take();
         }
+        self.keep_received_clocks();
         self.announcers.iter_mut().for_each(Announcer::read_clock);
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         Ok(())
@@ -67,7 +86,7 @@ impl Task {
 
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
-        match (self.is_blocked() || self.step.waiting_events > 0, self.has_work()) {
+        match (self.is_blocked() || self.step.is_deferring(), self.has_work()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => self.lanes.iter().filter_map(|lane| lane.wake).min(),
@@ -118,40 +137,52 @@ impl Task {
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
         let step = &mut self.step;
-        step.outbox.writable.clone_from(&lane.writable);
+        lane.enter(input.lane(), step);
+        // Timers have fuel of their own here, so that they seldom cut a batch into more turns.
+        let allowance = TURN_FUEL + 4 * end.saturating_sub(start) as usize;
+        let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         step.origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
-                let inlet = &mut lane.graph.inlets[inlet];
+                lane.show_source_clocks(step);
+                let graph = &mut lane.graph;
                 let (partition, logged) = (tag.index(), mark.logged_ms as Time);
                 let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
                 records
                     .by_ref()
                     .take((start - mark.offset) as usize)
                     .try_for_each(|it| it.map(drop))?;
-                while offset < end && !step.outbox.is_full() {
+                while offset < end && !step.outbox.is_full() && settle(graph, step) {
                     step.origin = Some(Origin { tag, shard, offset });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
-                    (inlet.push)(step, &Message { key, value, partition, offset, logged });
+                    (graph.inlets[inlet].push)(
+                        step,
+                        &Message { key, value, partition, offset, logged },
+                    );
+                    step.raise(&graph.source_clocks[inlet], graph.inlets[inlet].clock.get());
                     offset += 1;
                 }
-                watermark = Some(inlet.clock.get()).filter(|&time| time > Time::MIN);
+                watermark = Some(graph.inlets[inlet].clock.get()).filter(|&time| time > Time::MIN);
             }
             Input::Events { shuffle, .. } => {
-                let (shuffle, mut events) = (&mut lane.graph.shuffles[shuffle], &slice.data[..]);
-                (mark.offset..start).try_for_each(|_| (shuffle.receive)(None, &mut events))?;
-                while offset < end && !step.outbox.is_full() {
-                    step.origin = Some(Origin { tag, shard, offset });
-                    (shuffle.receive)(Some(step), &mut events)?;
-                    offset += 1;
-                }
+                let origin = |taken| Origin { tag, shard, offset: start + taken };
+                let admit = |taken| (start + taken < end).then(|| origin(taken));
+                offset += lane.receive(step, (shuffle, &slice.data), start - mark.offset, admit)?;
             }
             Input::Watermarks { shuffle, .. } => {
-                self.gatherers.get_mut(&shuffle).expect("made together").receive(&slice.data)?;
+                self.gatherers
+                    .get_mut(&shuffle)
+                    .expect("made together")
+                    .receive(step, &slice.data)?;
                 offset += 1;
             }
+        }
+        settle(&lane.graph, step);
+        step.fuel = fuel.saturating_sub(allowance - step.fuel);
+        if offset == start && start < end {
+            return Ok((0, false));
         }
         self.meter.note_slice();
         if !matches!(input, Input::Watermarks { .. }) {

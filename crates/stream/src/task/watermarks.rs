@@ -15,6 +15,7 @@ use tagline_log::Tag;
 
 use super::marker::Part;
 use crate::encoding::{Misfit, put, take};
+use crate::flow::Step;
 use crate::state::SharedStore;
 use crate::time::{Clock, floor};
 use crate::{Table, Time};
@@ -82,29 +83,29 @@ impl Gatherer {
         self.latest.store()
     }
 
-    pub fn resume(&mut self) {
+    pub fn resume(&mut self, step: &mut Step) {
         let mut known = Vec::new();
         self.latest.for_each(|_, &watermark| known.push(watermark));
         self.census.insert(Time::MIN, self.senders);
-        known.into_iter().for_each(|watermark| self.shift(Time::MIN, watermark));
+        known.into_iter().for_each(|watermark| self.shift(step, Time::MIN, watermark));
     }
 
-    pub fn receive(&mut self, mut slice: &[u8]) -> Result<(), Misfit> {
+    pub fn receive(&mut self, step: &mut Step, mut slice: &[u8]) -> Result<(), Misfit> {
         let (sender, watermark): (u32, Time) = take(&mut slice)?;
         let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
         if watermark > before {
             self.latest.insert(&sender, watermark);
-            self.shift(before, watermark);
+            self.shift(step, before, watermark);
         }
         Ok(())
     }
 
     /// Moves one sender in the census. The clock can rise only if that leaves a watermark empty.
-    fn shift(&mut self, from: Time, to: Time) {
+    fn shift(&mut self, step: &mut Step, from: Time, to: Time) {
         *self.census.entry(to).or_default() += 1;
         match self.census.remove(&from) {
             Some(count @ 2..) => drop(self.census.insert(from, count - 1)),
-            _ => self.clock.raise(*self.census.keys().next().expect("one was just added")),
+            _ => step.raise(&self.clock, *self.census.keys().next().expect("one was just added")),
         }
     }
 }

@@ -2,6 +2,8 @@
 
 mod hidden_types;
 mod operators;
+mod order;
+mod outages;
 mod planning;
 mod state;
 mod stored_types;

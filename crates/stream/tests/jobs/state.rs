@@ -72,7 +72,7 @@ impl Process for Stores {
 
 /// A cache in memory.
 #[derive(Default)]
-struct Pages(BTreeMap<u64, Vec<u8>>);
+pub(crate) struct Pages(BTreeMap<u64, Vec<u8>>);
 
 impl CacheFile for Pages {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {

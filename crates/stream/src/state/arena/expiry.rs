@@ -36,11 +36,15 @@ impl Arena {
         }
     }
 
-    /// Expires what `watermark` is above, and drops one block if there is one to drop.
-    pub fn expire(&mut self, watermark: Time) -> bool {
+    /// Expires what `watermark` is above.
+    pub fn expire(&mut self, watermark: Time) {
         if watermark > self.watermark {
             (self.watermark, self.last_lookup.1) = (watermark, None);
         }
+    }
+
+    /// Drops one block, if there is one to drop.
+    pub fn drop_expired_block(&mut self) -> bool {
         let is_due = |it: &&Reverse<(Time, u64)>| it.0.0 < self.watermark;
         let Some(&Reverse((_, number))) = self.reviews.peek().filter(is_due) else { return false };
         self.reviews.pop();

@@ -1,0 +1,222 @@
+//! A lane, and the order in which its events and its event time take turns.
+//!
+//! Before a lane takes an event it is *settled*: every timer and window that its watermarks have reached
+//! is done, earliest first. So what a job computes does not depend on where a turn or a commit ends.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_control::Access;
+
+use super::sorter::Sorter;
+use super::{Fault, Origin, Task};
+use crate::encoding::Misfit;
+use crate::flow::{Deferred, Due, Graph, Link, Step};
+use crate::plan::Wiring;
+use crate::{Definition, Pulse, Time};
+
+/// The fuel that one timer, one row of a window or one sorted event takes.
+const DUE_FUEL: usize = 2;
+
+/// One copy of the job's graph. The first stage has one for each partition, because event time and
+/// joins are a partition's own affair. A later stage has one in all.
+pub(super) struct Lane {
+    pub graph: Graph,
+    pub stage: usize,
+    /// The partitions that it may write.
+    pub writable: Rc<[u32]>,
+    /// When its operators should next be advanced.
+    pub wake: Option<Duration>,
+    /// One for each group of shuffles whose events it takes in the order of their watermarks.
+    pub sorters: Vec<Sorter>,
+}
+
+impl Lane {
+    /// A lane of the task that has this `number` in its stage.
+    pub fn new(
+        definition: &Definition,
+        wiring: &Wiring,
+        (stage, number): (usize, u32),
+        writable: &[u32],
+    ) -> Result<Self, Fault> {
+        let mut graph = definition.build(&wiring.job.plan.release.params)?;
+        graph.operators.retain(|&(its_stage, _)| its_stage == stage);
+        graph.stores.retain(|it| it.stage == stage);
+        let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());
+        for (at, shuffle) in graph.shuffles.iter().enumerate() {
+            let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));
+            let carried =
+                Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
+            let is_alone = carried.len() == members.len() && senders(wiring, shuffle.from) == 1;
+            let needs_order = members.iter().any(|&it| graph.shuffles[it].received.needs_order());
+            let is_sorted = needs_order && !is_alone;
+            let is_timed = needs_order || is_alone;
+            let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
+            let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
+            shuffle.link.get_or_init(|| Link {
+                carrier,
+                is_shared: carried.len() > 1,
+                sender: is_sorted.then_some(sender),
+                watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
+            });
+            if is_sorted && shuffle.group == at && shuffle.to == stage {
+                sorters.push(Sorter::new(&graph, members));
+            }
+        }
+        Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO), sorters })
+    }
+
+    /// Makes it the lane that is being run. It is the task's lane with this `index`.
+    pub fn enter(&self, index: usize, step: &mut Step) {
+        step.lane = index;
+        step.outbox.writable.clone_from(&self.writable);
+    }
+
+    /// Lets operators see the watermarks of all its partitions.
+    pub fn show_source_clocks(&self, step: &mut Step) {
+        for (inlet, clock) in self.graph.inlets.iter().zip(&self.graph.source_clocks) {
+            step.raise(clock, inlet.clock.get());
+        }
+    }
+
+    /// Pushes on the events of a shuffled slice, or gives them to their sorter: those from number `skip`
+    /// until `admit` says no or the turn is over. Gives how many that was.
+    pub fn receive(
+        &mut self,
+        step: &mut Step,
+        (carrier, mut slice): (usize, &[u8]),
+        skip: u64,
+        mut admit: impl FnMut(u64) -> Option<Origin>,
+    ) -> Result<u64, Misfit> {
+        let Self { graph, sorters, .. } = self;
+        let link = graph.shuffles[carrier].link.get().expect("it was linked");
+        let mut sorter = sorters.iter_mut().find(|it| it.sorts(carrier));
+        let (mut watermarks, mut taken) = (Vec::new(), 0);
+        for _ in 0..skip {
+            let (shuffle, _) = link.take_header(&mut slice, &mut watermarks)?;
+            (graph.shuffles.get(shuffle).ok_or(Misfit)?.receive)(None, &mut slice)?;
+        }
+        while let Some(origin) = admit(taken).filter(|_| !step.outbox.is_full()) {
+            let (shuffle, sender) = link.take_header(&mut slice, &mut watermarks)?;
+            let receive = &graph.shuffles.get(shuffle).ok_or(Misfit)?.receive;
+            if let Some(sorter) = &mut sorter {
+                let start = slice;
+                step.origin = Some(origin);
+                receive(None, &mut slice)?;
+                let event = &start[..start.len() - slice.len()];
+                sorter.add((carrier, sender), &watermarks, (shuffle, event), origin);
+            } else {
+                watermarks
+                    .iter()
+                    .for_each(|&(it, to)| step.raise(&graph.shuffles[it].received, to));
+                if !settle(graph, step) {
+                    break;
+                }
+                step.origin = Some(origin);
+                receive(Some(step), &mut slice)?;
+            }
+            taken += 1;
+        }
+        Ok(taken)
+    }
+
+    /// Pushes on the events that waited for the watermark, as far as it has come and the turn allows.
+    pub fn release_sorted(&mut self, step: &mut Step) -> Result<(), Misfit> {
+        let Self { graph, sorters, .. } = self;
+        for sorter in sorters {
+            loop {
+                sorter
+                    .watermarks()
+                    .for_each(|(it, to)| step.raise(&graph.shuffles[it].received, to));
+                if !(settle(graph, step) && sorter.has_due() && step.spend(DUE_FUEL)) {
+                    break;
+                }
+                let (shuffle, event, origin) = sorter.pop();
+                step.origin = Some(origin);
+                (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
+            }
+            step.origin = None;
+            while sorter.evict() && step.spend(1) {}
+        }
+        Ok(())
+    }
+}
+
+/// How many lanes of a stage can have events to send.
+fn senders(wiring: &Wiring, stage: usize) -> usize {
+    let inputs = wiring.job.plan.streams.iter().filter(|it| it.access == Access::Read);
+    match stage {
+        0 => inputs.map(|it| it.homes.len()).max().unwrap_or(0),
+        _ => wiring.layout.stages[stage].tasks as usize,
+    }
+}
+
+/// Does all that event time has made due, or defers that. Says no if the turn was over first.
+#[inline]
+pub(super) fn settle(graph: &Graph, step: &mut Step) -> bool {
+    settle_while(graph, step, |step| step.spend(DUE_FUEL))
+}
+
+#[inline]
+fn settle_while(graph: &Graph, step: &mut Step, may_go_on: impl Fn(&mut Step) -> bool) -> bool {
+    step.origin = None;
+    while !step.is_deferring() {
+        let mut first: Option<(Due, _)> = None;
+        let rank = |due: Due| (!due.is_overdue, due.time);
+        for (_, operator) in &graph.operators {
+            if let Some(due) = operator.borrow_mut().poll(step)
+                && first.is_none_or(|(other, _)| rank(due) < rank(other))
+            {
+                first = Some((due, operator));
+            }
+        }
+        let Some((due, operator)) = first else { return true };
+        if !(due.is_overdue || may_go_on(step)) {
+            return false;
+        }
+        Pulse::beat();
+        operator.borrow_mut().fire(step);
+    }
+    step.defer(None);
+    true
+}
+
+impl Task {
+    /// Does what was deferred, in order, as far as the state for it has come.
+    pub(super) fn run_deferred(&mut self) {
+        let step = &mut self.step;
+        let mut rest = std::mem::take(&mut step.deferred);
+        while !step.is_deferring()
+            && let Some(Deferred { lane: index, time, origin, action }) = rest.pop_front()
+        {
+            let lane = &mut self.lanes[index];
+            lane.enter(index, step);
+            (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
+            match action {
+                Some(action) => action(step),
+                // The end of the turn sees to it, within its limits.
+                None if rest.is_empty() => {}
+                // There can be no commit before the rest, so a full marker is no reason to stop.
+                None => _ = settle_while(&lane.graph, step, |_| true),
+            }
+        }
+        step.origin = None;
+        step.deferred.drain(..).rev().for_each(|it| rest.push_front(it));
+        step.deferred = rest;
+    }
+
+    /// Has the next commit keep the watermarks that came with shuffled events.
+    pub(super) fn keep_received_clocks(&mut self) {
+        for lane in &self.lanes {
+            for (number, it) in lane.graph.shuffles.iter().enumerate() {
+                let is_timed = it.link.get().is_some_and(|link| !link.watermarks.is_empty());
+                if it.to == lane.stage
+                    && is_timed
+                    && it.received.get() > self.received.get(&number).map_or(Time::MIN, |it| *it)
+                {
+                    self.received.insert(&number, it.received.get());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Putting the shuffled events of several senders in an order that depends only on the input.
+//!
+//! Senders run at their own speeds, and after an outage one may be hours ahead of another. So each event
+//! comes with the watermark that its sender had just before it, and events are taken in the order of
+//! those, and then of their senders. That keeps each sender's own order, which sorting by event time
+//! would not. An event is due once no sender can have another that comes before it. Until then it waits
+//! here, as part of the task's state.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Origin;
+use crate::flow::Graph;
+use crate::state::{Arena, Evictor, SharedStore};
+use crate::time::Clock;
+use crate::{Table, Time};
+
+/// Where an event belongs among the others.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// The least of `watermarks`.
+    least: Time,
+    /// Its sender's watermarks for the members that need order.
+    watermarks: Vec<Time>,
+    sender: (usize, u32),
+    arrival: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Waiting {
+    /// Its carrier, and its sender's number.
+    sender: (usize, u32),
+    /// Its sender's watermark for each member.
+    watermarks: Vec<Time>,
+    shuffle: usize,
+    /// Its time and itself, as they were shuffled.
+    event: Bytes,
+    origin: Origin,
+}
+
+/// One shuffle of the group.
+struct Member {
+    shuffle: usize,
+    needs_order: bool,
+    /// The least watermark that its senders have announced. No event that is still to come has less.
+    announced: Clock,
+    /// How many waiting events have each watermark.
+    census: BTreeMap<Time, usize>,
+}
+
+/// The waiting events of one group of shuffles.
+pub(super) struct Sorter {
+    members: Vec<Member>,
+    /// By order of arrival.
+    waiting: Table<u64, Waiting>,
+    overflow: SharedStore,
+    evictor: Evictor,
+    /// Not logged: it is rebuilt from the events.
+    ranks: BTreeSet<Rank>,
+    next_arrival: u64,
+    /// Whether every event has its sender's own watermark for every member.
+    has_one_carrier: bool,
+}
+
+impl Sorter {
+    pub fn new(graph: &Graph, members: Vec<usize>) -> Self {
+        let member = |shuffle: usize| Member {
+            shuffle,
+            needs_order: graph.shuffles[shuffle].received.needs_order(),
+            announced: Clock::behind(Vec::new()),
+            census: BTreeMap::new(),
+        };
+        let (mut waiting, overflow) = (Table::new(), Rc::new(RefCell::new(Arena::new())));
+        let evictor = waiting.overflow_to(overflow.clone());
+        let has_one_carrier = members.iter().all(|&it| graph.carrier(it) == members[0]);
+        let members = members.into_iter().map(member).collect();
+        Self {
+            members,
+            waiting,
+            overflow,
+            evictor,
+            ranks: BTreeSet::new(),
+            next_arrival: 0,
+            has_one_carrier,
+        }
+    }
+
+    pub fn stores(&self) -> [SharedStore; 2] {
+        [self.waiting.store(), self.overflow.clone()]
+    }
+
+    pub fn sorts(&self, shuffle: usize) -> bool {
+        self.announced(shuffle).is_some()
+    }
+
+    /// The clock for the watermarks that a shuffle's senders announce, if it is one of the group.
+    pub fn announced(&self, shuffle: usize) -> Option<&Clock> {
+        self.members.iter().find(|it| it.shuffle == shuffle).map(|it| &it.announced)
+    }
+
+    pub fn resume(&mut self) {
+        self.waiting.for_each(|arrival, waiting| {
+            self.ranks.insert(enlist(&mut self.members, arrival, waiting));
+            self.next_arrival = self.next_arrival.max(arrival + 1);
+        });
+    }
+
+    /// Takes an event, with its sender's watermarks for the shuffles of its carrier.
+    pub fn add(
+        &mut self,
+        sender: (usize, u32),
+        watermarks: &[(usize, Time)],
+        (shuffle, event): (usize, &[u8]),
+        origin: Origin,
+    ) {
+        // A member that comes from another stage is held to the least that this sender has.
+        let least = watermarks.iter().map(|it| it.1).min().unwrap_or(Time::MIN);
+        let of = |member: &Member| watermarks.iter().find(|it| it.0 == member.shuffle);
+        let watermarks = self.members.iter().map(|it| of(it).map_or(least, |it| it.1)).collect();
+        let event = Bytes::copy_from_slice(event);
+        let waiting = Waiting { sender, watermarks, shuffle, event, origin };
+        self.ranks.insert(enlist(&mut self.members, self.next_arrival, &waiting));
+        self.waiting.insert(&self.next_arrival, waiting);
+        self.next_arrival += 1;
+    }
+
+    /// Each shuffle, and its watermark as of the next event, whether that has come or not.
+    pub fn watermarks(&self) -> impl Iterator<Item = (usize, Time)> {
+        self.members.iter().map(|member| {
+            let waiting = member.census.keys().next().copied().unwrap_or(Time::MAX);
+            (member.shuffle, waiting.min(member.announced.get()))
+        })
+    }
+
+    /// Whether the first event ranks before any that is still to come.
+    pub fn has_due(&self) -> bool {
+        let Some(first) = self.ranks.first() else { return false };
+        let announced =
+            self.members.iter().filter(|it| it.needs_order).map(|it| it.announced.get());
+        let least = announced.clone().min().unwrap_or(Time::MAX);
+        let pairs = || announced.clone().zip(&first.watermarks);
+        if least > first.least || least == Time::MAX {
+            return true;
+        }
+        // This lets events pass while one of two connected streams is quiet.
+        self.has_one_carrier
+            && pairs().all(|(all, &own)| all >= own)
+            && pairs().any(|(all, &own)| all > own)
+    }
+
+    /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
+    pub fn pop(&mut self) -> (usize, Bytes, Origin) {
+        let first = self.ranks.pop_first().expect("an event is due");
+        let waiting = self.waiting.remove(&first.arrival).expect("only waiting events have ranks");
+        for (member, watermark) in self.members.iter_mut().zip(waiting.watermarks) {
+            if let Some(count @ 2..) = member.census.remove(&watermark) {
+                member.census.insert(watermark, count - 1);
+            }
+        }
+        (waiting.shuffle, waiting.event, waiting.origin)
+    }
+
+    /// Moves one event to where the worker's budget applies, if many wait. Says whether it did.
+    pub fn evict(&mut self) -> bool {
+        (self.evictor)()
+    }
+}
+
+/// Counts an event in each member's census, and gives its rank.
+fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
+    let mut watermarks = Vec::new();
+    for (member, &watermark) in members.iter_mut().zip(&waiting.watermarks) {
+        *member.census.entry(watermark).or_default() += 1;
+        watermarks.extend(member.needs_order.then_some(watermark));
+    }
+    let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
+    Rank { least, watermarks, sender: waiting.sender, arrival }
+}

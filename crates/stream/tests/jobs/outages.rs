@@ -1,0 +1,297 @@
+//! An outage delays results and never changes them: each operator gets the same input live, after a
+//! backlog and across takeovers, and must give the same output.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tagline_stream::{
+    Budget, Either, Expiring, Job, Keyed, Memory, Out, Process, Rehearsal, Side, Sink, Sizes,
+    Source, State, Stream, Table, Time, Timers,
+};
+
+use crate::rehearse;
+use crate::state::Pages;
+
+/// A key and a time.
+type Event = (u32, Time);
+
+const STREAMS: [&str; 2] = ["left", "right"];
+const LATENESS_MS: Time = 20;
+/// Partitions and tasks.
+const LAYOUTS: [(u32, u32); 5] = [(1, 1), (1, 3), (3, 1), (3, 5), (2, 9)];
+
+fn read(job: &mut Job, stream: &str) -> Stream<Event> {
+    let source = Source::json(stream).timed_by(|event: &Event| event.1);
+    job.read(source.lateness(Duration::from_millis(LATENESS_MS as u64)))
+}
+
+fn by_key(events: Stream<Event>) -> Keyed<u32, Event> {
+    events.key_by(|event| event.0)
+}
+
+fn merged(job: &mut Job) -> Stream<Event> {
+    read(job, "left").merge(read(job, "right"))
+}
+
+fn connected(job: &mut Job) -> Keyed<u32, Either<Event, Event>> {
+    by_key(read(job, "left")).connect(by_key(read(job, "right")))
+}
+
+/// Gives a digest of all that it has been shown of a key, in order, so that any difference shows.
+struct Witness<T> {
+    digests: Table<u32, u32>,
+    recent: Option<Expiring<u32, Time>>,
+    timers: Timers<u32>,
+    events: std::marker::PhantomData<T>,
+}
+
+impl<T> Witness<T> {
+    fn new(state: &mut State<u32>) -> Self {
+        let (recent, timers) = (state.expiring("recent").on_demand(), state.timers("timers"));
+        Self::with(state, Some(recent), timers)
+    }
+
+    fn of_left(state: &mut State<u32>) -> Self {
+        let timers = state.timers_on("timers", Side::Left);
+        Self::with(state, None, timers)
+    }
+
+    fn with(
+        state: &mut State<u32>,
+        recent: Option<Expiring<u32, Time>>,
+        timers: Timers<u32>,
+    ) -> Self {
+        Self { digests: state.table("digests"), recent, timers, events: Default::default() }
+    }
+
+    fn note(&mut self, key: &u32, more: [Time; 2], out: &mut Out<'_, Event>) {
+        let mut digest = self.digests.entry(key);
+        for fact in more.into_iter().chain([out.time()]) {
+            *digest = digest.wrapping_mul(31).wrapping_add(fact as u32);
+        }
+        out.emit((*key, Time::from(*digest)));
+    }
+}
+
+impl<T: 'static> Process for Witness<T> {
+    type Key = u32;
+    type In = T;
+    type Out = Event;
+
+    fn on_event(&mut self, key: &u32, _: T, out: &mut Out<'_, Event>) {
+        let mut facts = [self.timers.watermark(), 0];
+        if let Some(recent) = &mut self.recent {
+            facts[1] = recent.get(key).map_or(out.watermark(), |it| it.0);
+            recent.insert(key, &out.time(), out.time() + 100);
+        }
+        self.timers.set(key, out.time() + 60);
+        self.note(key, facts, out);
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Event>) {
+        let watermark = if self.recent.is_some() { self.timers.watermark() } else { 0 };
+        self.note(key, [watermark, -1], out);
+    }
+
+    fn prefetch(&mut self, key: &u32, _: &T) {
+        self.recent.iter_mut().for_each(|recent| recent.prefetch(key));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Timing {
+    Live,
+    Backlog,
+    Takeovers,
+}
+
+/// The job's rows, sorted. Events are up to `disorder_ms` behind the latest.
+fn play(mut job: Rehearsal, partitions: u32, disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
+    let (mut input, mut faults) = (SmallRng::seed_from_u64(5), SmallRng::seed_from_u64(6));
+    let mut send = |stream, partition, event: Event| {
+        let value = serde_json::to_vec(&event).unwrap();
+        job.send_batch(stream, partition, [(None, Some(&value[..]))]);
+        match (timing, faults.random_range(0..100)) {
+            (Timing::Live, _) => job.run(),
+            (Timing::Takeovers, 0..2) => job.crash(),
+            (Timing::Takeovers, 2..8) => _ = job.step(),
+            _ => {}
+        }
+    };
+    for now in (0..4_000).map(|it| it / 4 * 10) {
+        // Times are coarse, so that partitions often have equal watermarks.
+        let time = now - input.random_range(0..=disorder_ms / 10) * 10;
+        let stream = STREAMS[input.random_range(0..2)];
+        // The first partition has most of the events, so the others finish a backlog long before it.
+        let partition = input.random_range(0..2 * partitions).saturating_sub(partitions);
+        send(stream, partition, (input.random_range(0..30), time));
+    }
+    for (stream, partition) in STREAMS.iter().flat_map(|it| (0..partitions).map(move |p| (it, p))) {
+        send(stream, partition, (1_000, 100_000));
+    }
+    let mut rows = Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value));
+    rows.sort();
+    rows
+}
+
+fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut Job)) {
+    for &(partitions, tasks) in layouts {
+        let [live, others @ ..] =
+            [Timing::Live, Timing::Backlog, Timing::Takeovers].map(|timing| {
+                let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
+                let job = rehearse(define, partitions, tasks).with_memory(memory);
+                (timing, play(job, partitions, disorder_ms, timing))
+            });
+        assert!(live.1.len() > 100, "only {} rows", live.1.len());
+        for (timing, rows) in others {
+            let layout = format!("{partitions} partitions and {tasks} tasks");
+            assert!(rows == live.1, "the rows are not those of a live run: {timing:?}, {layout}");
+        }
+    }
+}
+
+/// Even with events that are far behind the watermark.
+fn assert_timeless(define: fn(&mut Job)) {
+    assert_timeless_in(&LAYOUTS, 150, define);
+}
+
+#[test]
+fn timers_and_expiry_within_a_partition() {
+    assert_timeless_in(&[(1, 1), (3, 2)], 150, |job| {
+        by_key(merged(job)).already_partitioned().process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_and_expiry_after_a_shuffle() {
+    assert_timeless(|job| by_key(merged(job)).process(Witness::new).write(Sink::json("out")));
+}
+
+#[test]
+fn timers_and_expiry_after_a_shuffle_that_runs_ahead() {
+    assert_timeless(|job| {
+        by_key(merged(job)).ahead().process(Witness::new).write(Sink::json("out"))
+    });
+}
+
+#[test]
+fn timers_and_expiry_of_connected_streams() {
+    assert_timeless(|job| connected(job).process(Witness::new).write(Sink::json("out")));
+}
+
+#[test]
+fn timers_of_one_side() {
+    assert_timeless(|job| connected(job).process(Witness::of_left).write(Sink::json("out")));
+}
+
+#[test]
+fn timers_behind_a_scan_and_a_second_shuffle() {
+    assert_timeless(|job| {
+        let passed = by_key(merged(job)).scan("none", |_: &mut u8, event, out| out.emit(event));
+        passed.key_by(|event| event.0 % 7).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_behind_other_timers() {
+    assert_timeless(|job| {
+        let first = by_key(merged(job)).process(Witness::new);
+        let second = by_key(first).already_partitioned().process(Witness::new);
+        by_key(second).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_behind_windows() {
+    assert_timeless_in(&LAYOUTS, LATENESS_MS, |job| {
+        let counts = by_key(merged(job)).tumbling(Duration::from_millis(50)).count("n");
+        counts.key_by(|row| row.key % 7).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_of_streams_from_different_stages() {
+    assert_timeless(|job| {
+        let deep = by_key(by_key(read(job, "left")).shuffled());
+        deep.connect(by_key(read(job, "right"))).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn late_events_are_set_aside_alike_after_a_shuffle() {
+    assert_timeless(|job| by_key(merged(job)).shuffled().split_late().1.write(Sink::json("out")));
+}
+
+#[test]
+fn windows_of_events_that_are_on_time() {
+    assert_timeless(|job| {
+        let (size, hop) = (Duration::from_millis(500), Duration::from_millis(200));
+        by_key(merged(job).split_late().0).hopping(size, hop).count("n").write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn sessions_of_events_that_are_on_time() {
+    assert_timeless(|job| {
+        let sessions = by_key(merged(job).split_late().0).sessions(Duration::from_millis(80));
+        sessions.count("n").write(Sink::json("out"));
+    });
+}
+
+fn pairs(job: &mut Job) {
+    let (left, right) = (by_key(read(job, "left")), by_key(read(job, "right")));
+    left.interval_join("pairs", right, -30..=60).write(Sink::json("out"));
+}
+
+#[test]
+fn an_interval_join_of_events_that_are_on_time() {
+    assert_timeless_in(&LAYOUTS, LATENESS_MS, pairs);
+}
+
+#[test]
+fn an_interval_join_of_one_partitions_late_events() {
+    assert_timeless_in(&LAYOUTS[..2], 150, pairs);
+}
+
+#[test]
+fn a_table_join_of_one_partition() {
+    assert_timeless_in(&LAYOUTS[..2], 150, |job| {
+        let (events, rows) = (by_key(read(job, "left")), by_key(read(job, "right")));
+        events.table_join("rows", rows).write(Sink::json("out"));
+    });
+}
+
+fn windows(job: &mut Job) {
+    by_key(merged(job)).tumbling(Duration::from_millis(50)).count("n").write(Sink::json("out"));
+}
+
+fn sessions(job: &mut Job) {
+    by_key(merged(job)).sessions(Duration::from_millis(50)).count("n").write(Sink::json("out"));
+}
+
+#[test]
+fn windows_and_sessions_of_one_partitions_late_events() {
+    assert_timeless_in(&LAYOUTS[..2], 150, windows);
+    assert_timeless_in(&LAYOUTS[..2], 150, sessions);
+}
+
+/// Whether a window has closed depends on the other partitions, which may be behind only in the task
+/// that reads them. The event is then counted in the window's first row and not in a further one.
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_which_row_counts_a_late_event_of_several_partitions_depends_on_timing() {
+    assert_timeless_in(&[(3, 5)], 150, windows);
+}
+
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_which_session_takes_a_late_event_of_several_partitions_depends_on_timing() {
+    assert_timeless_in(&[(3, 5)], 150, sessions);
+}
+
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_which_pairs_a_late_event_of_several_partitions_finds_depends_on_timing() {
+    assert_timeless_in(&[(3, 5)], 150, pairs);
+}
