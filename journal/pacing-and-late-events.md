@@ -19,11 +19,11 @@ The options:
   waits, so its second feed is now closed when the two are in step again.
 
 Three details were needed. A record that must wait raises its watermark first, so that after a leap in time the backlog expires as it is read.
-On `impressions` it raises it no further than the earliest late click, whose impression might otherwise expire. And the join now asks the
-watermark whether an impression is still held. Before, that depended on where a turn had ended, even with no pacing.
+On `impressions` that only fires timers, and no further than the earliest late click. And entries expire by the watermark as of each
+record. Before, that depended on where a turn had ended, even with no pacing.
 
 `billing/tests/pacing.rs` compares paced and unpaced jobs on random input with late, early and repeated events, heartbeats ahead and crashes.
 The old code failed it at the first seed.
 
-Two limits remain. An event that is an hour late brings an hour of backlog into memory. And an id that is used again long after its
-attribution may or may not find the first use still held. To tell would take every id of the backlog in memory, which is what pacing avoids.
+One limit remains: an event that is an hour late brings an hour of backlog into memory. An id that is used again long after its
+attribution is [judged by `impressions` alone](bugs/reused-impression-id-depends-on-pacing.md).

@@ -115,10 +115,10 @@ fn a_heartbeat_ahead_on_impressions_costs_no_charge() {
 
 /// Impressions and clicks in order of time, but for some that are early, late or repeated, and for
 /// heartbeats and bad records. `disorder` in a thousand are far from their place.
-fn unruly_traffic(rng: &mut SmallRng, disorder: u32) -> [Vec<Value>; 2] {
+fn unruly_traffic(rng: &mut SmallRng, disorder: u32, ids: i64) -> [Vec<Value>; 2] {
     let mut sides = [Vec::new(), Vec::new()];
     for id in 0..600 {
-        let ts = 4_000_000 + id * 12_000;
+        let (id, ts) = (id % ids, 4_000_000 + id * 12_000);
         let mut add = |rng: &mut SmallRng, side: usize, ts: i64, event: Value| {
             let spread = if rng.random_ratio(disorder, 1000) { 1_500_000 } else { 8_000 };
             sides[side].push((ts + rng.random_range(-spread / 4..spread), event));
@@ -165,13 +165,57 @@ fn bill(job: &mut Rehearsal) -> (Vec<String>, BTreeMap<String, u64>) {
 
 #[test]
 fn pacing_changes_no_outcome_whatever_is_late_early_or_repeated() {
-    for seed in 0..300 {
+    compare_paced_with_free(300, i64::MAX);
+}
+
+#[test]
+fn pacing_changes_no_outcome_when_ids_are_used_again_at_other_times() {
+    // An id comes back after 8, 11 or 40 minutes.
+    for ids in [40, 55, 200] {
+        compare_paced_with_free(60, ids);
+    }
+}
+
+#[test]
+fn an_id_that_comes_back_after_its_attribution_is_a_new_impression_and_both_get_their_clicks() {
+    for pace_above in ["1GiB", "0"] {
+        let mut job = start(pace_above, 2);
+        job.send("clicks", "", &heartbeat(0));
+        for event in [impression(1, 0), heartbeat(1_200_000), impression(1, 1_200_000)] {
+            job.send("impressions", "", &event);
+            job.run();
+        }
+        for ts in [1, 2, 900_000, 1_200_001] {
+            job.send("clicks", "", &click(1, ts));
+        }
+        let charged = job.take::<Value>("charges").into_iter().map(|row| row["ts"].clone());
+        assert_eq!(Vec::from_iter(charged), [1, 1_200_001], "pacing above {pace_above}");
+    }
+}
+
+#[test]
+fn an_id_that_comes_back_with_a_leap_in_time_is_a_repeat_even_if_clicks_wait() {
+    for pace_above in ["1GiB", "0"] {
+        let mut job = start(pace_above, 2);
+        job.send("impressions", "", &impression(1, 0));
+        for ts in [1_000_000, 1_100_000, 1_200_001] {
+            job.run();
+            job.send("clicks", "", &click(1, ts));
+        }
+        job.send("impressions", "", &impression(1, 1_200_000));
+        assert!(job.take::<Value>("charges").is_empty(), "pacing above {pace_above}");
+    }
+}
+
+/// Plays the same unruly traffic, with so many different ids, to a job that is paced and one that is not.
+fn compare_paced_with_free(seeds: u64, ids: i64) {
+    for seed in 0..seeds {
         let mut rng = SmallRng::seed_from_u64(seed);
         let pace_above = ["0", "1KiB", "4KiB"][rng.random_range(0..3)];
         let mut jobs = [start("1GiB", 2), start(pace_above, rng.random_range(1..=2))];
         let disorder = [0, 3, 20, 200][rng.random_range(0..4)];
         let longest_burst = [3, 40, 400][rng.random_range(0..3)];
-        let mut streams = unruly_traffic(&mut rng, disorder).map(Vec::into_iter);
+        let mut streams = unruly_traffic(&mut rng, disorder, ids).map(Vec::into_iter);
         let mut log_time = 0;
         while streams.iter().any(|rest| rest.len() > 0) {
             let side = rng.random_range(0..2);
