@@ -1,5 +1,7 @@
 //! ListGroups: the groups that this node coordinates. Clients ask every node.
 
+use std::collections::HashSet;
+
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
@@ -11,10 +13,10 @@ use crate::groups::GroupView;
 pub async fn serve(call: &Call<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
     let groups = list(call.door).await.map_err(|_| CoordinatorLoadInProgress);
     let code = code_of(&groups);
-    let states = request.states_filter;
+    // The filter can be as long as the client likes, so it is not searched for each group.
+    let states = HashSet::<_>::from_iter(request.states_filter.iter().map(|it| it.to_lowercase()));
     let listed = groups.into_iter().flatten().filter_map(|(name, group)| {
-        let is_wanted =
-            states.is_empty() || states.iter().any(|it| it.eq_ignore_ascii_case(group.state));
+        let is_wanted = states.is_empty() || states.contains(&group.state.to_lowercase());
         (is_wanted && call.caller.check_group(&name).is_ok()).then(|| {
             ListedGroup::default()
                 .with_group_id(GroupId(name.into()))

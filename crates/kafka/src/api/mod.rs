@@ -20,6 +20,7 @@ mod leave_group;
 mod list_groups;
 mod list_offsets;
 mod metadata;
+mod metered;
 mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
@@ -177,8 +178,8 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         }
         _ => return Err(Hangup::Unsupported { key, version }),
     };
-    let header = RequestHeader::decode(&mut frame, api.request_header_version(version));
-    let call = Call { door: caller.door, caller, header: header.map_err(undecodable)? };
+    let header = metered::decode(&mut frame, api.request_header_version(version))?;
+    let call = Call { door: caller.door, caller, header };
     match api {
         ApiKey::Produce => {
             let request: ProduceRequest = call.decode(frame)?;
@@ -212,7 +213,7 @@ impl Call<'_> {
     }
 
     fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, Hangup> {
-        R::decode(&mut body, self.version()).map_err(undecodable)
+        metered::decode(&mut body, self.version())
     }
 
     fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, Hangup> {

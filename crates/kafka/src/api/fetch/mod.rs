@@ -61,8 +61,11 @@ pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
             Err(error) => return FetchResponse::default().with_error_code(error.code()),
         };
     let max_wait = millis(request.max_wait_ms).min(MAX_WAIT);
-    wait::until_ready(call, &mut session.wants, request.min_bytes.max(0) as usize, max_wait).await;
+    let min_bytes = request.min_bytes.max(0) as usize;
     let max_bytes = (request.max_bytes.max(0) as usize).min(MAX_ANSWER_BYTES);
+    // It may be large, and the wait may be long.
+    drop(request);
+    wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
     gather::records(call.door, &mut session, max_bytes).await;
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
