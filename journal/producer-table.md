@@ -1,7 +1,7 @@
 # Producers are summarised, not forgotten
 
-A shard keeps offsets only for the idempotent producers that wrote last. Of the others it keeps just the sequence numbers that their last
-five batches covered, at about five bytes for each partition. That makes room for 40 times as many, with no retry stored twice.
+A shard keeps offsets only for the idempotent producers that wrote last. Of the others it keeps just the sequence numbers that their batches
+covered, at about five bytes for each partition. That makes room for 40 times as many, with no retry stored twice.
 
 ## The problem
 
@@ -18,8 +18,8 @@ redeployed behaves like that. A shard cannot tell a producer that has ended from
 4. **Keep less of each.** To recognise a retry takes only the epoch and the range of sequence numbers. Kafka has an answer for a retry whose
    offset is unknown, `DUPLICATE_SEQUENCE_NUMBER`. A summary is kept encoded, so a checkpoint only copies it. This is built.
 
-A summary keeps a range, and not only the next number. A producer that was once forgotten may start anywhere, and a batch before
-that start was never stored, so it must not be called a duplicate.
+A summary keeps a range, and not only the next number, because sequence numbers wrap. What happens once a producer has to be forgotten
+after all is [told with the bug that it caused](bugs/first-batch-acknowledged-and-lost.md).
 
 ## What it costs
 
@@ -38,4 +38,4 @@ was slower than before, so one lookup now does both.
 
 The table is full at 8,000,000 pairs or 250,000 producers. With 64 partitions each, that is 125,000 new producers on one shard in 15 minutes.
 A checkpoint is then under 50 MiB. `status` warns from 80%. A full table shows in the log, in two metrics and in the error that producers get.
-A summarised producer is unpacked whole when it writes again, so if over 200,000 pairs are in use at once, requests pay for that. It was not timed.
+A summarised producer is unpacked when it writes again, unless [it is wide and there is no room](bugs/wide-producers-freeze-every-node.md).

@@ -100,6 +100,12 @@ impl<'a> Batch<'a> {
         (id >= 0).then_some(Producer { id, epoch, sequence })
     }
 
+    /// A checksum of its records and their times, which does not depend on how it is numbered.
+    pub fn content_checksum(self) -> u32 {
+        let header = crc_fast::crc32_iscsi(&self.bytes[at::ATTRIBUTES..at::PRODUCER_ID]);
+        header ^ crc_fast::crc32_iscsi(&self.bytes[at::COUNT..]).rotate_left(1)
+    }
+
     /// Checks the CRC, and whatever else can be judged without reading the records.
     pub(crate) fn check_header(self) -> Result<(), BatchError> {
         let crc = u32::from_be_bytes(self.field(at::CRC));

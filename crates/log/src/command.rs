@@ -3,6 +3,8 @@
 //! A [`Command`] is judged when it is applied, in log order, by every replica alike. So a refusal
 //! is as durable and as final as a success, and a deposed leader cannot give a wrong one.
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -166,7 +168,7 @@ pub struct Item<B = Bytes> {
 impl<B> Item<B> {
     /// An item that is not merged from others, and declares no time.
     pub fn new(tag: Tag, count: u32, serial: Option<Serial>, data: B) -> Self {
-        let parts = Vec::from_iter(serial.map(|serial| Part { serial, count }));
+        let parts = Vec::from_iter(serial.map(|serial| Part::new(serial, count)));
         Self { tag, count, time_ms: 0, parts, is_repeat: false, data }
     }
 }
@@ -178,6 +180,16 @@ pub struct Part {
     pub serial: Serial,
     /// How many offsets it takes. At least one.
     pub count: u32,
+    /// A checksum of its contents, if its source may send it again under a new epoch. An epoch
+    /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
+    pub checksum: Option<NonZeroU32>,
+}
+
+impl Part {
+    /// One without a checksum.
+    pub fn new(serial: Serial, count: u32) -> Self {
+        Self { serial, count, checksum: None }
+    }
 }
 
 /// An item's place in its source's own numbering of one tag.
@@ -388,11 +400,12 @@ pub enum Refusal {
     /// be sent again as the first of a new epoch.
     #[error("the shard may have forgotten this producer, which must number its records afresh")]
     UnknownProducer,
-    /// The shard may have forgotten the item's source, and the item is old enough to be a retry. It
-    /// was not stored this time, and sending it under another serial could store it twice.
+    /// The item could be a retry that its serial does not show to be one, because the shard may have
+    /// forgotten its source, or because its epoch is new. It was not stored this time, and sending it
+    /// under another serial could store it twice.
     #[error(
-        "the shard may have forgotten this producer, and cannot tell whether it has stored these \
-         records before; a new producer can send them, at the risk of storing them twice"
+        "these records may have been stored before, under an earlier epoch or by a producer that the \
+         shard has forgotten; a new producer can send them, at the risk of storing them twice"
     )]
     MayBeStored,
 }

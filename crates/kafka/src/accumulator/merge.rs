@@ -4,6 +4,8 @@
 //! compress far better together. Each producer's sequence numbers go beside the batch, as the
 //! item's parts, so the log still recognises a retry of any one of the original batches.
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
 use tagline_log::{Item, Part, Serial, Tag};
@@ -22,6 +24,8 @@ pub struct ProducedBatch {
     pub count: u32,
     pub max_timestamp_ms: u64,
     pub serial: Option<Serial>,
+    /// See [`Part::checksum`].
+    pub checksum: Option<NonZeroU32>,
     /// Set to ask only whether it was stored before.
     pub is_repeat: bool,
     pub data: Bytes,
@@ -42,7 +46,7 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<Part> {
-        self.serial.map(|serial| Part { serial, count: self.count })
+        self.serial.map(|serial| Part { serial, count: self.count, checksum: self.checksum })
     }
 
     /// The item that stores it as it came.

@@ -25,6 +25,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         tag: Tag::local(ShardId(1), 70, partition),
         count: 1,
         max_timestamp_ms: 1000 - source,
+        checksum: None,
         serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),
         is_repeat: false,
         compression: Compression::None,

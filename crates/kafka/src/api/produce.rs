@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -121,6 +122,7 @@ async fn pack(
     response: &mut ProduceResponse,
 ) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
+    let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
@@ -137,6 +139,10 @@ async fn pack(
             match admit(caller.door, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
                     batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
+                    // At a new epoch it sends all that is unanswered as new, on every partition.
+                    if is_librdkafka && batch.serial.is_some() {
+                        batch.checksum = checksum_of(partition);
+                    }
                     numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it, batch.count)));
                     let parcel = by_shard.entry(shard).or_insert_with(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
@@ -180,6 +186,11 @@ async fn pack(
 fn numbers_of(stream: &Found, partition: &PartitionProduceData) -> Option<Numbers> {
     let batch = Batch::parse(partition.records.as_ref()?).ok()?;
     Some(Numbers::new(tag_of(stream, partition.index).ok()?, serial_of(batch)?, batch.count()))
+}
+
+fn checksum_of(partition: &PartitionProduceData) -> Option<NonZeroU32> {
+    let batch = Batch::parse(partition.records.as_ref()?).ok()?;
+    NonZeroU32::new(batch.content_checksum().max(1))
 }
 
 fn serial_of(batch: Batch) -> Option<Serial> {
@@ -257,6 +268,7 @@ fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBat
         count: batch.count(),
         max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
         serial: serial_of(batch),
+        checksum: None,
         is_repeat: false,
         compression: batch.compression().map_err(invalid)?,
         mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),

@@ -292,6 +292,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "this error ends librdkafka")]
+    fn known_issue_a_forgotten_librdkafka_dies_if_its_batch_has_failed_on_another_connection() {
+        let connect = || Connection { leads_age: SETTLED, ..Connection::of_librdkafka() };
+        connect().told(5, AGAIN);
+        assert!(connect().told(5, UNKNOWN) != UNKNOWN, "this error ends librdkafka");
+    }
+
+    #[test]
     fn java_is_told_that_it_was_forgotten_with_the_offset_that_it_waits_for() {
         let answer = Connection::default().answer(5, UNKNOWN);
         assert_eq!((answer.error_code, answer.log_start_offset), (UNKNOWN, 0));

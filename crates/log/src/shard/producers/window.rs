@@ -1,6 +1,8 @@
 //! What a shard remembers of one producer on one tag: in full as a [`Window`], or in a few bytes as
 //! part of a [`Summary`].
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -38,20 +40,31 @@ pub(super) struct Window {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Batch {
     count: u32,
+    checksum: Option<NonZeroU32>,
     at: Published,
 }
 
-const UNUSED: Batch = Batch { count: 0, at: Published { offset: 0, logged_ms: 0 } };
+const UNUSED: Batch = Batch { count: 0, checksum: None, at: Published { offset: 0, logged_ms: 0 } };
 
 impl Window {
     pub const EMPTY: Self =
         Self { epoch: 0, next: 0, stored: 0, peak_ms: 0, batches: [UNUSED; BATCHES] };
 
-    pub fn check(&self, Part { serial, count }: Part, time_ms: u64) -> Result<Verdict, Refusal> {
+    pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
+        let Part { serial, count, checksum } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
-            return if serial.first == 0 { Ok(Verdict::New) } else { Err(Refusal::OutOfOrder) };
+            // A batch that looks the same is most likely a retry, but it may be a new one. So it is
+            // neither stored nor acknowledged.
+            let is_same = |batch: &Batch| (batch.count, batch.checksum) == (count, checksum);
+            return match serial.first {
+                0 if checksum.is_some() && self.batches.iter().any(is_same) => {
+                    Err(Refusal::MayBeStored)
+                }
+                0 => Ok(Verdict::New),
+                _ => Err(Refusal::OutOfOrder),
+            };
         }
         let behind = u64::from(self.next.wrapping_sub(serial.first) & MAX_SEQUENCE);
         if behind == 0 {
@@ -71,12 +84,13 @@ impl Window {
         if is_repeat { Ok(Verdict::Repeat(None)) } else { Err(Refusal::OutOfOrder) }
     }
 
-    pub fn record(&mut self, Part { serial, count }: Part, time_ms: u64, at: Published) {
+    pub fn record(&mut self, part: Part, time_ms: u64, at: Published) {
+        let Part { serial, count, checksum } = part;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
         self.batches.copy_within(..BATCHES - 1, 1);
-        self.batches[0] = Batch { count, at };
+        self.batches[0] = Batch { count, checksum, at };
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
         self.stored = self.stored.saturating_add(count).min(MAX_STORED);
         self.peak_ms = self.peak_ms.max(time_ms);

@@ -139,7 +139,7 @@ async fn publish(
 ) -> anyhow::Result<()> {
     loop {
         let serial = Serial { source, epoch: *epoch, first: *first, owner: 0 };
-        item.parts = vec![Part { serial, count: item.count }];
+        item.parts = vec![Part::new(serial, item.count)];
         let answer = client.call(item.tag.anchor(), Command::Publish(vec![item.clone()])).await?;
         let Answer::Published(fates) = answer else { bail!("the shard gave another answer") };
         match fates[..] {

@@ -1,0 +1,137 @@
+//! Batches that could be taken for what they are not: for new, for a retry, or for another owner's.
+
+use super::*;
+
+#[test]
+fn forgetting_some_producers_lets_no_other_begin_a_partition_with_its_second_batch() {
+    let mut shard = Shard::small(HERE);
+    shard.forget();
+    assert_eq!(shard.send(7, 1), Err(Refusal::UnknownProducer), "its id is below a forgotten one");
+    assert_eq!(shard.send(200, 1), Err(Refusal::OutOfOrder));
+    assert!([7, 200].iter().all(|&id| shard.send(id, 0).is_ok() && shard.send(id, 1).is_ok()));
+}
+
+#[test]
+fn the_retry_of_a_forgotten_producer_is_not_stored_under_any_epoch_nor_on_another_shard() {
+    let (mut old, mut new) = (Shard::small(HERE), Shard::small(THERE));
+    (0..2).for_each(|batch| assert!(old.send_all(0, batch, 0..2).iter().all(Result::is_ok)));
+    old.forget();
+    old.epoch = 1;
+    assert!(old.send(0, 0).is_ok(), "it is known again, on the other partition");
+    let retry = |shard: &mut Shard| {
+        for (epoch, batch) in [(0, 0), (0, 1), (1, 0)] {
+            (shard.epoch, shard.declared_ms) = (epoch, 0);
+            assert_eq!(shard.send_all(0, batch, 1..2), [Err(Refusal::MayBeStored)]);
+        }
+    };
+    old.restart();
+    retry(&mut old);
+
+    let serial = Some(Serial { source: 0, epoch: 0, first: 0, owner: 0 });
+    let own = Item::new(Tag::local(THERE, 100, 9), 1, serial, &b"x"[..]);
+    new.run(Command::Publish(vec![own])).unwrap();
+    new.run(Command::Expect(move_of(2))).unwrap();
+    let Ok(Answer::Sealed(handover)) = old.run(Command::Seal(move_of(2))) else { panic!() };
+    new.run(Command::Adopt(handover)).unwrap();
+    retry(&mut new);
+}
+
+#[test]
+fn the_retry_of_a_forgotten_producer_does_not_get_in_by_being_merged_with_a_newer_batch() {
+    let mut shard = Shard::small(HERE);
+    shard.send(0, 0).unwrap();
+    shard.forget();
+    let part = |source| Part::new(Serial { source, epoch: 0, first: 0, owner: 0 }, 2);
+    let (parts, time_ms) = (vec![part(200), part(0)], shard.declared_ms);
+    let merged = Item { parts, time_ms, ..Item::new(tag(0), 4, None, &b"x"[..]) };
+    let sent_back = Answer::Published(vec![Err(Refusal::SendSingly)]);
+    assert_eq!(shard.run(Command::Publish(vec![merged])), Ok(sent_back));
+}
+
+#[test]
+fn old_records_are_taken_from_a_producer_that_cannot_have_been_forgotten() {
+    let mut shard = Shard::small(HERE);
+    shard.serve(100..180, 1);
+    shard.now_ms = IDLE_MS - 1;
+    shard.send(0, 0).unwrap();
+    shard.now_ms += SWEEP_PAUSE_MS;
+    assert_eq!(shard.send(100, 0), Err(Refusal::MayBeStored));
+    assert!(shard.send_all(0, 0, 1..2)[0].is_ok(), "it has been known all along");
+    assert!(shard.send(200, 0).is_ok(), "it is newer than all that were forgotten");
+    shard.owner = 1;
+    assert!(shard.send(100, 0).is_ok(), "none of its owner's was forgotten");
+}
+
+#[test]
+fn no_producer_is_forgotten_while_there_is_room() {
+    let mut shard = Shard::new(HERE);
+    shard.serve(0..4000, 64);
+    shard.now_ms = 100 * IDLE_MS;
+    assert_eq!(shard.send(0, 0), Err(Refusal::AlreadyStored));
+}
+
+#[test]
+fn a_retry_is_recognised_however_far_back_it_is_but_new_records_under_old_numbers_are_not() {
+    let mut shard = Shard::new(HERE);
+    (0..50).for_each(|batch| assert!(shard.send(0, batch).is_ok()));
+    (0..45).for_each(|batch| assert_eq!(shard.send(0, batch), Err(Refusal::AlreadyStored)));
+    let before_the_first = (1 << 30) - 1;
+    assert_eq!(shard.send(0, before_the_first), Err(Refusal::OutOfOrder));
+    shard.declared_ms += 1;
+    assert_eq!(shard.send(0, 0), Err(Refusal::OutOfOrder));
+}
+
+#[test]
+fn a_retry_is_recognised_across_the_wrap_and_a_batch_that_is_ahead_is_not_taken_for_one() {
+    let part = |first, count| Part::new(Serial { source: 0, epoch: 0, first, owner: 0 }, count);
+    let (mut window, at, last) =
+        (Window::EMPTY, Published { offset: 0, logged_ms: 0 }, i32::MAX as u32);
+    window.record(part(0, last), 0, at);
+    window.record(part(last, 2), 0, at);
+    (1..10).for_each(|first| window.record(part(first, 1), 0, at));
+    assert!(matches!(window.check(part(last, 2), 0), Ok(Verdict::Repeat(None))));
+    assert!(matches!(window.check(part(11, 1), 0), Err(Refusal::OutOfOrder)));
+}
+
+#[test]
+fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
+    let mut shard = Shard::small(HERE);
+    shard.serve(0..100, 1);
+    assert_eq!(shard.send(100, 0), Err(FULL));
+    shard.owner = 1;
+    assert_eq!(shard.send(99, 0), Ok(200), "it is no retry of the other owner's batch");
+    shard.serve(0..30, 1);
+    shard.owner = 2;
+    shard.serve(0..10, 1);
+    shard.restart();
+}
+
+/// Sends a batch of one record whose contents have this checksum.
+fn send_contents(shard: &mut Shard, (epoch, first): (u16, u32), checksum: u32) -> Fate {
+    let serial = Serial { source: 0, epoch, first, owner: 0 };
+    let parts = vec![Part { serial, count: 1, checksum: checksum.try_into().ok() }];
+    let item = Item { parts, ..Item::new(tag(0), 1, None, &b"x"[..]) };
+    let Ok(Answer::Published(fates)) = shard.run(Command::Publish(vec![item])) else { panic!() };
+    fates[0].map(|at| at.offset)
+}
+
+#[test]
+fn batches_that_come_again_under_a_new_epoch_are_neither_stored_nor_acknowledged() {
+    let shard = &mut Shard::new(HERE);
+    assert_eq!([0, 1].map(|nth| send_contents(shard, (0, nth), 10 + nth)), [Ok(0), Ok(1)]);
+    assert_eq!(send_contents(shard, (1, 0), 10), Err(Refusal::MayBeStored));
+    assert_eq!(send_contents(shard, (1, 1), 11), Err(Refusal::OutOfOrder));
+    assert_eq!(send_contents(shard, (2, 0), 11), Err(Refusal::MayBeStored));
+    assert_eq!(send_contents(shard, (3, 0), 12), Ok(2));
+    assert_eq!(send_contents(shard, (3, 1), 12), Ok(3), "within an epoch the numbers decide");
+}
+
+#[test]
+#[should_panic(expected = "the retry was stored again")]
+fn known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again() {
+    let shard = &mut Shard::small(HERE);
+    send_contents(shard, (0, 0), 10).unwrap();
+    shard.now_ms += 1;
+    shard.serve(1..20, 1);
+    assert!(send_contents(shard, (1, 0), 10).is_err(), "the retry was stored again");
+}
