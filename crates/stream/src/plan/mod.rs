@@ -78,6 +78,16 @@ pub enum PlanError {
     Unfit(String),
 }
 
+impl JobSpec {
+    fn has_size_of(&self, plan: &Plan) -> bool {
+        let mut outputs = plan.streams.iter().filter(|used| used.access == Access::Write);
+        self.tasks.is_none_or(|tasks| tasks as usize == plan.tasks.len())
+            && self
+                .partitions
+                .is_none_or(|count| outputs.all(|it| it.homes.len() == count as usize))
+    }
+}
+
 fn unfit<T>(reason: String) -> Result<T, PlanError> {
     Err(PlanError::Unfit(reason))
 }
@@ -85,9 +95,23 @@ fn unfit<T>(reason: String) -> Result<T, PlanError> {
 impl Definition {
     /// What to ask of the cluster that has `catalog`, to run a job of this kind.
     ///
-    /// A job that exists keeps its numbers of tasks and partitions, unless `spec` gives others.
+    /// A job that exists keeps its plan, unless `spec` gives other numbers of tasks or partitions.
     pub fn plan(&self, spec: &JobSpec, catalog: &Catalog) -> Result<Plan, PlanError> {
-        self.plan_freely(spec, catalog, |_| false)
+        match catalog.job(spec.name.as_deref().unwrap_or(self.kind())) {
+            Some(job) if spec.has_size_of(&job.plan) => self.resume(spec, &job.plan),
+            _ => self.plan_freely(spec, catalog, |_| false),
+        }
+    }
+
+    /// A job's state makes sense only under its first plan, which planning may not arrive at again.
+    fn resume(&self, spec: &JobSpec, stored: &Plan) -> Result<Plan, PlanError> {
+        let (graph, release) = (self.build(&spec.params)?, self.release(&spec.params)?);
+        let mut plan = Plan { release, standbys: spec.standbys, ..stored.clone() };
+        for used in &mut plan.streams {
+            let inlet = graph.inlets.iter().find(|inlet| inlet.stream == used.name);
+            used.priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
+        }
+        Ok(plan)
     }
 
     /// The plan if the outputs that `is_free` picks could have any partitions, on any shards.

@@ -73,3 +73,67 @@ fn queues_keep_the_type_of_their_own_keys() {
     let verdict = verdict(queue::<u64>, queue::<i64>);
     assert!(verdict.is_err_and(|it| it.contains("key was u64 and would be i64")));
 }
+
+/// A job that was started can be resumed, whatever was accepted in between.
+mod resuming {
+    use tagline_control::{Catalog, Edit, Founder, Plan, Settings, genesis};
+    use tagline_log::NodeId;
+    use tagline_stream::JobSpec;
+
+    use super::*;
+
+    fn counts(job: &mut Job, stages: [&str; 2]) {
+        job.name_stages(stages);
+        let windows =
+            job.read(Source::json("a")).key_by(u32::clone).tumbling(Duration::from_secs(1));
+        windows.aggregate("n", |_: &mut u8, _| {}, |_, _| {}).write(Sink::json("b"));
+    }
+
+    const FIRST: Definition = Definition::new("counts", |job| counts(job, ["read", "count"]));
+    const SECOND: Definition =
+        Definition::new("counts", |job| counts(job, ["read", "sum"])).version(2);
+
+    fn cluster() -> Catalog {
+        let founders: [Founder; 3] = [1, 2, 3].map(|id| format!("{id}=host:{id}").parse().unwrap());
+        Catalog::founded("test", &genesis(&founders, 2, 3).unwrap(), Settings::default())
+    }
+
+    fn make(catalog: &mut Catalog, edit: Edit) -> Result<(), String> {
+        let changes = catalog.judge(&edit).map_err(|it| it.to_string())?;
+        changes.iter().for_each(|change| catalog.apply(change));
+        Ok(())
+    }
+
+    fn start(plan: Plan) -> Edit {
+        Edit::StartJob { plan, input_retention: None, keeps_standbys: true, reprocess: false }
+    }
+
+    fn resume(catalog: &mut Catalog, definition: Definition) -> Result<(), String> {
+        let plan = definition.plan(&JobSpec::default(), catalog).map_err(|it| it.to_string())?;
+        make(catalog, start(plan))
+    }
+
+    #[test]
+    fn a_job_resumes_after_an_upgrade_that_renamed_a_stage() {
+        let catalog = &mut cluster();
+        resume(catalog, FIRST).unwrap();
+        make(catalog, Edit::StopJob("counts".into())).unwrap();
+        let (job, release) =
+            (catalog.job("counts").unwrap(), SECOND.release(&Params::new()).unwrap());
+        let upgrade =
+            Edit::UpgradeJob { name: "counts".into(), from: (job.id, job.revision), release };
+        let definition = if make(catalog, upgrade).is_ok() { SECOND } else { FIRST };
+        assert_eq!(resume(catalog, definition), Ok(()));
+    }
+
+    #[test]
+    fn a_job_resumes_although_a_shard_was_added_while_it_was_being_planned() {
+        let catalog = &mut cluster();
+        let plan = FIRST.plan(&JobSpec::default(), catalog).unwrap();
+        make(catalog, Edit::AddShard([1, 2, 3].map(NodeId).into())).unwrap();
+        if make(catalog, start(plan)).is_ok() {
+            make(catalog, Edit::StopJob("counts".into())).unwrap();
+            assert_eq!(resume(catalog, FIRST), Ok(()));
+        }
+    }
+}
