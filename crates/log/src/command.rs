@@ -225,10 +225,12 @@ pub enum Query {
     /// Gives [`Answer::Time`].
     Time,
     /// Gives [`Answer::Aged`] for this age in milliseconds. Age counts only the time for which the
-    /// shard had a leader, as measured by monotonic clocks.
+    /// shard had a leader, as in [`Answer::Uptime`].
     OlderThan(u64),
     /// Gives [`Answer::Leader`].
     Leader,
+    /// Gives [`Answer::Uptime`].
+    Uptime,
 }
 
 /// Anything that a shard can be asked.
@@ -279,6 +281,8 @@ pub enum Answer {
     Aged(Stamp),
     /// Who has just committed the question.
     Leader(Leader),
+    /// For how many milliseconds the shard has had a leader. No change of clocks makes it run fast.
+    Uptime(u64),
 }
 
 /// A shard's leader, and the Raft term in which it leads.

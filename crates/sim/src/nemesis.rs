@@ -26,7 +26,7 @@ const SICKNESS_TIME: Duration = ms(1000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 21] = [
+const FAULTS: [(Fault, u32); 22] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -34,6 +34,7 @@ const FAULTS: [(Fault, u32); 21] = [
     (Nemesis::partition, 5),
     (Nemesis::break_connection, 6),
     (Nemesis::jump_clock, 2),
+    (Nemesis::jump_monotonic_clock, 2),
     (Nemesis::slow_disk, 3),
     (Nemesis::slow_syncs, 2),
     (Nemesis::lose_packets, 2),
@@ -314,6 +315,12 @@ impl Nemesis {
         let error_ms = world.rng.random_range(-most_ms..=most_ms);
         world.mark(node, "fault: clock jumped", format_args!("to {error_ms} ms ahead"));
         world.set_clock(node, error_ms);
+    }
+
+    fn jump_monotonic_clock(&mut self, world: &mut World, node: NodeId) {
+        let by = ms(world.rng.random_range(5000..8 * 24 * HOUR_MS) as u64);
+        world.mark(node, "fault: monotonic clock jumped", format_args!("by {by:?}"));
+        world.jump_monotonic_clock(node, by);
     }
 
     fn slow_disk(&mut self, world: &mut World, node: NodeId) {

@@ -22,7 +22,7 @@ const MAX_NAME_BYTES: usize = 1024;
 const MAX_PROTOCOLS: usize = 32;
 const SESSION_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(30 * 60);
-/// How long a group without members keeps its offsets. A new coordinator starts counting afresh.
+/// How long a group without members keeps its offsets, by its shard's uptime.
 pub const OFFSET_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How long a group with neither members nor offsets is remembered.
 const VACANT_RETENTION: Duration = Duration::from_secs(10 * 60);
@@ -39,6 +39,8 @@ pub struct Coordinator {
     /// Includes `changes`.
     ledger: Ledger,
     changes: Vec<Change>,
+    /// When it was last told the shard's uptime, and what that was.
+    last_uptime: Option<(Duration, Duration)>,
 }
 
 impl Coordinator {
@@ -47,7 +49,7 @@ impl Coordinator {
         let resume =
             |(name, it): (&String, &Roster)| (name.clone(), Group::resume(now, it.clone()));
         let groups = ledger.rosters().map(resume).collect();
-        Self { instance, joins: 0, groups, ledger, changes: Vec::new() }
+        Self { instance, joins: 0, groups, ledger, changes: Vec::new(), last_uptime: None }
     }
 
     pub fn join(&mut self, now: Duration, name: &str, join: Join) -> Pending<Admission> {
@@ -155,11 +157,33 @@ impl Coordinator {
             rosters.extend(group.take_unsaved().map(|it| Change::Roster(name.clone(), it)));
             let is_vacant = || self.ledger.offsets(name).is_none_or(BTreeMap::is_empty);
             let unused = group.unused_for(now).unwrap_or_default();
-            if unused > OFFSET_RETENTION || unused > VACANT_RETENTION && is_vacant() {
+            if unused > VACANT_RETENTION && is_vacant() {
                 expired.push(name.clone());
             }
         }
         rosters.into_iter().for_each(|change| self.record(change));
+        expired.into_iter().for_each(|name| self.remove(name));
+    }
+
+    /// Lets offsets lapse. They age by the shard's uptime, which one node's clock cannot hasten and
+    /// a takeover does not reset. It must first be called at the takeover, and then now and again.
+    pub fn handle_uptime(&mut self, now: Duration, uptime: Duration) {
+        let (then, uptime_then) = self.last_uptime.replace((now, uptime)).unwrap_or((now, uptime));
+        let (interval, mut noted, mut expired) = (now.saturating_sub(then), Vec::new(), Vec::new());
+        for (name, group) in &self.groups {
+            let (Some(unused), Some(_)) = (group.unused_for(now), self.ledger.offsets(name)) else {
+                continue;
+            };
+            let logged = self.ledger.unused_since(name).filter(|_| unused >= interval);
+            // The uptime is never faster than this node's clock, so the use was no later than this.
+            let since = logged.unwrap_or(uptime.min(uptime_then + interval.saturating_sub(unused)));
+            if uptime.saturating_sub(since) > OFFSET_RETENTION {
+                expired.push(name.clone());
+            } else if logged.is_none() {
+                noted.push(Change::Unused(name.clone(), since));
+            }
+        }
+        noted.into_iter().for_each(|change| self.record(change));
         expired.into_iter().for_each(|name| self.remove(name));
     }
 

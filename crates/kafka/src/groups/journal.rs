@@ -1,8 +1,10 @@
 //! A shard's [`Ledger`] in the log: a local tag of [`Change`]s, with one fenced writer.
 
+use std::time::Duration;
+
 use tagline_log::{
-    Client, Failure, Order, Position, ReadError, ReadSpec, Record, RecordError, ShardId, Tag,
-    Writer, WriterId, WriterSpec,
+    Answer, Client, Failure, Order, Position, Query, ReadError, ReadSpec, Record, RecordError,
+    ShardId, Tag, Writer, WriterId, WriterSpec,
 };
 
 use super::{Change, Ledger};
@@ -85,6 +87,14 @@ impl Journal {
             appends.push(self.writer.append(Record::new().with(self.tag, data)).await?);
         }
         Ok(futures::future::try_join_all(appends).await?[0])
+    }
+
+    /// For how long the shard has had a leader.
+    pub async fn uptime(&self) -> Result<Duration, JournalError> {
+        match self.client.call(self.tag.anchor(), Query::Uptime).await? {
+            Answer::Uptime(uptime_ms) => Ok(Duration::from_millis(uptime_ms)),
+            _ => Err(Failure::Unknown.into()),
+        }
     }
 
     pub fn wants_snapshot(&self) -> bool {

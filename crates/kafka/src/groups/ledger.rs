@@ -84,6 +84,8 @@ pub enum Change {
     Roster(String, Roster),
     Offsets(String, Vec<(Partition, Committed)>),
     Deleted(String),
+    /// The group has not been used since the shard had this uptime. Any other change undoes that.
+    Unused(String, Duration),
 }
 
 impl Change {
@@ -104,6 +106,7 @@ impl Change {
 struct Account {
     roster: Roster,
     offsets: BTreeMap<Partition, Committed>,
+    unused_since: Option<Duration>,
 }
 
 /// The lasting state of all the groups of one shard.
@@ -116,13 +119,25 @@ impl Ledger {
     pub fn apply(&mut self, change: Change) {
         match change {
             Change::Roster(group, roster) => {
-                self.accounts.entry(group).or_default().roster = roster;
+                self.touch(group).roster = roster;
             }
             Change::Offsets(group, offsets) => {
-                self.accounts.entry(group).or_default().offsets.extend(offsets);
+                self.touch(group).offsets.extend(offsets);
             }
             Change::Deleted(group) => drop(self.accounts.remove(&group)),
+            Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
         }
+    }
+
+    fn touch(&mut self, group: String) -> &mut Account {
+        let account = self.accounts.entry(group).or_default();
+        account.unused_since = None;
+        account
+    }
+
+    /// See [`Change::Unused`].
+    pub fn unused_since(&self, group: &str) -> Option<Duration> {
+        self.accounts.get(group)?.unused_since
     }
 
     pub fn rosters(&self) -> impl Iterator<Item = (&String, &Roster)> {
@@ -146,6 +161,7 @@ impl Ledger {
         for (group, account) in &self.accounts {
             changes.push(Change::Roster(group.clone(), account.roster.clone()));
             changes.extend(Change::committing(group, account.offsets.clone()));
+            changes.extend(account.unused_since.map(|since| Change::Unused(group.clone(), since)));
         }
         changes
     }

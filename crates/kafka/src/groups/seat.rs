@@ -25,6 +25,8 @@ use crate::Host;
 /// A journal that cannot be decoded will hardly be better soon, and each attempt costs a fence.
 const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(100);
+/// How often offsets are looked over for their age. Asking for the uptime wakes an idle shard.
+const AGEING_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
 /// This node's coordinators.
 #[derive(Clone)]
@@ -110,7 +112,8 @@ impl Seats {
     async fn coordinate(&self, shard: ShardId, term: u64) -> Result<Infallible, JournalError> {
         let client = self.host.client.clone();
         let (mut journal, ledger) = Journal::take_over(client, shard, term).await?;
-        let coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger);
+        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger);
+        coordinator.handle_uptime(Duration::ZERO, journal.uptime().await?);
         let seat = Arc::new(Seat {
             desk: Mutex::new(Some(Desk { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
@@ -118,8 +121,11 @@ impl Seats {
         });
         self.seats.lock().insert(shard, seat.clone());
         let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());
+        let mut next_ageing = AGEING_INTERVAL;
         loop {
             drop(timeout(TICK, seat.has_waiters.notified()).await);
+            let is_ageing = seat.epoch.elapsed() >= next_ageing;
+            let uptime = if is_ageing { Some(journal.uptime().await?) } else { None };
             let (changes, waiters, snapshot) = {
                 let mut desk = seat.desk.lock();
                 let Desk { coordinator, waiters } = desk.as_mut().expect("vacated only after this");
@@ -130,6 +136,10 @@ impl Seats {
                     seen = catalog;
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
+                }
+                if let Some(uptime) = uptime {
+                    coordinator.handle_uptime(now, uptime);
+                    next_ageing = now + AGEING_INTERVAL;
                 }
                 let snapshot = journal.wants_snapshot().then(|| self.snapshot(coordinator));
                 (coordinator.take_changes(), std::mem::take(waiters), snapshot)

@@ -96,6 +96,12 @@ impl Scene {
         self.coordinator.handle_tick(self.now);
     }
 
+    /// Lets time pass for the shard as well.
+    fn age(&mut self, time: Duration) {
+        self.wait(time);
+        self.coordinator.handle_uptime(self.now, self.now);
+    }
+
     fn fail_over(&mut self) {
         self.log.extend(self.coordinator.take_changes());
         let mut ledger = Ledger::default();
@@ -230,11 +236,39 @@ fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
 #[test]
 fn offsets_lapse_a_week_after_their_group_was_last_used() {
     let mut scene = Scene::new();
+    scene.age(Duration::ZERO);
     scene.commit(OUTSIDER, 3).unwrap();
-    scene.wait(OFFSET_RETENTION);
+    scene.age(OFFSET_RETENTION);
     assert_eq!(scene.offset(), Some(3));
-    scene.wait(Duration::from_secs(1));
+    scene.age(Duration::from_secs(1));
     assert_eq!(scene.coordinator.ledger().offsets(GROUP), None::<&BTreeMap<_, _>>);
+}
+
+#[test]
+fn a_jump_of_the_coordinators_clock_ages_no_offset() {
+    let mut scene = Scene::new();
+    scene.age(Duration::ZERO);
+    scene.commit(OUTSIDER, 3).unwrap();
+    scene.wait(2 * OFFSET_RETENTION);
+    scene.coordinator.handle_uptime(scene.now, Duration::from_secs(1));
+    assert_eq!(scene.offset(), Some(3));
+}
+
+#[test]
+fn a_commit_starts_the_week_afresh_and_a_takeover_does_not() {
+    let mut scene = Scene::new();
+    for day in 0..=12 {
+        scene.fail_over();
+        scene.age(Duration::ZERO);
+        if day == 0 || day == 5 {
+            scene.commit(OUTSIDER, 3).unwrap();
+        }
+        scene.age(OFFSET_RETENTION / 7);
+        assert_eq!(scene.offset(), (day < 12).then_some(3), "after day {day}");
+        let mut copy = Ledger::default();
+        scene.coordinator.snapshot(|_| false).into_iter().for_each(|change| copy.apply(change));
+        assert_eq!(&copy, scene.coordinator.ledger());
+    }
 }
 
 #[test]

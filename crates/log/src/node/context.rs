@@ -20,6 +20,8 @@ use crate::{Answer, Failure, NodeId, Placement, ShardId, Topology};
 const HEARD_TICKS: u64 = 15;
 /// This node's clock is used while it is within this of its peers' median.
 const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
+/// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
+const MAX_GAP: Duration = Duration::from_secs(3);
 
 /// One request or subscription of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +44,7 @@ pub(crate) struct Context {
     pub replay_allowance_bytes: i64,
     pub copy_pacer: CopyPacer,
     pub(super) now: Now,
+    pub(super) running_time: Duration,
     pub(super) outputs: VecDeque<Output>,
     pub(super) errands: FxHashMap<Ticket, (ShardId, Errand)>,
     pub(super) connections: FxHashMap<ConnectionId, Connection>,
@@ -59,7 +62,7 @@ pub(super) struct Connection {
 
 /// What a peer's last message said about it.
 pub(super) struct Peer {
-    /// Its wall clock when our monotonic clock was zero.
+    /// Its wall clock when our [running time](Context::running_time) was zero.
     pub epoch_ns: u64,
     pub space: Space,
     pub vitals: Vitals,
@@ -95,6 +98,20 @@ impl Context {
         self.now.monotonic
     }
 
+    /// The monotonic time, less its leaps. Peers' clocks are taken to have run on by this since they
+    /// were last heard, so that a leap of this node's clock does not pass for the word of them all.
+    pub fn running_time(&self) -> Duration {
+        self.running_time
+    }
+
+    pub(super) fn set_time(&mut self, now: Now) {
+        let gap = now.monotonic.saturating_sub(self.now.monotonic);
+        if gap <= MAX_GAP {
+            self.running_time += gap;
+        }
+        self.now = now;
+    }
+
     /// For how long nothing has come from `node`.
     pub fn silence_ticks(&self, node: NodeId) -> u64 {
         let unknown = if node == self.me { 0 } else { u64::MAX };
@@ -124,7 +141,7 @@ impl Context {
     /// When the clocks that were heard are evenly split, the shard's last logged time decides:
     /// the slower half is right unless it is behind even that.
     pub fn trusted_time_ns(&self, shard: ShardId, logged_ms: u64) -> u64 {
-        let (own, since_zero) = (self.now.wall_ns, self.now.monotonic.as_nanos() as u64);
+        let (own, since_zero) = (self.now.wall_ns, self.running_time.as_nanos() as u64);
         let peers = self.placement(shard).holders().filter_map(|node| self.peers.get(&node));
         let mut clocks: Vec<_> =
             peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();

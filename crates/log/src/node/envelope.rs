@@ -64,7 +64,7 @@ impl Node {
         if from == cx.me {
             return;
         }
-        let epoch_ns = envelope.wall_ns.saturating_sub(cx.now.monotonic.as_nanos() as u64);
+        let epoch_ns = envelope.wall_ns.saturating_sub(cx.running_time().as_nanos() as u64);
         let known = cx.peers.get(&from);
         let mut told_topology_tick = known.and_then(|peer| peer.told_topology_tick);
         let untold_losses = known.map_or(0, |peer| peer.untold_losses);

@@ -140,6 +140,7 @@ impl Node {
             replay_allowance_bytes: 0,
             copy_pacer: Default::default(),
             now,
+            running_time: Duration::ZERO,
             outputs: Default::default(),
             errands: Default::default(),
             connections: Default::default(),
@@ -189,7 +190,7 @@ impl Node {
 
     /// Tells the node the time. Call it before handing in anything else that has just happened.
     pub fn set_time(&mut self, now: Now) {
-        self.context.now = now;
+        self.context.set_time(now);
     }
 
     /// Lets one [`TICK`] pass. Ticks that were missed should not be made up for.

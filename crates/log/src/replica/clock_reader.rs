@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::stopwatch::{Dials, Stopwatch};
 use crate::node::Context;
 use crate::shard::{Clock, ClockReading};
 use crate::{ShardId, Stamp};
@@ -15,8 +16,10 @@ const STEP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ClockReader {
-    /// The monotonic time and the wall clock at this term's last proposal.
-    last: Option<(Duration, u64)>,
+    /// Counts from this term's last proposal, if it has had one.
+    stopwatch: Option<Stopwatch>,
+    /// The wall clock at that proposal.
+    proposed_wall_ns: u64,
     /// Whether a reading should be proposed even if there is nothing else.
     pub is_due: bool,
     /// Whether a reading of this term has been applied. Until then the clock may be far behind.
@@ -25,21 +28,30 @@ pub(super) struct ClockReader {
 }
 
 impl ClockReader {
-    fn read(&self, shard: ShardId, clock: &Clock, cx: &Context) -> ClockReading {
-        let elapsed_ns = self.last.map(|(then, _)| (cx.time() - then).as_nanos() as u64);
-        ClockReading { wall_ns: cx.trusted_time_ns(shard, clock.logged_ms()), elapsed_ns }
+    /// What the clocks show now, and the stopwatch if this term has had a proposal.
+    fn read(&self, shard: ShardId, clock: &Clock, cx: &Context) -> (Dials, Option<Stopwatch>) {
+        let wall_ns = cx.trusted_time_ns(shard, clock.logged_ms());
+        let now = Dials { monotonic: cx.time(), wall_ns, running: cx.running_time() };
+        (now, self.stopwatch.map(|stopwatch| stopwatch.at(now)))
     }
 
     /// The reading for a proposal that is made now, and the stamp that it should start above.
     pub fn take(&mut self, shard: ShardId, clock: &Clock, cx: &Context) -> (ClockReading, Stamp) {
-        let reading = self.read(shard, clock, cx);
-        (self.last, self.is_due) = (Some((cx.time(), reading.wall_ns)), false);
+        let (now, mut stopwatch) = self.read(shard, clock, cx);
+        let elapsed_ns = stopwatch.as_mut().map(|it| std::mem::take(&mut it.elapsed_ns));
+        self.stopwatch = stopwatch.or(Some(Stopwatch::start(now)));
+        (self.proposed_wall_ns, self.is_due) = (now.wall_ns, false);
+        let reading = ClockReading { wall_ns: now.wall_ns, elapsed_ns };
         (reading, self.stamp_at(reading, clock))
     }
 
     /// The present as a stamp. Stamps never go back, so they must not follow implausible clocks.
     pub fn stamp(&self, shard: ShardId, clock: &Clock, cx: &Context) -> Stamp {
-        self.stamp_at(self.read(shard, clock, cx), clock)
+        let (Dials { wall_ns, .. }, stopwatch) = self.read(shard, clock, cx);
+        self.stamp_at(
+            ClockReading { wall_ns, elapsed_ns: stopwatch.map(|it| it.elapsed_ns) },
+            clock,
+        )
     }
 
     fn stamp_at(&self, reading: ClockReading, clock: &Clock) -> Stamp {
@@ -47,11 +59,12 @@ impl ClockReader {
     }
 
     pub fn handle_tick(&mut self, shard: ShardId, clock: &Clock, cx: &Context) {
-        self.is_due = self.last.is_none_or(|(then, wall_then_ns)| {
-            let elapsed = cx.time() - then;
-            let wall = Duration::from_nanos(cx.trusted_time_ns(shard, clock.logged_ms()));
-            let step = wall.abs_diff(Duration::from_nanos(wall_then_ns) + elapsed);
-            elapsed >= IDLE_INTERVAL || step > STEP
+        let (now, stopwatch) = self.read(shard, clock, cx);
+        self.stopwatch = stopwatch;
+        self.is_due = stopwatch.is_none_or(|Stopwatch { elapsed_ns, .. }| {
+            let step_ns = now.wall_ns.abs_diff(self.proposed_wall_ns.saturating_add(elapsed_ns));
+            Duration::from_nanos(elapsed_ns) >= IDLE_INTERVAL
+                || Duration::from_nanos(step_ns) > STEP
         });
     }
 

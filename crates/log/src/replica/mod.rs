@@ -25,6 +25,7 @@ mod ready;
 mod relief;
 mod standing;
 mod steering;
+mod stopwatch;
 mod tail;
 mod thrift;
 

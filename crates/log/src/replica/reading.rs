@@ -76,6 +76,7 @@ impl Replica {
             },
             Query::Leader => Answer::Leader(Leader { node: cx.me, term: self.applied.term }),
             Query::Time => Answer::Time(self.state.clock.logged_ms()),
+            Query::Uptime => Answer::Uptime(self.state.clock.uptime_ms()),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
             Query::List => Answer::Tags(tags.list()),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),

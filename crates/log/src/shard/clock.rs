@@ -5,8 +5,9 @@
 //! whether they were wrong before or are wrong now. The logged time then runs on by itself and
 //! producers are refused, until the wall clocks come back or an operator accepts them.
 //!
-//! The *uptime* is the sum of what the leaders' monotonic clocks measured between their proposals.
-//! It never runs faster than real time, so everything that expires is aged by it.
+//! The *uptime* is the sum of what the leaders measured between their proposals, as far as their
+//! monotonic clocks and most wall clocks agreed. It never runs faster than real time, so everything
+//! that expires is aged by it.
 
 use std::fmt;
 
@@ -36,7 +37,7 @@ const SLEW_DIVISOR: u64 = 10;
 pub(crate) struct ClockReading {
     /// The wall clock of most of the shard's nodes.
     pub wall_ns: u64,
-    /// Monotonic time since the leader's previous proposal. The first of a term has none.
+    /// The time since the leader's previous proposal. The first of a term has none.
     pub elapsed_ns: Option<u64>,
 }
 

@@ -40,6 +40,8 @@ pub(super) struct Host {
 struct Process {
     node: Node,
     started: Duration,
+    /// By how much its monotonic clock has jumped since.
+    jumped: Duration,
     inbox: Vec<Input>,
     jobs: BTreeMap<u64, Job>,
 }
@@ -84,7 +86,7 @@ impl World {
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
         let node = Node::open(self.saboteur.mount(id, &host.disk), config, self.rng.random(), now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
-        host.process = Some(Process { node, started, inbox, jobs });
+        host.process = Some(Process { node, started, jumped: Duration::ZERO, inbox, jobs });
         (host.life, host.is_powered) = (host.life + 1, true);
         self.mark(id, "started", "");
         if self.saboteur.trusts_any_disk() {
@@ -148,6 +150,11 @@ impl World {
     /// Sets how far a node's wall clock is ahead of the truth.
     pub fn set_clock(&mut self, id: NodeId, error_ms: i64) {
         self.hosts.get_mut(&id).expect("the node exists").clock_error_ms = error_ms;
+    }
+
+    /// Has a running node's monotonic clock jump ahead, and not its wall clock.
+    pub fn jump_monotonic_clock(&mut self, id: NodeId, by: Duration) {
+        self.process(id).into_iter().for_each(|process| process.jumped += by);
     }
 
     /// Has an operator accept the clocks of any shard that doubts them, now or later.
@@ -223,8 +230,8 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
-        let Some(Process { node, started, inbox, .. }) = &mut host.process else { return };
-        node.set_time(Now { monotonic: self.now - *started, wall_ns });
+        let Some(Process { node, started, jumped, inbox, .. }) = &mut host.process else { return };
+        node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
         let mut is_tick = false;
         for input in inbox.drain(..) {
             match input {

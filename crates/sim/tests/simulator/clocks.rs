@@ -141,3 +141,38 @@ fn a_long_idle_time_is_not_taken_for_an_outage() {
     assert!(stage.older_than(55_000) >= old.stamp);
     stage.finish();
 }
+
+#[test]
+fn a_jump_of_the_leaders_monotonic_clock_ages_nothing_even_if_its_wall_clock_goes_along() {
+    for (replicas, wall_error_ms) in [(1, 0), (3, 0), (3, 8 * DAY_MS)] {
+        let mut stage = Stage::group(replicas);
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+        stage.run_for(ms(1000));
+        stage.save(writer, ORDERS);
+        let leader = stage.leader(HOME).unwrap();
+        stage.jump_monotonic_clock(leader, ms(8 * DAY_MS as u64));
+        stage.set_clock(leader, wall_error_ms);
+        for _ in 0..3 {
+            assert!(stage.produce().is_some());
+            stage.assert_nothing_has_aged();
+            stage.run_for(ms(6000));
+        }
+        stage.finish();
+    }
+}
+
+#[test]
+fn time_that_all_clocks_agree_on_ages_records_though_it_passes_at_once() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let old = stage.save(writer, ORDERS);
+    stage.run_for(ms(1000));
+    stage.save(writer, ORDERS);
+    NODES[..3].iter().for_each(|&node| stage.jump_monotonic_clock(node, ms(8 * DAY_MS as u64)));
+    stage.set_clocks(8 * DAY_MS);
+    stage.run_for(ms(3000));
+    assert!(stage.produce().is_some());
+    assert!(stage.older_than(7 * DAY_MS as u64) >= old.stamp);
+    // The checkers are left out, since by their time the eight days have not passed.
+}

@@ -1,0 +1,96 @@
+//! How much time has passed while a replica leads, by two witnesses.
+//!
+//! The leader's monotonic clock can jump, as after a faulty migration of a virtual machine, and so
+//! can the wall clocks of most nodes. Time counts only as far as both have advanced.
+
+use std::time::Duration;
+
+/// The two may differ by this much from one reading to the next, as the median changes nodes.
+const TOLERANCE_NS: u64 = 5_000_000_000;
+/// For how long a leap of one waits for the other. When all nodes wake from a suspension, the
+/// leader sees its own clock leap before it hears that its peers' clocks have leapt too.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// What a leader's clocks show at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Dials {
+    pub monotonic: Duration,
+    /// The wall clock of most of the shard's nodes.
+    pub wall_ns: u64,
+    /// See [`Context::running_time`](crate::node::Context::running_time).
+    pub running: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Stopwatch {
+    last: Dials,
+    /// By how much the monotonic clock has advanced beyond what was counted.
+    monotonic_surplus_ns: u64,
+    /// The same for the wall clocks. One of the two is always zero.
+    wall_surplus_ns: u64,
+    /// The running time at which neither surplus was beyond the tolerance.
+    agreed_at: Duration,
+    /// What has been counted, and not yet taken.
+    pub elapsed_ns: u64,
+}
+
+impl Stopwatch {
+    pub fn start(now: Dials) -> Self {
+        let agreed_at = now.running;
+        Self { last: now, monotonic_surplus_ns: 0, wall_surplus_ns: 0, agreed_at, elapsed_ns: 0 }
+    }
+
+    /// The same stopwatch at a later moment.
+    pub fn at(self, now: Dials) -> Self {
+        let monotonic_ns = now.monotonic.saturating_sub(self.last.monotonic).as_nanos() as u64;
+        let monotonic_ns = self.monotonic_surplus_ns.saturating_add(monotonic_ns);
+        let wall_ns =
+            self.wall_surplus_ns.saturating_add(now.wall_ns).saturating_sub(self.last.wall_ns);
+        let counted_ns = monotonic_ns.min(wall_ns);
+        let elapsed_ns = self.elapsed_ns.saturating_add(counted_ns);
+        let agrees = monotonic_ns.abs_diff(wall_ns) <= TOLERANCE_NS;
+        if !agrees && now.running > self.agreed_at + GRACE {
+            return Self { elapsed_ns, ..Self::start(now) };
+        }
+        Self {
+            last: now,
+            monotonic_surplus_ns: monotonic_ns - counted_ns,
+            wall_surplus_ns: wall_ns - counted_ns,
+            agreed_at: if agrees { now.running } else { self.agreed_at },
+            elapsed_ns,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WEEK: u64 = 7 * 86_400;
+
+    /// The seconds that are counted, given each second by how much the two clocks are ahead.
+    fn count(leads: impl IntoIterator<Item = (u64, u64)>) -> u64 {
+        let dials = |(second, (monotonic, wall)): (u64, (u64, u64))| Dials {
+            monotonic: Duration::from_secs(second + monotonic),
+            wall_ns: (second + wall) * 1_000_000_000,
+            running: Duration::from_secs(second),
+        };
+        let stopwatch = Stopwatch::start(dials((0, (0, 0))));
+        (1..).zip(leads).map(dials).fold(stopwatch, Stopwatch::at).elapsed_ns / 1_000_000_000
+    }
+
+    #[test]
+    fn a_leap_counts_only_if_both_clocks_make_it_at_about_the_same_time() {
+        assert_eq!(count([(WEEK, 0); 3]), 3);
+        assert_eq!(count([(0, WEEK); 3]), 3);
+        assert_eq!(count([(WEEK, 0), (WEEK, WEEK)]), WEEK + 2);
+        assert_eq!(count([(0, WEEK), (WEEK, WEEK)]), WEEK + 2);
+        assert_eq!(count([(WEEK, 0); 20].into_iter().chain([(WEEK, WEEK)])), 21);
+    }
+
+    #[test]
+    fn a_monotonic_clock_that_runs_fast_gains_nothing_and_a_wavering_median_loses_nothing() {
+        assert_eq!(count((1..=100).map(|second| (2 * second, 0))), 100);
+        assert_eq!(count((1..=100).map(|second| (0, second % 2 * 2))), 100);
+    }
+}
