@@ -1,6 +1,6 @@
 # When all clocks are wrong
 
-**Decision.** Each shard replicates two times. Its *uptime* adds up what its leaders' monotonic clocks measure, and everything that expires
+**Decision.** Each shard replicates two times. Its *uptime* adds up the time on which its leaders' monotonic clocks and most wall clocks agree, and everything that expires
 is aged by it. Its *logged time* follows the wall clocks only while they are plausible. Otherwise it runs on by itself and producers are
 refused, until the clocks come back or an operator runs `tagline clock accept`.
 
@@ -24,7 +24,7 @@ These are all the uses of wall time that we found:
 | stamps | They never go back, so they stay ahead. Tasks' latencies then read as zero. | follow the logged time |
 | the bound on a user's nudges; certificates | Reads or connections fail until the clocks are right. | unchanged |
 
-Consumer groups' sessions, a job's `history`, elections and liveness already used monotonic time. Offsets and holds never expire.
+Consumer groups' sessions, a job's `history`, elections and liveness already used monotonic time. Holds never expire, and groups' offsets age by uptime.
 
 ## Options for the logged time
 
@@ -67,7 +67,6 @@ at double speed. A wrong step moves it only by as long as it lasts. After a righ
 
 ## What is left
 
-- Clocks that wake up showing the time at which they stopped, as on machines without a battery, look like a short outage. If the outage was
-  over an hour, events are rejected until the clocks are set. Producers' timestamps could reveal this, but then one producer with a bad clock
-  could stop a shard. The node's unit is ordered after `time-sync.target` instead.
+- Three holes that were found later have pages of their own: [clocks that are ahead at an election](bugs/clock-step-during-failover.md), which added a third
+  time, [clocks that stood still](bugs/clocks-stand-still.md), and [a monotonic clock that jumps](bugs/one-monotonic-clock-jumps.md).
 - Stamps cannot be set back. After a wrong time was believed, they stay ahead until real time reaches them.

@@ -38,12 +38,12 @@ fn billing(job: &mut Job) {
     job.adjustable("pace-above");
     job.name_stages(["join", "ledger"]);
 
-    // Rules 6 and 7: event time, and bad input.
-    let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness));
+    // Rules 6 and 7: event time, and bad input. No leap of the clocks may expire impressions.
+    let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness).steady());
     // Nobody waits for an impression, but its click will need it soon.
     let impressions = Source::new("impressions", Impression::decode).priority(Priority::Normal);
-    let impressions = job.read(impressions.lateness(lateness));
-    let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness));
+    let impressions = job.read(impressions.lateness(lateness).steady());
+    let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness).steady());
     let budgets = job.read(Source::new("budgets", Budget::decode));
     job.rejects().write(Sink::json("rejects"));
 

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId, Slice, Spaces, Stamp,
-    Tag, Violation,
+    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId, Slice,
+    Spaces, Stamp, Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -163,13 +163,15 @@ pub struct Item<B = Bytes> {
     pub is_repeat: bool,
     /// The bytes.
     pub data: B,
+    /// Set if a job will judge its events by the logged time: see [`Refusal::AheadOfLog`].
+    pub is_input: bool,
 }
 
 impl<B> Item<B> {
     /// An item that is not merged from others, and declares no time.
     pub fn new(tag: Tag, count: u32, serial: Option<Serial>, data: B) -> Self {
         let parts = Vec::from_iter(serial.map(|serial| Part::new(serial, count)));
-        Self { tag, count, time_ms: 0, parts, is_repeat: false, data }
+        Self { tag, count, time_ms: 0, parts, is_repeat: false, data, is_input: false }
     }
 }
 
@@ -412,6 +414,10 @@ pub enum Refusal {
          shard has forgotten; a new producer can send them, at the risk of storing them twice"
     )]
     MayBeStored,
+    /// An [input](Item::is_input) declares a time far ahead of the shard's. Either may be wrong, and
+    /// a job would reject valid events for good if it is the shard's. It may be sent again later.
+    #[error("{}", ClockNotice::ProducerAhead(*.0))]
+    AheadOfLog(ClockSkew),
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

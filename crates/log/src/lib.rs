@@ -39,7 +39,7 @@ pub use net::*;
 pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
-pub use shard::{ClockSkew, Handover, ProducerLimits};
+pub use shard::{ClockNotice, ClockSkew, Handover, ProducerLimits};
 pub use slice::*;
 pub use spaces::Spaces;
 pub use status::*;

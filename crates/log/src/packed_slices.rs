@@ -1,7 +1,7 @@
 //! The slices of a delivery, in the form in which they are gathered and sent.
 //!
 //! ```text
-//! slice = FULL, tag, stamp, offset, logged_ms, peak_ms, bytes_before: u64, count, length: u32, [data]
+//! slice = FULL, tag, stamp, offset, logged_ms, peak_ms, bytes_before: u64, count, length, lead: u32, [data]
 //!       | NEXT, count, length: u8, and the rise in logged_ms, peak_ms: u8 and stamp: u32, data
 //! ```
 //!
@@ -12,13 +12,13 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Mark, ShardId, Slice, Stamp, Tag};
+use crate::{Lead, Mark, ShardId, Slice, Stamp, Tag};
 
 const FULL: u8 = 0;
 const NEXT: u8 = 1;
 /// Data of up to this length follows its head.
 const MAX_INLINE_BYTES: usize = u8::MAX as usize;
-const FULL_HEAD_BYTES: usize = 57;
+const FULL_HEAD_BYTES: usize = 65;
 const NEXT_HEAD_BYTES: usize = 9;
 
 /// Slices of one shard. Each tag's are in order, and unpacking merges them.
@@ -58,8 +58,9 @@ impl Head {
         let (logged, peak) = (rise(|mark| mark.logged_ms), rise(|mark| mark.peak_ms));
         let [a, b, c, d] = u32::try_from(rise(|mark| mark.stamp.0)).ok()?.to_le_bytes();
         let (count, len) = (self.mark.count, self.len);
-        let is_next =
-            self.tag == last.tag && (self.mark.offset, self.mark.bytes_before) == last.end();
+        let is_next = self.tag == last.tag
+            && self.mark.lead == last.mark.lead
+            && (self.mark.offset, self.mark.bytes_before) == last.end();
         (is_next && u64::from(count | len) | logged | peak <= u8::MAX.into()).then_some([
             NEXT,
             count as u8,
@@ -74,9 +75,11 @@ impl Head {
     }
 
     fn encode(&self) -> [u8; FULL_HEAD_BYTES] {
-        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
+        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
+        let lead = u64::from(lead.logged_s) | u64::from(lead.wall_s) << 32;
         let sizes = u64::from(count) | u64::from(self.len) << 32;
-        let words = [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before, sizes];
+        let words =
+            [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before, sizes, lead];
         let mut head = [FULL; FULL_HEAD_BYTES];
         head[1..].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         head
@@ -87,10 +90,11 @@ impl Head {
         match *input.split_off_first()? {
             FULL => {
                 let mut words = input.split_off(..FULL_HEAD_BYTES - 1)?;
-                let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes] =
+                let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes, lead] =
                     std::array::from_fn(|_| words.get_u64_le());
                 let (stamp, count, len) = (Stamp(stamp), sizes as u32, (sizes >> 32) as u32);
-                let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+                let lead = Lead { logged_s: lead as u32, wall_s: (lead >> 32) as u32 };
+                let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
                 Some(Self { tag: Tag::from_bits(tag), mark, len })
             }
             NEXT => {
@@ -104,6 +108,7 @@ impl Head {
                     logged_ms: mark.logged_ms.wrapping_add(logged.into()),
                     peak_ms: mark.peak_ms.wrapping_add(peak.into()),
                     bytes_before,
+                    lead: mark.lead,
                 };
                 Some(Self { tag, mark, len: len.into() })
             }
@@ -235,6 +240,13 @@ mod tests {
             count: count as u32,
             logged_ms: last.mark.logged_ms.wrapping_add(logged),
             peak_ms: last.mark.peak_ms.wrapping_add(peak),
+            lead: if logged > 255 {
+                Lead { logged_s: logged as u32, wall_s: peak as u32 }
+            } else if peak == 255 {
+                Lead::default()
+            } else {
+                last.mark.lead
+            },
             bytes_before: last
                 .mark
                 .bytes_before
@@ -246,15 +258,16 @@ mod tests {
 
     fn first() -> Slice {
         let (stamp, offset, count, logged_ms, peak_ms, bytes_before) = (Stamp(2), 3, 7, 4, 5, 6);
-        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+        let lead = Lead { logged_s: 8, wall_s: 9 };
+        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
         Slice { tag: Tag::from_bits(1), shard: SHARD, mark, data: "x".into() }
     }
 
     #[test]
     fn slices_are_sent_alike_until_the_format_rises() {
         let slices = PackedSlices::from_iter([first(), after(&first(), 1, 1, [9, 0, 2, 3, 4, 0])]);
-        let words = [1, 2, 3, 4, 5, 6, 7 | 1 << 32].map(u64::to_le_bytes).concat();
-        let sent = [&[68, FULL][..], &words, b"x\x01\x02\x01\x03\x04\x09\0\0\0\x09\0"].concat();
+        let words = [1, 2, 3, 4, 5, 6, 7 | 1 << 32, 8 | 9 << 32].map(u64::to_le_bytes).concat();
+        let sent = [&[76, FULL][..], &words, b"x\x01\x02\x01\x03\x04\x09\0\0\0\x09\0"].concat();
         assert_eq!(postcard::to_stdvec(&slices).unwrap(), sent, "raise FORMAT");
     }
 
@@ -262,7 +275,7 @@ mod tests {
     fn slices_that_are_cut_short_or_lack_their_data_are_an_error() {
         let whole = PackedSlices::from_iter([first(), after(&first(), 1, 300, [1; 6])]);
         let flaws: [fn(&mut PackedSlices); 4] = [
-            |slices| slices.packed.truncate(57),
+            |slices| slices.packed.truncate(FULL_HEAD_BYTES),
             |slices| slices.packed[0] = NEXT,
             |slices| slices.large.clear(),
             |slices| slices.large.push(Bytes::new()),

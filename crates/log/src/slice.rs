@@ -51,6 +51,18 @@ pub struct Mark {
     pub peak_ms: u64,
     /// The sum of the lengths of all earlier slices, trimmed ones too.
     pub bytes_before: u64,
+    /// How much of the time at the append rests on a leap of the clocks, which may have been wrong.
+    pub lead: Lead,
+}
+
+/// By how many seconds two times were ahead of a shard's *steady time*, which follows a leap of the
+/// clocks only gradually. Both are zero but after a long outage or a step of the clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    /// The logged time's lead.
+    pub logged_s: u32,
+    /// That of the nodes' wall clocks.
+    pub wall_s: u32,
 }
 
 impl Mark {

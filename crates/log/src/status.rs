@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockSkew, NodeId, ShardId};
+use crate::{ClockNotice, ClockSkew, NodeId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,8 @@ pub struct ReplicaStatus {
     pub clock_skew: Option<ClockSkew>,
     /// If it leads, the voters that take more than two seconds to acknowledge what is committed.
     pub lagging: Vec<NodeId>,
+    /// What else an operator should know of the shard's time.
+    pub clock_notice: Option<ClockNotice>,
 }
 
 /// What a replica is doing.

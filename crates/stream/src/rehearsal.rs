@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, BatchBuilder, Unpacker};
 use tagline_control::{Catalog, Change, Edit, Settings};
-use tagline_log::{Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
+use tagline_log::{Lead, Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
 
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
@@ -57,6 +57,7 @@ pub struct Rehearsal {
     stamp: Stamp,
     now: Duration,
     logged: Time,
+    lead: Lead,
     unpacker: Unpacker,
     memory: Memory,
 }
@@ -121,6 +122,7 @@ impl Rehearsal {
             stamp: Stamp::ZERO,
             now: Duration::ZERO,
             logged: FIRST_LOGGED,
+            lead: Lead::default(),
             unpacker: Unpacker::new(),
             memory: Memory::unlimited(),
         };
@@ -139,6 +141,12 @@ impl Rehearsal {
     /// Sets the log's clock, for the records that are sent from now on. At first it is in 2096.
     pub fn set_log_time(&mut self, time: Time) {
         self.logged = time;
+    }
+
+    /// Sets the seconds of the [`Lead`], for the records that are sent from now on.
+    #[doc(hidden)]
+    pub fn set_clock_lead(&mut self, logged_s: u32, wall_s: u32) {
+        self.lead = Lead { logged_s, wall_s };
     }
 
     /// Adds a JSON record to the partition where Kafka's Java client would put `key`.
@@ -323,7 +331,8 @@ impl Rehearsal {
             let tail = self.log.entry(tag).or_default();
             let (stamp, offset, bytes_before) = (self.stamp, tail.end_offset, tail.total_bytes);
             let logged_ms = self.logged as u64;
-            let mark = Mark { stamp, offset, count, logged_ms, peak_ms: 0, bytes_before };
+            let mark =
+                Mark { stamp, offset, count, logged_ms, peak_ms: 0, bytes_before, lead: self.lead };
             (tail.end_offset, tail.total_bytes) =
                 (mark.end_offset(), bytes_before + data.len() as u64);
             tail.slices.push_back(Slice { tag, shard: SHARD, mark, data });

@@ -143,11 +143,20 @@ impl Catalog {
     /// The priority of a stream for the job that needs it soonest. If none reads it, then a consumer
     /// may be waiting for it, and it is urgent.
     pub fn priority(&self, stream: &Stream) -> Priority {
+        self.input_priority(stream).unwrap_or(Priority::Urgent)
+    }
+
+    /// Whether a job reads the stream.
+    pub fn is_input(&self, stream: &Stream) -> bool {
+        self.input_priority(stream).is_some()
+    }
+
+    fn input_priority(&self, stream: &Stream) -> Option<Priority> {
         let uses =
             self.jobs.values().flat_map(|job| job.plan.streams.iter().zip(&job.stream_spaces));
         let reads =
             uses.filter(|&(used, &space)| space == stream.space && used.access == Access::Read);
-        reads.map(|(used, _)| used.priority).min().unwrap_or(Priority::Urgent)
+        reads.map(|(used, _)| used.priority).min()
     }
 
     /// Whether this space belonged to a stream or job that is gone. An old catalog may miss a

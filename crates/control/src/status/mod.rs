@@ -7,7 +7,7 @@ mod survey;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tagline_log::{ClockSkew, NodeId, ShardId};
+use tagline_log::{ClockNotice, ClockSkew, NodeId, ShardId};
 
 use crate::{TaskId, TaskReport, WorkerId};
 
@@ -99,8 +99,15 @@ pub struct ShardStatus {
     pub fenced_appends: u64,
     /// Set while it refuses producers because it does not believe its nodes' clocks.
     pub clock_skew: Option<ClockSkew>,
+    /// Set while it holds watermarks back, or refuses a producer whose clock is far ahead.
+    pub clock_notice: Option<ClockNotice>,
     /// The nodes whose replica has halted and been mended from its peers, since they started.
     pub mended: Vec<NodeId>,
+}
+
+/// The warning about the first shard that has a [`ClockNotice`].
+pub(crate) fn clock_notice(shards: &[ShardStatus]) -> Option<String> {
+    shards.iter().find_map(|shard| Some(format!("on shard {}, {}", shard.id, shard.clock_notice?)))
 }
 
 /// One job.

@@ -222,6 +222,7 @@ impl Survey {
             bytes: highest(|it| it.counters.bytes).unwrap_or(0),
             fenced_appends: highest(|it| it.counters.zombies_refused).unwrap_or(0),
             clock_skew: leader.and_then(|(_, replica)| replica.clock_skew),
+            clock_notice: leader.and_then(|(_, replica)| replica.clock_notice),
             mended: self
                 .replicas(id)
                 .filter(|(_, it)| it.mends > 0)
@@ -302,6 +303,7 @@ impl Survey {
                 _ => format!("on shard {id} and {others} more, {skew}"),
             });
         }
+        warnings.extend(super::clock_notice(shards));
         for (&id, place) in &self.catalog.shards {
             warnings.extend(halts::warnings(id, place, &Vec::from_iter(self.replicas(id))));
         }

@@ -16,6 +16,8 @@ pub const SMALL_BYTES: usize = 4 << 10;
 const MERGED_BYTES: usize = 64 << 10;
 /// More than the log, or a merge, adds to a batch.
 const OVERHEAD_BYTES: usize = 64;
+/// The log may refuse a job's input for its timestamps, which must not take other producers' along.
+const MAX_INPUT_SPREAD_MS: u64 = 60_000;
 
 /// A batch that has been validated.
 #[derive(Clone, Debug)]
@@ -28,6 +30,8 @@ pub struct ProducedBatch {
     pub checksum: Option<NonZeroU32>,
     /// Set to ask only whether it was stored before.
     pub is_repeat: bool,
+    /// Whether a job reads its stream.
+    pub is_input: bool,
     pub data: Bytes,
     pub compression: Compression,
     /// What its records take once decompressed, unless it must be stored as it came.
@@ -51,9 +55,9 @@ impl ProducedBatch {
 
     /// The item that stores it as it came.
     pub fn to_item(&self) -> Item {
-        let Self { tag, count, max_timestamp_ms: time_ms, is_repeat, .. } = *self;
+        let Self { tag, count, max_timestamp_ms: time_ms, is_repeat, is_input, .. } = *self;
         let (parts, data) = (self.part().into_iter().collect(), self.data.clone());
-        Item { tag, count, time_ms, parts, is_repeat, data }
+        Item { tag, count, time_ms, parts, is_repeat, data, is_input }
     }
 }
 
@@ -64,11 +68,15 @@ pub fn mergeable<'a>(
 ) -> usize {
     // Compression can add a little, and so can each record's distance from the first.
     let (mut room, mut kind) = (MERGED_BYTES.min(max_batch_bytes / 4), None);
+    let mut first_ms = None;
     let fits = |batch: &&ProducedBatch| {
-        let own_kind = (batch.tag, batch.serial.is_some());
+        let spread_ms =
+            first_ms.get_or_insert(batch.max_timestamp_ms).abs_diff(batch.max_timestamp_ms);
+        let is_apart = batch.is_input && spread_ms > MAX_INPUT_SPREAD_MS;
+        let own_kind = (batch.tag, batch.serial.is_some(), batch.is_input);
         let left = batch.small_bytes().and_then(|bytes| room.checked_sub(bytes + OVERHEAD_BYTES));
         room = left.unwrap_or(0);
-        left.is_some() && *kind.get_or_insert(own_kind) == own_kind
+        left.is_some() && !is_apart && *kind.get_or_insert(own_kind) == own_kind
     };
     batches.take_while(fits).count()
 }
@@ -94,16 +102,17 @@ impl Merger {
         const VALID: &str = "the batch was validated";
         let tag = batches.clone().next().expect("there is a batch to merge").tag;
         let parts = batches.clone().filter_map(ProducedBatch::part).collect();
-        let mut time_ms = 0;
+        let (mut time_ms, mut is_input) = (0, false);
         for batch in batches {
             let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
             records
                 .expect(VALID)
                 .for_each(|record| self.builder.push_record(&record.expect(VALID)));
             time_ms = time_ms.max(batch.max_timestamp_ms);
+            is_input |= batch.is_input;
         }
         let (count, mut data) = (self.builder.count(), Vec::new());
         self.builder.finish(None, &mut data);
-        Item { tag, count, time_ms, parts, is_repeat: false, data: data.into() }
+        Item { tag, count, time_ms, parts, is_repeat: false, data: data.into(), is_input }
     }
 }

@@ -28,6 +28,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         checksum: None,
         serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),
         is_repeat: false,
+        is_input: false,
         compression: Compression::None,
         mergeable_bytes: Some(data.len()),
         data: data.into(),
@@ -238,4 +239,16 @@ fn a_command_merges_a_bounded_amount_however_well_its_batches_were_compressed() 
     queue.push(ms(0), submission(Normal, vec![tiny; 10_000]), 0);
     let records: u32 = queue.poll_command(ms(0)).unwrap().iter().map(|item| item.count).sum();
     assert!(records * 4000 <= 4 << 20, "{records} records of 4,000 bytes were merged at once");
+}
+
+#[test]
+fn an_input_with_timestamps_far_ahead_is_not_merged_with_other_producers() {
+    let mut queue = Queue::default();
+    for (source, max_timestamp_ms) in (0..).zip([5, 9, 7_200_000, 7, 8]) {
+        let batch = ProducedBatch { max_timestamp_ms, is_input: true, ..batch(0, source, 9) };
+        queue.push(ms(0), submission(Normal, [batch]), source);
+    }
+    let items = queue.poll_command(ms(0)).unwrap();
+    assert_eq!(sources(&items), [vec![0, 1], vec![2], vec![3, 4]]);
+    assert!(items.iter().all(|item| item.is_input));
 }

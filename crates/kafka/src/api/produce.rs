@@ -130,6 +130,8 @@ async fn pack(
         let priority = stream
             .as_ref()
             .map_or(Priority::Urgent, |it| caller.door.host.catalog.borrow().priority(it));
+        let is_input =
+            stream.as_ref().is_ok_and(|it| caller.door.host.catalog.borrow().is_input(it));
         caller.is_mixed.fetch_or(priority != Priority::Bulk, Ordering::Relaxed);
         let (max_batch_bytes, is_mixed) = (max_batch_bytes(&stream), false);
         let mut by_shard = BTreeMap::new();
@@ -157,7 +159,7 @@ async fn pack(
                         };
                         Parcel { submission, places }
                     });
-                    parcel.submission.batches.push(batch);
+                    parcel.submission.batches.push(ProducedBatch { is_input, ..batch });
                     parcel.places.push(((topic_index, answers.len()), objection));
                 }
                 Err(complaint) => {
@@ -270,6 +272,7 @@ fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBat
         serial: serial_of(batch),
         checksum: None,
         is_repeat: false,
+        is_input: false,
         compression: batch.compression().map_err(invalid)?,
         mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
         data,
@@ -302,6 +305,7 @@ fn explain(failure: Failure) -> Complaint {
             Refusal::Busy
             | Refusal::SendSingly
             | Refusal::ClockSkew(_)
+            | Refusal::AheadOfLog(_)
             | Refusal::NoRoom(Capacity::Producers),
         ) => NotEnoughReplicas,
         // Clients take this for success.

@@ -209,6 +209,7 @@ impl Pipeline {
             | Refusal::UnknownProducer
             | Refusal::MayBeStored
             | Refusal::ClockSkew(_)
+            | Refusal::AheadOfLog(_)
             | Refusal::StaleClaim(_)
             | Refusal::SendSingly
             | Refusal::Forbidden => true,

@@ -259,6 +259,7 @@ impl Replica {
             counters: self.state.counters,
             clock_skew: self.state.clock.skew(),
             lagging: self.lagging(cx),
+            clock_notice: self.state.clock.notice(),
         }
     }
 

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Stored, Tags};
+use super::{Clock, Stored, Tags};
 use crate::record::{PackedRun, PackedSlice};
 use crate::{Mark, Refusal, Stamp, Tag};
 
@@ -110,18 +110,19 @@ impl<'a> Batch<'a> {
     pub fn drain(
         &mut self,
         known: &mut Tags,
-        logged_ms: u64,
+        clock: &Clock,
         take: &mut impl FnMut(Stamp, &[Stored<'a>]),
     ) {
         self.discard_staged();
         let Some(&Staged { stamp: batch_start, .. }) = self.slices.first() else { return };
+        let (logged_ms, lead) = (clock.logged_ms(), clock.lead());
         let ((order, ends), mut stored, mut start) = (self.sort(), Vec::new(), 0);
         for (&tag, end) in self.tags.iter().zip(ends) {
             let mut extend = known.extender(tag);
             let store = |&place: &u32| {
                 let Staged { stamp, data, count, time_ms, .. } = self.slices[place as usize];
                 let peak_ms = time_ms.unwrap_or(logged_ms);
-                let mark = Mark { stamp, count, logged_ms, peak_ms, ..Mark::default() };
+                let mark = Mark { stamp, count, logged_ms, peak_ms, lead, ..Mark::default() };
                 Stored { tag, mark: extend(mark, data.len()), data }
             };
             stored.clear();

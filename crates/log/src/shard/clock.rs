@@ -1,23 +1,29 @@
-//! A shard's replicated clock, which keeps two times.
+//! A shard's replicated clock, which keeps three times.
 //!
 //! The *logged time* is stored with each record, and jobs judge events by it. It follows the
 //! nodes' wall clocks as long as they are plausible. When they are not, nobody here can tell
 //! whether they were wrong before or are wrong now. The logged time then runs on by itself and
 //! producers are refused, until the wall clocks come back or an operator accepts them.
 //!
+//! The *steady time* caps watermarks, which can never be taken back. It is like the logged time, but
+//! believes no outage: clocks that are wrong at a boot or an election look just like one. It catches
+//! up at double speed, so wrong clocks move it only by as long as they stay wrong.
+//!
 //! The *uptime* is the sum of what the leaders measured between their proposals, as far as their
 //! monotonic clocks and most wall clocks agreed. It never runs faster than real time, so everything
 //! that expires is aged by it.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Stamp;
 use crate::vetting::LAST_STAMP;
+use crate::{Lead, Stamp};
 
 const MILLISECOND_NS: u64 = 1_000_000;
-const MINUTE_NS: u64 = 60_000 * MILLISECOND_NS;
+const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
+const MINUTE_NS: u64 = 60 * SECOND_NS;
 /// The largest step of the wall clocks that is plausible, in either direction. A job may reject
 /// events that are an hour ahead of the logged time, so this is well below an hour.
 const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
@@ -25,8 +31,15 @@ const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
 /// jump. Producers often share the nodes' time server, and their events would carry watermarks
 /// along for good, which expires what a job holds.
 const MAX_JUMP_NS: u64 = MINUTE_NS;
+/// The steady time's largest jump at an election. An idle leader leaves up to a minute unmeasured.
+const MAX_STEADY_GAP_NS: u64 = MAX_JUMP_NS + MINUTE_NS;
+/// A job's input is refused if its producer's clock is this far ahead. That begins just short of the
+/// hour at which billing rejects events. A lead of a century is no clock's, so no wait would end it.
+const REFUSED_PRODUCER_LEAD_MS: Range<u64> = 59 * 60_000..100 * 365 * 86_400_000;
+/// The reading that an operator confirms may be a minute old, and the command may be delayed.
+const MAX_CONFIRMATION_AGE_NS: u64 = 5 * MINUTE_NS;
 /// Clocks that have gone back by more than this since an operator saw them are not those confirmed.
-const MAX_UNCONFIRMED_STEP_BACK_NS: u64 = 5000 * MILLISECOND_NS;
+const MAX_UNCONFIRMED_STEP_BACK_NS: u64 = 5 * SECOND_NS;
 /// The longest time without a leader that is believed on the word of the wall clocks alone.
 const MAX_OUTAGE_NS: u64 = 24 * 60 * MINUTE_NS;
 /// While the logged time is ahead of the wall clocks, it runs slower by one part in this many.
@@ -50,16 +63,52 @@ pub struct ClockSkew {
     pub logged_ms: u64,
 }
 
+impl ClockSkew {
+    fn distance(&self) -> String {
+        let minutes = self.wall_ms.abs_diff(self.logged_ms).saturating_add(30_000) / 60_000;
+        let (days, hours, minutes) = (minutes / (24 * 60), minutes / 60 % 24, minutes % 60);
+        format!("{days}d {hours}h {minutes}m")
+    }
+}
+
 impl fmt::Display for ClockSkew {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let side = if self.wall_ms > self.logged_ms { "ahead of" } else { "behind" };
-        let minutes = self.wall_ms.abs_diff(self.logged_ms).saturating_add(30_000) / 60_000;
-        let (days, hours, minutes) = (minutes / (24 * 60), minutes / 60 % 24, minutes % 60);
+        let distance = self.distance();
         write!(
             f,
-            "the nodes' clocks are {days}d {hours}h {minutes}m {side} the log's time, so producers \
+            "the nodes' clocks are {distance} {side} the log's time, so producers \
              are refused. Put the clocks right or, if they are right, run `tagline clock accept`"
         )
+    }
+}
+
+/// A disagreement about the time that does not stop the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClockNotice {
+    /// The nodes' clocks have leapt ahead of the shard's steady time, which holds watermarks back.
+    CatchingUp(ClockSkew),
+    /// A batch was refused lately, since its producer's clock is far ahead of the logged time.
+    ProducerAhead(ClockSkew),
+}
+
+impl fmt::Display for ClockNotice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CatchingUp(skew) => write!(
+                f,
+                "event time is catching up with the nodes' clocks, which are {} ahead after an \
+                 outage or a step, so windows may close late. If the clocks are right, `tagline clock \
+                 accept` ends that at once",
+                skew.distance()
+            ),
+            Self::ProducerAhead(skew) => write!(
+                f,
+                "records for a job are refused for now, because their timestamps are {} ahead of \
+                 the log's time. Put the producer's clock right, or the nodes' clocks",
+                skew.distance()
+            ),
+        }
     }
 }
 
@@ -72,6 +121,12 @@ pub(crate) struct Clock {
     doubted_ns: Option<u64>,
     /// Whether time may have passed unmeasured since the wall clocks were last believed.
     has_gap: bool,
+    /// Never ahead of the logged time.
+    steady_ns: u64,
+    /// How far the wall clocks were ahead of the steady time, when they were last believed.
+    wall_lead_ns: u64,
+    /// The last producer that was refused for its clock, and the uptime then.
+    producer_ahead: Option<(ClockSkew, u64)>,
 }
 
 impl Clock {
@@ -93,6 +148,34 @@ impl Clock {
         Some(ClockSkew { wall_ms, logged_ms: self.logged_ms() })
     }
 
+    /// How far the logged time and the wall clocks are ahead of the steady time.
+    pub fn lead(&self) -> Lead {
+        let seconds = |lead_ns: u64| u32::try_from(lead_ns / SECOND_NS).unwrap_or(u32::MAX);
+        let logged_s = seconds(self.logged_ns.saturating_sub(self.steady_ns));
+        Lead { logged_s, wall_s: seconds(self.wall_lead_ns) }
+    }
+
+    pub fn notice(&self) -> Option<ClockNotice> {
+        let is_recent = |&(_, when_ns): &(_, u64)| self.uptime_ns.abs_diff(when_ns) < MINUTE_NS;
+        let producer = self.producer_ahead.filter(is_recent).map(|(skew, _)| skew);
+        let wall_ms = self.steady_ns.saturating_add(self.wall_lead_ns) / MILLISECOND_NS;
+        let behind = ClockSkew { wall_ms, logged_ms: self.steady_ns / MILLISECOND_NS };
+        let catching_up = (self.wall_lead_ns > 0).then_some(ClockNotice::CatchingUp(behind));
+        catching_up.or(producer.map(ClockNotice::ProducerAhead)).filter(|_| self.skew().is_none())
+    }
+
+    /// Whether a job's input can be logged now, given the time by its producer's clock.
+    pub fn check_producer(&self, wall_ms: u64) -> Result<(), ClockSkew> {
+        match REFUSED_PRODUCER_LEAD_MS.contains(&wall_ms.saturating_sub(self.logged_ms())) {
+            true => Err(ClockSkew { wall_ms, logged_ms: self.logged_ms() }),
+            false => Ok(()),
+        }
+    }
+
+    pub fn note_producer_ahead(&mut self, skew: ClockSkew) {
+        self.producer_ahead = Some((skew, self.uptime_ns));
+    }
+
     /// Takes in the reading of the next proposal.
     pub fn advance(&mut self, reading: ClockReading) {
         let ClockReading { wall_ns, elapsed_ns } = reading;
@@ -102,10 +185,16 @@ impl Clock {
         self.uptime_ns = self.uptime_ns.saturating_add(elapsed_ns);
         let expected_ns = self.logged_ns.saturating_add(elapsed_ns);
         if self.is_plausible(wall_ns, expected_ns) {
-            let target_ns = self.approach(wall_ns, elapsed_ns);
-            self.set(target_ns.max(expected_ns - elapsed_ns / SLEW_DIVISOR));
+            let slowest =
+                |from_ns: u64| from_ns.saturating_add(elapsed_ns - elapsed_ns / SLEW_DIVISOR);
+            let jump_ns = if self.has_gap { MAX_STEADY_GAP_NS } else { MAX_JUMP_NS };
+            self.steady_ns =
+                approach(self.steady_ns, wall_ns, elapsed_ns, jump_ns).max(slowest(self.steady_ns));
+            self.wall_lead_ns = wall_ns.saturating_sub(self.steady_ns);
+            self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns)));
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
+            self.steady_ns = self.steady_ns.saturating_add(elapsed_ns);
         }
     }
 
@@ -121,22 +210,20 @@ impl Clock {
 
     /// How far the logged time may go towards plausible wall clocks, in the time that has elapsed.
     fn approach(&self, wall_ns: u64, elapsed_ns: u64) -> u64 {
-        let fastest_ns = self.logged_ns.saturating_add(elapsed_ns.saturating_mul(2));
-        let may_jump = self.has_gap || self.logged_ns == 0;
-        if may_jump || wall_ns.saturating_sub(fastest_ns) <= MAX_JUMP_NS {
-            wall_ns
-        } else {
-            fastest_ns
-        }
+        let jump_ns = if self.has_gap { u64::MAX } else { MAX_JUMP_NS };
+        approach(self.logged_ns, wall_ns, elapsed_ns, jump_ns)
     }
 
     /// Believes the wall clocks, if they still show about the time that an operator has confirmed.
     pub fn accept(&mut self, confirmed_ms: u64) {
         let confirmed_ns = confirmed_ms.saturating_mul(MILLISECOND_NS);
         let confirmed = confirmed_ns.saturating_sub(MAX_UNCONFIRMED_STEP_BACK_NS)
-            ..=confirmed_ns.saturating_add(MAX_STEP_NS);
-        if let Some(wall_ns) = self.doubted_ns.filter(|wall_ns| confirmed.contains(wall_ns)) {
-            self.set(wall_ns);
+            ..=confirmed_ns.saturating_add(MAX_CONFIRMATION_AGE_NS);
+        let wall_ns = self.doubted_ns.unwrap_or(self.steady_ns.saturating_add(self.wall_lead_ns));
+        if confirmed.contains(&wall_ns) {
+            (self.steady_ns, self.wall_lead_ns) = (wall_ns, 0);
+            // Only clocks that were in doubt can set the logged time back.
+            self.set(self.doubted_ns.unwrap_or(self.logged_ns.max(wall_ns)));
         }
     }
 
@@ -157,81 +244,11 @@ impl Clock {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const START: u64 = 1_000_000;
-    const DAY: u64 = 24 * 60;
-
-    /// Times in these tests are in minutes.
-    fn read(clock: &mut Clock, wall: u64, elapsed: Option<u64>) -> (u64, bool) {
-        let elapsed_ns = elapsed.map(|minutes| minutes * MINUTE_NS);
-        clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns });
-        (clock.logged_ns / MINUTE_NS, clock.skew().is_none())
-    }
-
-    fn started() -> Clock {
-        Clock { logged_ns: START * MINUTE_NS, ..Clock::default() }
-    }
-
-    #[test]
-    fn a_step_of_minutes_moves_the_logged_time_only_by_as_long_as_it_lasts() {
-        let mut clock = started();
-        assert_eq!(read(&mut clock, START + 25, Some(0)), (START, true));
-        assert_eq!(read(&mut clock, START + 27, Some(2)), (START + 4, true));
-        assert_eq!(read(&mut clock, START + 50, Some(23)), (START + 50, true));
-    }
-
-    #[test]
-    fn a_small_lead_of_the_logged_time_is_slewed_away() {
-        let mut clock = started();
-        assert_eq!(read(&mut clock, START + 20, None), (START + 20, true));
-        assert_eq!(read(&mut clock, START + 100, Some(100)), (START + 110, true));
-        assert_eq!(read(&mut clock, START + 300, Some(200)), (START + 300, true));
-        assert_eq!(clock.uptime_ns, 300 * MINUTE_NS);
-    }
-
-    #[test]
-    fn an_outage_of_under_a_day_is_believed_and_ages_nothing() {
-        let mut clock = started();
-        assert_eq!(read(&mut clock, START + DAY - 1, None), (START + DAY - 1, true));
-        assert_eq!(read(&mut clock, START + 2 * DAY, None), (START + DAY - 1, false));
-        assert_eq!(clock.uptime_ns, 0);
-    }
-
-    #[test]
-    fn an_election_does_not_pass_off_a_step_as_an_outage() {
-        let mut clock = started();
-        assert_eq!(read(&mut clock, START + 600, Some(1)), (START + 1, false));
-        assert_eq!(read(&mut clock, START + 600, None), (START + 1, false));
-    }
-
-    #[test]
-    fn an_outage_is_still_believed_after_a_boot_with_wrong_clocks() {
-        let mut clock = started();
-        assert_eq!(read(&mut clock, START - 365 * DAY, None), (START, false));
-        assert_eq!(read(&mut clock, START + 600, Some(1)), (START + 600, true));
-    }
-
-    #[test]
-    fn a_late_repeat_of_an_acceptance_does_not_accept_another_time() {
-        let mut clock = started();
-        read(&mut clock, START + 8 * DAY, None);
-        let confirmed_ms = clock.skew().unwrap().wall_ms;
-        clock.accept(confirmed_ms);
-        assert_eq!(read(&mut clock, START, Some(0)), (START + 8 * DAY, false));
-        clock.accept(confirmed_ms);
-        assert!(clock.skew().is_some());
-    }
-
-    #[test]
-    fn clocks_that_have_gone_back_since_the_operator_saw_them_are_not_accepted() {
-        let mut clock = started();
-        read(&mut clock, START - DAY, Some(0));
-        let confirmed_ms = clock.skew().unwrap().wall_ms;
-        read(&mut clock, START - DAY - 11, Some(0));
-        clock.accept(confirmed_ms);
-        assert_eq!(clock.skew().map(|skew| skew.logged_ms), Some(START * 60_000));
-    }
+/// How far a time may go towards the wall clocks: at double speed, or in a jump of up to `jump_ns`.
+fn approach(from_ns: u64, wall_ns: u64, elapsed_ns: u64, jump_ns: u64) -> u64 {
+    let fastest_ns = from_ns.saturating_add(elapsed_ns.saturating_mul(2));
+    if from_ns == 0 || wall_ns.saturating_sub(fastest_ns) <= jump_ns { wall_ns } else { fastest_ns }
 }
+
+#[cfg(test)]
+mod tests;

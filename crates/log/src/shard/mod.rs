@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use ages::Ages;
 use batch::Batch;
-pub use clock::ClockSkew;
 pub(crate) use clock::{Clock, ClockReading};
+pub use clock::{ClockNotice, ClockSkew};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
@@ -171,12 +171,12 @@ impl ShardState {
         for command in proposal.commands {
             // Any other command may read the tags, or change which of them can be written.
             if effects.appended.is_full(&self.tags) || !matches!(command, Command::Append(_)) {
-                effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
+                effects.appended.drain(&mut self.tags, &self.clock, &mut take);
             }
             outcomes.push(self.execute(command, &mut effects));
             effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
         }
-        effects.appended.drain(&mut self.tags, self.clock.logged_ms(), &mut take);
+        effects.appended.drain(&mut self.tags, &self.clock, &mut take);
         self.ages.note(self.clock.uptime_ms(), self.last_stamp);
         (outcomes, effects.others)
     }
@@ -241,7 +241,10 @@ impl ShardState {
                 self.tags.retire(&spaces, stamp)?;
                 effects.others.push(Effect::Retired(spaces));
             }
-            Command::AcceptClocks(wall_ms) => self.clock.accept(wall_ms),
+            Command::AcceptClocks(wall_ms) => {
+                self.clock.accept(wall_ms);
+                self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
+            }
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }
@@ -283,8 +286,8 @@ impl ShardState {
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> Mark {
-        let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
-        let mark = Mark { stamp, count, logged_ms, peak_ms: declared_ms, ..Mark::default() };
+        let (stamp, logged_ms, lead) = (self.last_stamp, self.clock.logged_ms(), self.clock.lead());
+        let mark = Mark { stamp, count, logged_ms, lead, peak_ms: declared_ms, ..Mark::default() };
         let mark = self.tags.extender(tag)(mark, data.len());
         self.counters.slices += 1;
         self.counters.bytes += data.len() as u64;

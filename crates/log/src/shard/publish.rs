@@ -55,7 +55,11 @@ impl ShardState {
             self.counters.repeats += 1;
             return first.ok_or(Refusal::AlreadyStored);
         }
-        self.check_item(item)?;
+        self.check_item(item).inspect_err(|refusal| {
+            if let Refusal::AheadOfLog(skew) = *refusal {
+                self.clock.note_producer_ahead(skew);
+            }
+        })?;
         self.counters.producers_refused += u64::from(matches!(verdict, Err(Refusal::NoRoom(_))));
         verdict.map(|_| self.store_item(item, effects))
     }
@@ -78,6 +82,9 @@ impl ShardState {
         match (item.is_repeat, self.clock.skew()) {
             (true, _) => Err(Refusal::Forbidden),
             (false, Some(skew)) => Err(Refusal::ClockSkew(skew)),
+            (false, None) if item.is_input => {
+                self.clock.check_producer(item.time_ms).map_err(Refusal::AheadOfLog)
+            }
             (false, None) => Ok(()),
         }
     }

@@ -336,3 +336,30 @@ fn a_shard_that_has_no_records_yet_doubts_wrong_clocks_like_any_other() {
         assert_eq!(shard.state.clock.skew().map(|skew| skew.logged_ms), Some(1000 * DAY_MS));
     }
 }
+
+#[test]
+fn an_input_whose_producers_clock_is_far_ahead_is_refused_until_the_log_has_caught_up() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+    let mut shard = Shard::new();
+    let mut publish = |proposal, source, time_ms, is_input| {
+        let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
+        let item = Item { time_ms, is_input, ..Item::new(LOCAL, 1, serial, &b"x"[..]) };
+        let commands = vec![Command::Publish(vec![item])];
+        match &shard.propose(Proposal { commands, ..proposal })[0] {
+            Ok(Answer::Published(fates)) => {
+                (fates[0].map(|at| at.offset), shard.state.clock.notice())
+            }
+            other => panic!("{other:?}"),
+        }
+    };
+    let skew = ClockSkew { wall_ms: NOW_MS + HOUR_MS, logged_ms: NOW_MS };
+    assert_eq!(
+        publish(at(NOW_MS, 0), 1, NOW_MS + HOUR_MS, true),
+        (Err(Refusal::AheadOfLog(skew)), Some(ClockNotice::ProducerAhead(skew)))
+    );
+    assert_eq!(publish(at(NOW_MS, 0), 2, NOW_MS + HOUR_MS, false).0, Ok(0), "no job reads it");
+    assert_eq!(publish(at(NOW_MS, 0), 3, NOW_MS + HOUR_MS * 9 / 10, true).0, Ok(1));
+    assert_eq!(publish(at(NOW_MS, 0), 4, 1000 * NOW_MS, true).0, Ok(2), "no clock shows that");
+    assert_eq!(publish(at(NOW_MS + HOUR_MS, HOUR_MS), 1, NOW_MS + HOUR_MS, true), (Ok(3), None));
+}

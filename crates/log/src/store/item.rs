@@ -7,11 +7,13 @@
 //! ```text
 //! 0, stamp: u24, count, logged_ms, peak_ms: u8, length: u16, address: u24
 //! ```
+//!
+//! A mark's [`Lead`] is nearly always zero, and takes the upper halves of the count and the length.
 
 use super::FileName;
 use super::page::Place;
 use super::value_log::LogId;
-use crate::{Mark, Stamp, varint};
+use crate::{Lead, Mark, Stamp, varint};
 
 /// A slice's mark, and where its bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,16 +34,18 @@ impl Item {
 
     #[inline(always)]
     fn fields(&self) -> Fields {
-        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before } = self.mark;
-        let (address, len) = (self.place.address(), self.place.len.into());
-        [stamp.0, offset, count.into(), logged_ms, peak_ms, bytes_before, address, len]
+        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
+        let count = u64::from(count) | u64::from(lead.logged_s) << 32;
+        let len = u64::from(self.place.len) | u64::from(lead.wall_s) << 32;
+        [stamp.0, offset, count, logged_ms, peak_ms, bytes_before, self.place.address(), len]
     }
 
     #[inline(always)]
     fn from_fields(kind: fn(u32) -> FileName, fields: Fields) -> Self {
         let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = fields;
+        let lead = Lead { logged_s: (count >> 32) as u32, wall_s: (len >> 32) as u32 };
         let (stamp, count) = (Stamp(stamp), count as u32);
-        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before };
+        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
         Self { mark, place: Place::at(kind, address, len as u32) }
     }
 }
@@ -53,6 +57,7 @@ const FIXED_BYTES: usize = 12;
 #[inline(always)]
 fn predict(previous: Fields) -> Fields {
     let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = previous;
+    let [count, len] = [count, len].map(|field| u64::from(field as u32));
     let past = |start: u64| start.wrapping_add(len);
     [stamp, offset.wrapping_add(count), 1, logged_ms, peak_ms, past(bytes_before), past(address), 0]
 }

@@ -1,6 +1,6 @@
 //! All nodes' clocks are wrong at once. That must not age a record, or log one at a wrong time.
 
-use tagline_log::{Answer, ClockSkew, Query, Stamp};
+use tagline_log::{Answer, ClockSkew, Query, ReadSpec, Slice, Stamp};
 use tagline_sim::{Fate, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -175,4 +175,25 @@ fn time_that_all_clocks_agree_on_ages_records_though_it_passes_at_once() {
     assert!(stage.produce().is_some());
     assert!(stage.older_than(7 * DAY_MS as u64) >= old.stamp);
     // The checkers are left out, since by their time the eight days have not passed.
+}
+
+#[test]
+fn a_leap_at_a_boot_is_noted_in_each_record_for_good() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    for error_ms in [25 * 60_000, 0] {
+        stage.reboot_all(error_ms);
+        stage.produce().unwrap();
+        stage.save(writer, ORDERS);
+    }
+    stage.reboot_all(0);
+    let reader = stage.user();
+    let read = stage.client(reader).read(ReadSpec::new([ORDERS]));
+    stage.wait_for("the records", |stage| stage.history.borrow()[read].slices().count() == 5);
+    let minutes = |it: &Slice| [it.mark.lead.logged_s, it.mark.lead.wall_s].map(|s| s.div_ceil(60));
+    let leads = Vec::from_iter(stage.history.borrow()[read].slices().map(minutes));
+    assert_eq!(leads, [[0, 0], [25, 25], [25, 25], [25, 0], [25, 0]]);
+    stage.history.borrow_mut().clocks_were_wild = true;
+    stage.finish();
 }

@@ -15,6 +15,7 @@ use super::anatomy::Anatomy;
 use super::deferred::Deferred;
 use super::hidden_parts::Findings;
 use super::shuffle::Shuffle;
+use super::source::Cap;
 use super::stored_type::StoredType;
 use crate::state::{SharedStore, View};
 use crate::task::{Origin, Outbox};
@@ -185,10 +186,10 @@ pub(crate) struct Pairing {
 }
 
 /// Decodes one record, and pushes it on.
-pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>)>;
+pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>, Cap)>;
 
 /// Decodes one record for its timing alone. A record that would be rejected has none.
-pub(crate) type Peek = Box<dyn Fn(&Message<'_>) -> Option<Timing>>;
+pub(crate) type Peek = Box<dyn Fn(&Message<'_>, Cap) -> Option<Timing>>;
 
 /// A stream that a stage writes. There is one for each sink.
 pub(crate) struct Output {

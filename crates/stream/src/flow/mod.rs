@@ -28,6 +28,7 @@ pub use process::{Out, Process, Side, State, Timers};
 pub use session::Sessions;
 pub(crate) use shuffle::Link;
 pub use sink::Sink;
+pub(crate) use source::Cap;
 pub use source::{Decoded, Message, Reject, Source};
 pub use stream::{Either, Stream};
 pub use window::{Window, Windowed};

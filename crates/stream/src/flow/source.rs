@@ -7,12 +7,16 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use tagline_log::Mark;
+
 use super::graph::{Feed, Inlet, Outlet, Step, Timing};
 use crate::time::Clock;
 use crate::{Priority, Time, millis};
 
 /// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
 const MAX_ERROR_BYTES: usize = 1024;
+/// A producer's clock that is no further ahead than this is taken to be right.
+const CLOCK_TOLERANCE_MS: Time = 60_000;
 
 /// One record of an input stream.
 #[derive(Clone, Copy, Debug)]
@@ -38,11 +42,38 @@ pub enum Decoded<T> {
     Heartbeat(Time),
 }
 
+/// How far one record may move the watermark of a [steady](Source::steady) source: a leap of the
+/// clocks counts only as far as the shard's steady time has followed it.
+#[derive(Clone, Copy)]
+pub(crate) struct Cap {
+    /// The shard's steady time. It is the logged time, but after a leap.
+    steady: Time,
+    /// By how much its producer's clock may be wrong.
+    suspect_lead: Time,
+}
+
+impl Cap {
+    /// The cap of a record in this slice, which has this Kafka timestamp.
+    #[inline]
+    pub fn new(mark: &Mark, timestamp: Time) -> Self {
+        let [logged_lead, wall_lead] =
+            [mark.lead.logged_s, mark.lead.wall_s].map(|it| 1000 * Time::from(it));
+        let steady = (mark.logged_ms as Time).saturating_sub(logged_lead);
+        // The nodes' clocks may have been put right before the producer's.
+        let own_lead = timestamp.saturating_sub(steady).min(logged_lead);
+        let own_lead = if own_lead > CLOCK_TOLERANCE_MS { own_lead } else { 0 };
+        Self { steady, suspect_lead: wall_lead.max(own_lead) }
+    }
+}
+
 impl<T> Decoded<T> {
-    fn timing(&self, message: &Message<'_>, lateness: Time) -> Timing {
+    fn timing(&self, Cap { steady, suspect_lead }: Cap, lateness: Time) -> Timing {
         let (time, counts_as, is_heartbeat) = match *self {
-            Self::Event(_, time) => (time, time.min(message.logged), false),
-            Self::Heartbeat(time) => (time, time, true),
+            Self::Event(_, time) => (time, time.min(steady), false),
+            // It may be ahead on purpose, so it only loses what the clocks may be wrong by.
+            Self::Heartbeat(time) => {
+                (time, time.min(steady.max(time.saturating_sub(suspect_lead))), true)
+            }
         };
         Timing { time, is_heartbeat, watermark: counts_as.saturating_sub(lateness) }
     }
@@ -75,6 +106,7 @@ pub struct Source<T> {
     lateness: Time,
     feed: Feed,
     priority: Option<Priority>,
+    is_steady: bool,
 }
 
 impl<T: 'static> Source<T> {
@@ -89,6 +121,7 @@ impl<T: 'static> Source<T> {
             lateness: 0,
             feed: Feed::Ordered,
             priority: None,
+            is_steady: false,
         }
     }
 
@@ -121,6 +154,16 @@ impl<T: 'static> Source<T> {
         Self { lateness: millis(lateness), ..self }
     }
 
+    /// Has the watermark follow a leap of the nodes' clocks only at double speed. Producers whose
+    /// clocks are wrong along with those then cannot carry it ahead for good.
+    ///
+    /// An outage of the log that lasts minutes is such a leap too. For about as long again, windows
+    /// then close, timers fire and entries expire later than they would have, between other events.
+    /// So this is for jobs whose results for events that are on time do not depend on that.
+    pub fn steady(self) -> Self {
+        Self { is_steady: true, ..self }
+    }
+
     /// Takes records as they come, instead of in the log's total order with the other sources.
     /// Each partition keeps its own order, and a slow shard then delays only its own partitions.
     pub fn ahead(self) -> Self {
@@ -139,33 +182,40 @@ impl<T: 'static> Source<T> {
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, decode, lateness, feed, priority } = self;
+        let Self { stream, decode, lateness, feed, priority, is_steady } = self;
+        let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap| {
+            let plain = Cap { steady: message.logged, suspect_lead: 0 };
+            decoded.timing(if is_steady { cap } else { plain }, lateness)
+        };
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
-        let peek = move |message: &Message<'_>| {
-            Some(peek_decode.borrow_mut()(message).ok()?.timing(message, lateness))
+        let peek = move |message: &Message<'_>, cap| {
+            Some(timing(&peek_decode.borrow_mut()(message).ok()?, message, cap))
         };
         let (name, watermark) = (stream.clone(), clock.clone());
-        let push = move |step: &mut Step, message: &Message<'_>| match decode.borrow_mut()(message)
-        {
-            Ok(decoded) => {
-                let timing = decoded.timing(message, lateness);
-                if let Decoded::Event(event, time) = decoded {
-                    events.push_at(step, time, event);
+        let push =
+            move |step: &mut Step, message: &Message<'_>, cap| match decode.borrow_mut()(message) {
+                Ok(decoded) => {
+                    let timing = timing(&decoded, message, cap);
+                    if let Decoded::Event(event, time) = decoded {
+                        events.push_at(step, time, event);
+                    }
+                    watermark.raise(timing.watermark);
                 }
-                watermark.raise(timing.watermark);
-            }
-            Err(mut error) => {
-                error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-                assert!(rejects.is_attached(), "{error}; use Job::rejects to pass such records");
-                let Message { partition, offset, logged, .. } = *message;
-                rejects.push_at(
-                    step,
-                    logged,
-                    Reject { stream: name.clone(), partition, offset, error },
-                );
-            }
-        };
+                Err(mut error) => {
+                    error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+                    assert!(
+                        rejects.is_attached(),
+                        "{error}; use Job::rejects to pass such records"
+                    );
+                    let Message { partition, offset, logged, .. } = *message;
+                    rejects.push_at(
+                        step,
+                        logged,
+                        Reject { stream: name.clone(), partition, offset, error },
+                    );
+                }
+            };
         Inlet {
             stream,
             feed,

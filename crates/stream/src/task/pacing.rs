@@ -19,7 +19,7 @@ use tagline_log::{Slice, Tag};
 use super::backlog::Backlog;
 use super::inputs::{Input, Reached};
 use super::{Fault, Task};
-use crate::flow::{Feed, Inlet, NamedStore, Timing};
+use crate::flow::{Cap, Feed, Inlet, NamedStore, Timing};
 use crate::state::SharedStore;
 use crate::{Message, Table, Time};
 
@@ -347,7 +347,8 @@ fn peek(
     for offset in mark.offset..mark.end_offset() {
         let record = records.next().ok_or(Fault::Lost(tag))??;
         let message = Message { key: record.key, value: record.value, partition, offset, logged };
-        if offset >= start && !accept((inlet.peek)(&message)) {
+        let cap = Cap::new(&mark, record.timestamp_ms);
+        if offset >= start && !accept((inlet.peek)(&message, cap)) {
             return Ok(offset);
         }
     }

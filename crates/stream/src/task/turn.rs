@@ -11,6 +11,7 @@ use super::lane::settle;
 use super::pacing::Admission;
 use super::watermarks::Announcer;
 use super::{Fault, Origin, Task};
+use crate::flow::Cap;
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -157,9 +158,11 @@ impl Task {
                     step.origin = Some(Origin { tag, shard, offset });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
+                    let cap = Cap::new(&mark, record.timestamp_ms);
                     (graph.inlets[inlet].push)(
                         step,
                         &Message { key, value, partition, offset, logged },
+                        cap,
                     );
                     step.raise(&graph.source_clocks[inlet], graph.inlets[inlet].clock.get());
                     offset += 1;

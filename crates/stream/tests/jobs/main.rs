@@ -1,5 +1,6 @@
 //! The job API and the engine under it, in memory.
 
+mod clock_leaps;
 mod hidden_types;
 mod operators;
 mod order;

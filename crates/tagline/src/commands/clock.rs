@@ -2,7 +2,8 @@
 
 use anyhow::{Context, ensure};
 use tagline_control::Admin;
-use tagline_log::Command;
+use tagline_control::status::ShardStatus;
+use tagline_log::{ClockNotice, ClockSkew, Command};
 
 use crate::ClusterArg;
 use crate::output::{line, time};
@@ -30,7 +31,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn accept(admin: &Admin) -> anyhow::Result<()> {
     let shards = admin.status().await.shards;
-    for (shard, skew) in shards.iter().filter_map(|shard| Some((shard.id, shard.clock_skew?))) {
+    for (shard, skew) in shards.iter().filter_map(|shard| Some((shard.id, unconfirmed(shard)?))) {
         let call = admin.client().call(shard, Command::AcceptClocks(skew.wall_ms));
         call.await.with_context(|| format!("shard {shard} has not accepted the clocks"))?;
         let [from, to] = [skew.logged_ms, skew.wall_ms].map(|ms| time(ms as i64));
@@ -40,8 +41,16 @@ async fn accept(admin: &Admin) -> anyhow::Result<()> {
         let id = shard.id;
         ensure!(shard.leader.is_some(), "shard {id} has no leader; run this again when it has one");
     }
-    if shards.iter().all(|shard| shard.clock_skew.is_none()) {
+    if shards.iter().all(|shard| unconfirmed(shard).is_none()) {
         line("every shard already follows its nodes' clocks")?;
     }
     Ok(())
+}
+
+/// The nodes' clocks, if the shard doubts them or is still catching up with them.
+fn unconfirmed(shard: &ShardStatus) -> Option<ClockSkew> {
+    match shard.clock_notice {
+        Some(ClockNotice::CatchingUp(skew)) => Some(skew),
+        _ => shard.clock_skew,
+    }
 }

@@ -95,6 +95,7 @@ impl History {
             logged_ms: stamp.0 / 1000,
             peak_ms: last.peak_ms.max(random.random_range(0..stamp.0)),
             bytes_before: last.bytes_before + len as u64,
+            lead: Default::default(),
         };
         slices.push(Slice { tag, shard: self.shard, mark, data: data.into() });
         slices[slices.len() - 1].clone()

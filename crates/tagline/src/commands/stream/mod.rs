@@ -105,7 +105,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
-        Action::Write(it) => write::run(client, known(&catalog, &it.name)?, it).await,
+        Action::Write(it) => {
+            let stream = known(&catalog, &it.name)?;
+            write::run(client, stream, catalog.is_input(stream), it).await
+        }
         Action::Read(it) => output::until_closed(read::run(&admin, &catalog, it, args.json).await),
     }
 }

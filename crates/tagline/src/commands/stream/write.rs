@@ -31,7 +31,12 @@ pub struct Args {
     partition: Option<u32>,
 }
 
-pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result<()> {
+pub async fn run(
+    client: &Client,
+    stream: &Stream,
+    is_input: bool,
+    args: Args,
+) -> anyhow::Result<()> {
     ensure!(
         stream.owner.is_none(),
         "{} is the output of a job, and only that writes it",
@@ -44,6 +49,7 @@ pub async fn run(client: &Client, stream: &Stream, args: Args) -> anyhow::Result
         partitions: BTreeMap::new(),
         gathered_bytes: 0,
         count: 0,
+        is_input,
     };
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
@@ -72,6 +78,8 @@ struct Producer {
     gathered_bytes: usize,
     /// How many records have been gathered in all.
     count: u64,
+    /// Whether a job reads the stream.
+    is_input: bool,
 }
 
 impl Producer {
@@ -121,7 +129,11 @@ impl Producer {
             let (count, mut data) = (builder.count(), Vec::new());
             builder.finish(None, &mut data);
             let time_ms = Batch::parse(&data)?.max_timestamp_ms() as u64;
-            let item = Item { time_ms, ..Item::new(tag, count, None, data.into()) };
+            let item = Item {
+                time_ms,
+                is_input: self.is_input,
+                ..Item::new(tag, count, None, data.into())
+            };
             calls.push(publish(client, item, self.source, next));
         }
         self.gathered_bytes = 0;

@@ -1,0 +1,57 @@
+//! Nodes and producers whose clocks have leapt ahead together. No later click may go unbilled for it.
+
+use serde_json::{Value, json};
+use tagline_billing::BILLING;
+use tagline_stream::Rehearsal;
+
+const NOW: i64 = 1_800_000_000_000;
+const MINUTE: i64 = 60_000;
+const LEAP_S: u32 = 25 * 60;
+const LEAP: i64 = 1000 * LEAP_S as i64;
+
+fn click(job: &mut Rehearsal, id: &str, ts: i64) {
+    let shown = json!({"impression_id": id, "advertiser": "acme", "cpc": 1, "ts": ts});
+    job.send("impressions", id, &shown);
+    job.send("clicks", id, &json!({"click_id": id, "impression_id": id, "ts": ts}));
+}
+
+fn beat(job: &mut Rehearsal, ts: i64) {
+    for stream in ["bids", "impressions", "clicks"] {
+        job.send(stream, "", &json!({"heartbeat": true, "ts": ts}));
+    }
+}
+
+fn count(job: &mut Rehearsal, stream: &str) -> usize {
+    job.take::<Value>(stream).len()
+}
+
+#[test]
+fn events_and_heartbeats_by_clocks_that_leapt_expire_no_later_impression() {
+    // A step while a leader lasts, one at an election, and the same once the nodes are right again.
+    for (logged_s, wall_s) in [(0, LEAP_S), (LEAP_S, LEAP_S), (LEAP_S, 0)] {
+        let mut job = Rehearsal::new(BILLING);
+        job.set_log_time(NOW + 1000 * i64::from(logged_s));
+        job.set_clock_lead(logged_s, wall_s);
+        click(&mut job, "ahead", NOW + LEAP);
+        beat(&mut job, NOW + LEAP);
+        job.run();
+        job.set_clock_lead(logged_s, 0);
+        click(&mut job, "right", NOW + 1000);
+        assert_eq!([count(&mut job, "charges"), count(&mut job, "unbilled")], [2, 0]);
+    }
+}
+
+#[test]
+fn old_heartbeats_count_in_full_after_a_leap_and_those_far_ahead_lose_only_the_leap() {
+    let mut job = Rehearsal::new(BILLING);
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    click(&mut job, "old", 0);
+    click(&mut job, "new", NOW + LEAP);
+    beat(&mut job, MINUTE + 5000);
+    assert_eq!(count(&mut job, "spend"), 1);
+    beat(&mut job, NOW + 2 * LEAP + MINUTE + 4999);
+    assert_eq!(count(&mut job, "spend"), 0);
+    beat(&mut job, NOW + 2 * LEAP + MINUTE + 5000);
+    assert_eq!(count(&mut job, "spend"), 1);
+}

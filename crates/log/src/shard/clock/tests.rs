@@ -1,0 +1,124 @@
+use super::*;
+
+const START: u64 = 1_000_000;
+const DAY: u64 = 24 * 60;
+
+/// Times in these tests are in minutes.
+fn read(clock: &mut Clock, wall: u64, elapsed: Option<u64>) -> (u64, bool) {
+    let elapsed_ns = elapsed.map(|minutes| minutes * MINUTE_NS);
+    clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns });
+    (clock.logged_ns / MINUTE_NS, clock.skew().is_none())
+}
+
+fn started() -> Clock {
+    Clock { logged_ns: START * MINUTE_NS, steady_ns: START * MINUTE_NS, ..Clock::default() }
+}
+
+#[test]
+fn a_step_of_minutes_moves_the_logged_time_only_by_as_long_as_it_lasts() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START + 25, Some(0)), (START, true));
+    assert_eq!(read(&mut clock, START + 27, Some(2)), (START + 4, true));
+    assert_eq!(read(&mut clock, START + 50, Some(23)), (START + 50, true));
+}
+
+#[test]
+fn a_small_lead_of_the_logged_time_is_slewed_away() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START + 20, None), (START + 20, true));
+    assert_eq!(read(&mut clock, START + 100, Some(100)), (START + 110, true));
+    assert_eq!(read(&mut clock, START + 300, Some(200)), (START + 300, true));
+    assert_eq!(clock.uptime_ns, 300 * MINUTE_NS);
+}
+
+#[test]
+fn an_outage_of_under_a_day_is_believed_and_ages_nothing() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START + DAY - 1, None), (START + DAY - 1, true));
+    assert_eq!(read(&mut clock, START + 2 * DAY, None), (START + DAY - 1, false));
+    assert_eq!(clock.uptime_ns, 0);
+}
+
+#[test]
+fn an_election_does_not_pass_off_a_step_as_an_outage() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START + 600, Some(1)), (START + 1, false));
+    assert_eq!(read(&mut clock, START + 600, None), (START + 1, false));
+}
+
+#[test]
+fn an_outage_is_still_believed_after_a_boot_with_wrong_clocks() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START - 365 * DAY, None), (START, false));
+    assert_eq!(read(&mut clock, START + 600, Some(1)), (START + 600, true));
+}
+
+#[test]
+fn a_late_repeat_of_an_acceptance_does_not_accept_another_time() {
+    let mut clock = started();
+    read(&mut clock, START + 8 * DAY, None);
+    let confirmed_ms = clock.skew().unwrap().wall_ms;
+    clock.accept(confirmed_ms);
+    assert_eq!(read(&mut clock, START, Some(0)), (START + 8 * DAY, false));
+    clock.accept(confirmed_ms);
+    assert!(clock.skew().is_some());
+}
+
+#[test]
+fn clocks_that_have_gone_back_since_the_operator_saw_them_are_not_accepted() {
+    let mut clock = started();
+    read(&mut clock, START - DAY, Some(0));
+    let confirmed_ms = clock.skew().unwrap().wall_ms;
+    read(&mut clock, START - DAY - 11, Some(0));
+    clock.accept(confirmed_ms);
+    assert_eq!(clock.skew().map(|skew| skew.logged_ms), Some(START * 60_000));
+}
+
+/// The leads of the logged time and of the wall clocks, in minutes.
+fn leads(clock: &Clock) -> [u32; 2] {
+    [clock.lead().logged_s, clock.lead().wall_s].map(|seconds| seconds.div_ceil(60))
+}
+
+#[test]
+fn the_steady_time_makes_no_leap_whether_or_not_there_was_an_election() {
+    for (elapsed, logged_lead) in [(None, 25), (Some(0), 0)] {
+        let mut clock = started();
+        read(&mut clock, START + 25, elapsed);
+        assert_eq!(leads(&clock), [logged_lead, 25]);
+        read(&mut clock, START, Some(0));
+        assert_eq!((leads(&clock), clock.notice()), ([logged_lead, 0], None));
+        read(&mut clock, START + 10, Some(10));
+        assert_eq!(clock.steady_ns, (START + 10) * MINUTE_NS);
+    }
+}
+
+#[test]
+fn after_an_outage_the_steady_time_catches_up_at_double_speed_or_when_an_operator_says_so() {
+    let mut clock = started();
+    read(&mut clock, START + 2, None);
+    assert_eq!(leads(&clock), [0, 0], "an idle minute and a short outage");
+    read(&mut clock, START + 602, None);
+    read(&mut clock, START + 702, Some(100));
+    assert_eq!(leads(&clock), [500, 500]);
+    read(&mut clock, START + 1202, Some(500));
+    assert_eq!((leads(&clock), clock.notice()), ([0, 0], None));
+
+    read(&mut clock, START + 1802, None);
+    let Some(ClockNotice::CatchingUp(skew)) = clock.notice() else { panic!("nobody is told") };
+    clock.accept(skew.wall_ms);
+    assert_eq!((leads(&clock), clock.notice()), ([0, 0], None));
+
+    read(&mut clock, START + 1827, Some(0));
+    clock.accept(skew.wall_ms);
+    assert_eq!(leads(&clock), [0, 25], "a late repeat accepts no other step");
+}
+
+#[test]
+#[should_panic(expected = "watermarks may be ahead by more than billing's attribution")]
+fn known_issue_clocks_that_stay_ahead_for_many_minutes_carry_the_steady_time_along() {
+    let mut clock = started();
+    read(&mut clock, START + 25, Some(0));
+    read(&mut clock, START + 25 + 12, Some(12));
+    let lead_minutes = clock.steady_ns / MINUTE_NS - (START + 12);
+    assert!(lead_minutes <= 10, "watermarks may be ahead by more than billing's attribution");
+}

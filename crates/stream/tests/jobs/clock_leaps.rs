@@ -1,0 +1,43 @@
+//! A leap of the nodes' clocks may be an outage or an error, and the log cannot tell which.
+
+use tagline_stream::{Job, Sink, Source, Time};
+
+use crate::rehearse;
+
+const NOW: Time = 1_800_000_000_000;
+const LEAP_S: u32 = 1500;
+const LEAP: Time = 1000 * LEAP_S as Time;
+
+fn late_events(job: &mut Job, source: Source<Time>) {
+    let (_, late) = job.read(source.timed_by(|time| *time)).split_late();
+    late.write(Sink::json("late"));
+}
+
+/// Sends an event by the clocks that have leapt, and then one for `time`. Says whether that is late.
+fn is_late_after_a_leap(define: fn(&mut Job), time: Time) -> bool {
+    let mut job = rehearse(define, 1, 1);
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    job.send("events", "", &(NOW + LEAP));
+    job.send("events", "", &time);
+    !job.take::<Time>("late").is_empty()
+}
+
+#[test]
+fn a_long_outage_of_the_log_does_not_hold_back_a_plain_source() {
+    assert!(is_late_after_a_leap(|job| late_events(job, Source::json("events")), NOW + LEAP - 1));
+}
+
+#[test]
+fn clocks_that_were_ahead_make_no_event_of_a_steady_source_late() {
+    let define = |job: &mut Job| late_events(job, Source::json("events").steady());
+    assert!(!is_late_after_a_leap(define, NOW + 1));
+    assert!(is_late_after_a_leap(define, NOW - 1));
+}
+
+#[test]
+#[should_panic(expected = "an event by a right clock is late")]
+fn known_issue_clocks_that_were_ahead_make_events_of_a_plain_source_late() {
+    let is_late = is_late_after_a_leap(|job| late_events(job, Source::json("events")), NOW + 1);
+    assert!(!is_late, "an event by a right clock is late");
+}
