@@ -8,12 +8,13 @@
 //! 3. Once all have, the first founder starts, and the others follow.
 //!
 //! So no cluster runs until every founder has its id on disk. An empty folder beside a cluster that
-//! has run is therefore a lost disk, and never a reason to create another cluster.
+//! has run is therefore a lost disk, and never a reason to create another cluster. Its node says so
+//! in every shard, so a shard that has lost most of its disks stops, and does not start afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Topology};
+use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Placement, Topology};
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
 const SAMPLE: usize = 8;
@@ -47,6 +48,8 @@ pub enum Step {
     Format(ClusterIdentity),
     /// Open the store. Without a topology, the node goes by the one in its folder.
     Start(ClusterIdentity, Option<Topology>),
+    /// Note in the empty folder that anything may be lost, and open the store.
+    Rejoin(ClusterIdentity, Topology),
     /// Ask again. The text says what the node is waiting for.
     Wait(String),
     /// Most of the nodes that answered run another cluster. That can still change.
@@ -137,18 +140,22 @@ impl Startup {
     }
 
     /// For an empty or damaged folder, when some node has run. Whoever is silent or empty too may
-    /// be the only one with the right cluster or the newest records, so it takes a majority.
+    /// be of the right cluster, so it takes most of the nodes, or most of one shard's replicas.
     fn join(&self, folder: &FolderState, answers: &Answers) -> Step {
         let is_backed = |topology: &Topology, voters: &BTreeSet<NodeId>| {
             let mut others = BTreeSet::from_iter(topology.nodes.keys());
             let is_new = !others.remove(&self.node);
-            // A damaged folder keeps a note of its loss, so it cannot make a shard forget.
+            // Mounting a disk will not mend a damaged folder, so it does not wait for its like.
             if *folder == FolderState::Damaged {
                 for peer in answers.values().filter(|peer| cluster_of(peer).is_none()) {
                     others.remove(&peer.node);
                 }
             }
-            is_new || self.force_join || 2 * voters.len() > others.len()
+            let mut shards = topology.shards.values();
+            is_new
+                || self.force_join
+                || 2 * voters.len() > others.len()
+                || shards.any(|place| is_most_of(voters, &place.replicas, self.node))
         };
         let mut clusters = clusters_that_have_run(answers);
         clusters.retain(|_, (topology, voters)| is_backed(topology, voters));
@@ -156,7 +163,14 @@ impl Startup {
         clusters.retain(|cluster, _| self.accepts(cluster));
         match (clusters.pop_first(), found) {
             (Some((cluster, (topology, _))), _) if clusters.is_empty() => {
-                self.start(cluster, topology)
+                let mut holders = topology.shards.values().flat_map(Placement::holders);
+                let has_lost = holders.any(|holder| holder == self.node) && !self.force_join;
+                match self.start(cluster, topology) {
+                    Step::Start(..) if has_lost && *folder == FolderState::Empty => {
+                        Step::Rejoin(cluster.clone(), topology.clone())
+                    }
+                    step => step,
+                }
             }
             (Some(_), _) => Step::Wait(format!(
                 "the other nodes are of different clusters: {}. Stop the wrong ones, or give \
@@ -169,7 +183,7 @@ impl Startup {
             )),
             (None, None) => Step::Wait(format!(
                 "this node's folder names no cluster, and it joins one only when most of the other \
-                 nodes are of it: {}. Start them on their own disks. If those are lost for good, \
+                 nodes, or of one shard's, are of it: {}. Start them on their own disks. If those are lost for good, \
                  --force-join goes on without the records that only they held. To create a new \
                  cluster, empty every founder's folder",
                 describe(answers)
@@ -246,6 +260,13 @@ impl Startup {
 
 fn cluster_of(peer: &Introduction) -> Option<&ClusterIdentity> {
     peer.folder.owner().map(|Identity { cluster, .. }| cluster)
+}
+
+/// Whether `voters` are most of the `replicas` besides `me`. One alone may be on a stray folder.
+fn is_most_of(voters: &BTreeSet<NodeId>, replicas: &[NodeId], me: NodeId) -> bool {
+    let others = replicas.iter().filter(|&&node| node != me);
+    let answered = others.clone().filter(|node| voters.contains(node)).count();
+    answered > 1 && 2 * answered > others.count()
 }
 
 /// One node may have answered at several addresses.

@@ -91,7 +91,7 @@ impl World {
         let formatted = |cluster| Identity { cluster, node: machine.startup.node };
         match machine.startup.decide(&machine.folder, answers, self.rng.random()) {
             Step::Format(cluster) => machine.folder = FolderState::Formatted(formatted(cluster)),
-            Step::Start(cluster, _) => {
+            Step::Start(cluster, _) | Step::Rejoin(cluster, _) => {
                 self.started.insert(cluster.clone());
                 if machine.folder.owner().is_none() {
                     machine.folder = FolderState::Formatted(formatted(cluster));
@@ -159,4 +159,31 @@ fn a_wiped_founder_never_joins_the_cluster_of_one_foreign_folder() {
         world.run();
         assert_eq!(world.machines[wiped].folder, FolderState::Empty, "seed {seed}");
     }
+}
+
+/// What node 3 of five does on an empty folder, when only `answering` do, and nodes 1 to 3 hold all.
+fn step_on_a_new_disk(answering: &[usize], force_join: bool) -> Step {
+    let mut world = World::new(5, 1);
+    world.run();
+    let mut topology = world.machines[0].startup.genesis.clone().unwrap();
+    topology.shards.values_mut().for_each(|place| place.replicas = [1, 2, 3].map(NodeId).into());
+    let answer = |&node: &usize| {
+        let Machine { startup, folder, .. } = &world.machines[node - 1];
+        let folder = FolderState::Used(folder.owner().unwrap().clone(), topology.clone());
+        (startup.address.clone(), Introduction { node: startup.node, folder, is_running: true })
+    };
+    let startup = Startup { force_join, ..world.machines[2].startup.clone() };
+    startup.decide(&FolderState::Empty, &answering.iter().map(answer).collect(), 0)
+}
+
+#[test]
+fn a_new_disk_rejoins_beside_its_shards_other_replicas_although_drained_nodes_are_off() {
+    assert!(matches!(step_on_a_new_disk(&[1, 2], false), Step::Rejoin(..)));
+    assert!(matches!(step_on_a_new_disk(&[1], false), Step::Wait(_)));
+}
+
+#[test]
+fn an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced() {
+    assert!(matches!(step_on_a_new_disk(&[1, 2, 4, 5], false), Step::Rejoin(..)));
+    assert!(matches!(step_on_a_new_disk(&[1], true), Step::Start(..)));
 }

@@ -239,9 +239,10 @@ impl Controller {
         self.send_news(id);
     }
 
-    /// Takes a log node's beat.
+    /// Takes a log node's beat. One from another address is from a second process with that id.
     pub fn handle_node(&mut self, now: Duration, asker: Asker, beat: &NodeBeat) {
         let known = self.scribe.ahead().nodes.get(&beat.id);
+        let known = known.filter(|known| known.address == beat.node.address);
         if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
             if **known != beat.node {
                 self.scribe.stage([Change::Node(beat.id, Arc::new(beat.node.clone()))]);

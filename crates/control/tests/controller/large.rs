@@ -92,3 +92,13 @@ fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
     world.controller.handle_node(world.now, Asker(0), &beat);
     assert!(world.controller.poll_draft().is_none());
 }
+
+#[test]
+fn a_second_process_with_a_nodes_id_does_not_take_its_place_in_the_catalog() {
+    let (mut world, id) = (World::new(0), tagline_log::NodeId(2));
+    world.run(millis(1000));
+    let listed = world.catalog.nodes[&id].clone();
+    world.live_nodes.get_mut(&id).unwrap().address = "elsewhere:9092".into();
+    world.run(millis(1000));
+    assert_eq!(world.catalog.nodes[&id], listed);
+}

@@ -9,11 +9,12 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 
+use super::caller_check::CallerCheck;
 use super::connections::Connections;
 use super::driver::Arrival;
 use super::frame::MAGIC;
 use super::guard::{ADMISSION_TIME, Guard};
-use super::link::{Greeting, Hello, Input, Stream};
+use super::link::{Caller, Greeting, Hello, Input, Stream};
 use super::socket::tune;
 use super::tcp_info::Endpoints;
 use super::{Foreign, Pass, Screened, Slot, Socket};
@@ -29,6 +30,7 @@ const SILENCE_TIME: Duration = Duration::from_secs(600);
 pub(super) struct Door {
     pub identity: Identity,
     pub topology: watch::Receiver<Topology>,
+    pub callers: Arc<CallerCheck>,
     pub foreign: mpsc::Sender<Foreign>,
     pub guard: Option<Guard>,
     pub arrivals: mpsc::Sender<Arrival>,
@@ -99,23 +101,32 @@ impl Door {
             Ok(pass) => (self.greeting(&hello), pass),
             Err(reason) => (Greeting::Refused(reason), None),
         };
+        let greeting = match (greeting, &hello.from) {
+            (Greeting::Welcome, Some(caller)) => {
+                let Some(greeting) = self.callers.greeting(caller).await else { return Ok(()) };
+                greeting
+            }
+            (greeting, _) => greeting,
+        };
         stream.greet(&greeting).await?;
         slot.let_in();
         // A peer is never kept waiting or evicted. It has two connections, since new ones replace old.
-        if !hello.from.is_some_and(|(peer, _)| self.topology.borrow().nodes.contains_key(&peer)) {
+        let is_listed = |peer: &Caller| self.topology.borrow().nodes.contains_key(&peer.node);
+        if !hello.from.as_ref().is_some_and(is_listed) {
             stream.input.limit_to(slot);
         }
         match (greeting, hello.from) {
-            (Greeting::Welcome, Some((peer, route))) => drop(
-                self.arrivals
-                    .send(Arrival::Peer(peer, route, Stream { endpoints, ..stream }))
-                    .await,
-            ),
+            (Greeting::Peer(_), Some(Caller { node, route: Some(route), process, .. })) => {
+                let stream = Stream { endpoints, ..stream };
+                drop(self.arrivals.send(Arrival::Peer(node, process, route, stream)).await)
+            }
             (Greeting::Welcome, None) => {
                 drop(self.arrivals.send(Arrival::Client(stream, from.to_string(), pass)).await)
             }
-            (Greeting::Refused(reason), _) => tracing::warn!(%from, reason, "refused a connection"),
-            (Greeting::Introduction(_), _) => {}
+            (Greeting::Refused(reason) | Greeting::Displaced(reason), _) => {
+                tracing::warn!(%from, reason, "refused a connection")
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use super::caller_check::CallerCheck;
 use super::connections::Connections;
 use super::door::{Door, report};
 use super::guard::Guard;
@@ -23,7 +24,7 @@ use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
     ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Presence,
-    Question, Route, ShardId, TICK, Topology,
+    ProcessId, Question, Route, ShardId, TICK, Topology,
 };
 
 /// Frames that may wait for the loop.
@@ -55,7 +56,7 @@ pub(super) enum Arrival {
     /// What the door or the node's owner says to a client.
     OwnerResponse(ConnectionId, Response),
     Disconnected(ConnectionId),
-    Peer(NodeId, Route, Stream),
+    Peer(NodeId, ProcessId, Route, Stream),
     /// The live connection to a peer is now this one.
     PeerLinked(NodeId, Endpoints),
     Envelopes(NodeId, Route, Vec<Envelope>),
@@ -64,6 +65,8 @@ pub(super) enum Arrival {
     PeerLost(NodeId),
     /// A huge frame is about to be read or handled.
     Strain,
+    /// A peer knows another process as this node.
+    Displaced(String),
 }
 
 pub(super) struct Driver {
@@ -80,6 +83,8 @@ pub(super) struct Driver {
     /// Clients with responses that are not flushed yet.
     written: Vec<ConnectionId>,
     congested: BTreeSet<ConnectionId>,
+    /// Why this process must stop acting as its node.
+    displaced: Option<String>,
 }
 
 struct Guest {
@@ -105,7 +110,15 @@ impl Driver {
     ) -> std::io::Result<Self> {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
+        let callers = Arc::new(CallerCheck {
+            identity: wiring.identity.clone(),
+            process: ProcessId(rand::random()),
+            credentials: wiring.credentials.clone(),
+            topology: wiring.topology.subscribe(),
+            processes: Default::default(),
+        });
         let door = Arc::new(Door {
+            callers: Arc::clone(&callers),
             identity: wiring.identity.clone(),
             topology: wiring.topology.subscribe(),
             foreign: wiring.foreign.clone(),
@@ -121,11 +134,7 @@ impl Driver {
         });
         Ok(Self {
             node,
-            peers: Peers::new(
-                wiring.identity.clone(),
-                wiring.credentials.clone(),
-                door.arrivals.clone(),
-            ),
+            peers: Peers::new(callers, door.arrivals.clone()),
             link_monitor: LinkMonitor::new(connections),
             wiring,
             door,
@@ -136,10 +145,11 @@ impl Driver {
             last_connection: 0,
             written: Vec::new(),
             congested: BTreeSet::new(),
+            displaced: None,
         })
     }
 
-    /// Runs until the disk fails, and says how.
+    /// Runs until the disk fails or another process is found to be this node, and says which.
     pub async fn run(mut self) -> String {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -161,6 +171,9 @@ impl Driver {
             }
             arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
             arrivals.drain(..).for_each(|arrival| self.handle(arrival));
+            if let Some(reason) = self.displaced.take() {
+                return reason;
+            }
             if is_tick {
                 self.handle_tick();
             }
@@ -187,7 +200,9 @@ impl Driver {
             }
             Arrival::OwnerResponse(connection, response) => self.respond(connection, &response),
             Arrival::Disconnected(connection) => self.disconnect(connection),
-            Arrival::Peer(peer, route, stream) => self.peers.adopt(peer, route, stream),
+            Arrival::Peer(peer, process, route, stream) => {
+                self.peers.adopt(peer, process, route, stream)
+            }
             Arrival::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
             Arrival::Envelopes(peer, route, envelopes) => {
                 self.link_monitor.note_frame(peer);
@@ -206,6 +221,7 @@ impl Driver {
             }
             Arrival::PeerLost(peer) => self.node.handle_peer_lost(peer),
             Arrival::Strain => self.node.handle_strain(),
+            Arrival::Displaced(reason) => self.displaced = Some(reason),
         }
     }
 

@@ -75,6 +75,9 @@ pub enum WireError {
     /// The node's owner has taken a visitor's pass back.
     #[error("its pass was revoked")]
     Revoked,
+    /// The other side is not the process that was last found at its node's address.
+    #[error("the process behind it is not known to be that node")]
+    OtherProcess,
 }
 
 pub(super) fn preamble() -> Vec<u8> {

@@ -3,6 +3,7 @@
 //! A node that is starting uses its port for nothing else. It takes no part in replication, and
 //! writes nothing, until its owner has decided from the answers that it is in the right place.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::{ConnectError, Credentials, Membership, NodeId, Slot, Socket, WireErr
 
 /// The pause after the operating system has failed to accept a connection.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How many addresses of peers that have called are kept.
+const MAX_CALLERS: usize = 8;
 
 /// What a node says of itself to whoever asks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +45,11 @@ impl Introduction {
     }
 
     /// Gives the current `introduction` to the members who ask, and hangs up on everyone else.
+    /// `callers` gets the addresses of the latest nodes that have called this one as their peer.
     /// Drop the future before giving `listener` to a [`Server`](crate::Server).
     pub async fn serve(
         introduction: watch::Receiver<Self>,
+        callers: watch::Sender<VecDeque<String>>,
         listener: &std::net::TcpListener,
         membership: Option<Membership>,
     ) -> io::Result<Infallible> {
@@ -59,7 +64,8 @@ impl Introduction {
                 continue;
             };
             let Some(slot) = connections.admit(from.ip()).await else { continue };
-            let answer = answer(socket, slot.clone(), guard.clone(), introduction.clone());
+            let answer =
+                answer(socket, slot.clone(), guard.clone(), introduction.clone(), callers.clone());
             let answer = tokio::time::timeout(ADMISSION_TIME, answer);
             answers.spawn(async move { slot.unless_evicted(answer).await });
         }
@@ -71,6 +77,7 @@ async fn answer(
     slot: Slot,
     guard: Option<Guard>,
     introduction: watch::Receiver<Introduction>,
+    callers: watch::Sender<VecDeque<String>>,
 ) -> Result<(), WireError> {
     let mut first = [0];
     socket.peek(&mut first).await?;
@@ -79,10 +86,21 @@ async fn answer(
         None => (Socket::plain(socket), first[0], true),
     };
     let mut stream = Stream::accepted(socket)?;
+    if !is_member {
+        return Ok(());
+    }
     // A peer that is refused waits a second before it dials again, so it is only hung up on.
-    if is_member && stream.be_hailed().await?.to.is_none() {
-        let greeting = Greeting::Introduction(introduction.borrow().clone());
-        stream.greet(&greeting).await?;
+    match stream.be_hailed().await? {
+        Hello { to: None, .. } => {
+            let greeting = Greeting::Introduction(introduction.borrow().clone());
+            stream.greet(&greeting).await?;
+        }
+        Hello { from: Some(caller), .. } => callers.send_modify(|addresses| {
+            addresses.retain(|address| *address != caller.address);
+            addresses.truncate(MAX_CALLERS - 1);
+            addresses.push_front(caller.address);
+        }),
+        _ => {}
     }
     Ok(())
 }

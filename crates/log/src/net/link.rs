@@ -17,7 +17,7 @@ use super::frame::{Decoder, Encoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
 use super::tcp_info::Endpoints;
 use super::traffic::CONNECTIONS;
-use crate::{ClusterId, ClusterIdentity, Credentials, Introduction, NodeId, Route};
+use crate::{ClusterId, ClusterIdentity, Credentials, Introduction, NodeId, ProcessId, Route};
 
 /// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
 pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
@@ -33,10 +33,21 @@ pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 pub(super) struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
     pub to: Option<(ClusterIdentity, NodeId)>,
-    /// Set if it is a node that will send peer messages.
-    pub from: Option<(NodeId, Route)>,
+    /// Set if it is a node that calls a peer.
+    pub from: Option<Caller>,
     /// Set if it is a visitor to a secured cluster.
     pub login: Option<Bytes>,
+}
+
+/// What a node says of itself when it calls a peer.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Caller {
+    pub node: NodeId,
+    /// None if it only wants to know which process answers.
+    pub route: Option<Route>,
+    pub process: ProcessId,
+    /// Its listed address, for a peer that has lost its topology.
+    pub address: String,
 }
 
 /// A node's answer to a [`Hello`].
@@ -46,6 +57,10 @@ pub(super) enum Greeting {
     /// For a client that is finding its way in.
     Introduction(Introduction),
     Refused(String),
+    /// For a [`Caller`]: the process that it has reached.
+    Peer(ProcessId),
+    /// For a caller that is not the node that it takes itself for.
+    Displaced(String),
 }
 
 /// Why a cluster could not be reached.
@@ -63,6 +78,11 @@ pub enum ConnectError {
     /// A node answered, but is not of the cluster that was asked for, or met first.
     #[error("the node at {0} is of cluster {1}, not of the one with id {2}; check the address")]
     OtherCluster(String, ClusterIdentity, ClusterId),
+    /// A peer answered, and knows another process as the node that called.
+    #[error(
+        "the node at {0} says that {1}. Two processes must not act as one node, so this one stops"
+    )]
+    Displaced(String, String),
 }
 
 /// Both halves of a connection.
@@ -118,7 +138,7 @@ impl Stream {
             let socket = TcpStream::connect(address).await?;
             on_reach();
             tune(&socket)?;
-            let endpoints = hello.from.and_then(|_| Endpoints::of(&socket));
+            let endpoints = hello.from.as_ref().and_then(|_| Endpoints::of(&socket));
             let mut stream = match credentials.secure(DelayedAck(socket)) {
                 Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
                 Err(socket) => Self::split(socket),

@@ -1,5 +1,6 @@
 //! The thin layer that gives the cores sockets, threads and a clock.
 
+mod caller_check;
 mod connections;
 mod delayed_ack;
 mod door;

@@ -6,6 +6,8 @@
 //!
 //! A connection on which we ask and hear nothing is given up, since TCP would take a quarter of an
 //! hour. Raft answers what comes over the live one. The bulk one has receipts instead.
+//!
+//! A connection ends as soon as it brings a message from a process that is no longer the peer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,11 +16,11 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 
+use super::caller_check::CallerCheck;
 use super::door::report;
 use super::driver::Arrival;
-use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
-use crate::store::Identity;
-use crate::{Credentials, Envelope, NodeId, Route, Topology, WireError};
+use super::link::{Backlog, ConnectError, Link, MAX_NODE_FRAME_BYTES, Stream};
+use crate::{Envelope, NodeId, ProcessId, Route, Topology, WireError};
 
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// A shard's state is one message, and a replica that could not be sent it would never catch up.
@@ -37,8 +39,7 @@ const BULK_DEAF_TICKS: u64 = 500;
 const FRESH_TICKS: u64 = 500;
 
 pub(super) struct Peers {
-    identity: Identity,
-    credentials: Credentials,
+    callers: Arc<CallerCheck>,
     arrivals: mpsc::Sender<Arrival>,
     lines: BTreeMap<(NodeId, Route), Line>,
     /// When we first wrote on each route that has been silent since.
@@ -52,6 +53,8 @@ struct Line {
     opened_tick: u64,
     is_dialled: bool,
     has_reached: Arc<AtomicBool>,
+    /// The version of this node's sightings that it has carried.
+    told_version: u64,
 }
 
 impl Line {
@@ -67,19 +70,8 @@ impl Line {
 }
 
 impl Peers {
-    pub fn new(
-        identity: Identity,
-        credentials: Credentials,
-        arrivals: mpsc::Sender<Arrival>,
-    ) -> Self {
-        Self {
-            identity,
-            credentials,
-            arrivals,
-            lines: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
-            ticks: 0,
-        }
+    pub fn new(callers: Arc<CallerCheck>, arrivals: mpsc::Sender<Arrival>) -> Self {
+        Self { callers, arrivals, lines: BTreeMap::new(), unanswered: BTreeMap::new(), ticks: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
@@ -87,8 +79,14 @@ impl Peers {
             let Some(address) = topology.nodes.get(&to).cloned() else { return };
             self.lines.insert((to, route), self.dial(to, route, address));
         }
-        let Line { link, .. } = self.lines.get_mut(&(to, route)).expect("just dialled");
+        let Line { link, told_version, .. } =
+            self.lines.get_mut(&(to, route)).expect("just dialled");
         if link.backlog_bytes() < MAX_BACKLOG_BYTES {
+            let processes = self.callers.processes.lock();
+            if route == Route::Live && *told_version < processes.version() {
+                *told_version = processes.version();
+                link.push(&envelope.with_sightings(processes.sightings()));
+            }
             link.push(envelope);
         }
         if envelope.expects_answer() {
@@ -98,14 +96,18 @@ impl Peers {
 
     /// Takes a connection that a peer has dialled. A peer dials only when it has none, so ours is
     /// dead, unless the two crossed. Then the lower node's is kept.
-    pub fn adopt(&mut self, peer: NodeId, route: Route, stream: Stream) {
+    pub fn adopt(&mut self, peer: NodeId, process: ProcessId, route: Route, stream: Stream) {
         let has_crossed = self.lines.get(&(peer, route)).is_some_and(|it| it.may_cross(self.ticks));
-        if !(has_crossed && self.identity.node < peer) {
-            let arrivals = self.arrivals.clone();
-            let link = Link::spawn(|backlog| converse(peer, route, stream, backlog, arrivals));
+        if !(has_crossed && self.callers.identity.node < peer) {
+            let (callers, arrivals) = (Arc::clone(&self.callers), self.arrivals.clone());
+            let link = Link::spawn(|backlog| {
+                converse((peer, process), route, stream, backlog, arrivals, callers)
+            });
             let (opened_tick, has_reached) = (self.ticks, Arc::new(AtomicBool::new(true)));
-            self.lines
-                .insert((peer, route), Line { link, opened_tick, is_dialled: false, has_reached });
+            self.lines.insert(
+                (peer, route),
+                Line { link, opened_tick, is_dialled: false, has_reached, told_version: 0 },
+            );
         }
     }
 
@@ -133,15 +135,21 @@ impl Peers {
     }
 
     fn dial(&self, peer: NodeId, route: Route, address: String) -> Line {
-        let (Identity { cluster, node }, arrivals) = (self.identity.clone(), self.arrivals.clone());
-        let hello = Hello { to: Some((cluster, peer)), from: Some((node, route)), login: None };
-        let credentials = self.credentials.clone();
+        let (callers, arrivals) = (Arc::clone(&self.callers), self.arrivals.clone());
         let has_reached = Arc::new(AtomicBool::new(false));
         let reach = Arc::clone(&has_reached);
         let on_reach = move || reach.store(true, Relaxed);
         let link = Link::spawn(|backlog| async move {
-            match Stream::dial_with(&address, &hello, &credentials, on_reach).await {
-                Ok((stream, _)) => converse(peer, route, stream, backlog, arrivals).await,
+            match callers.dial(peer, &address, Some(route), on_reach).await {
+                Ok((stream, process)) => match callers.judge(peer, process).await {
+                    Ok(()) => {
+                        converse((peer, process), route, stream, backlog, arrivals, callers).await
+                    }
+                    Err(_) => tokio::time::sleep(REDIAL_TIME).await,
+                },
+                Err(error @ ConnectError::Displaced(..)) => {
+                    drop(arrivals.send(Arrival::Displaced(error.to_string())).await)
+                }
                 Err(
                     error @ (ConnectError::Refused(..)
                     | ConnectError::Unreachable(
@@ -158,16 +166,17 @@ impl Peers {
                 }
             }
         });
-        Line { link, opened_tick: self.ticks, is_dialled: true, has_reached }
+        Line { link, opened_tick: self.ticks, is_dialled: true, has_reached, told_version: 0 }
     }
 }
 
 async fn converse(
-    peer: NodeId,
+    (peer, process): (NodeId, ProcessId),
     route: Route,
     Stream { mut input, output, endpoints }: Stream,
     backlog: Backlog,
     arrivals: mpsc::Sender<Arrival>,
+    callers: Arc<CallerCheck>,
 ) {
     let max_bytes = match route {
         Route::Live => MAX_NODE_FRAME_BYTES,
@@ -184,6 +193,12 @@ async fn converse(
         loop {
             match input.frame(max_bytes).await {
                 Ok(envelopes) => {
+                    for sightings in envelopes.iter().filter_map(Envelope::sightings) {
+                        callers.processes.lock().hear(sightings);
+                    }
+                    if callers.judge(peer, process).await.is_err() {
+                        return WireError::OtherProcess;
+                    }
                     drop(arrivals.send(Arrival::Envelopes(peer, route, envelopes)).await)
                 }
                 Err(error) => return error,

@@ -7,7 +7,7 @@ use super::context::Peer;
 use crate::health::Vitals;
 use crate::replica::Letter;
 use crate::store::Space;
-use crate::{ClientContact, NodeId, ShardId, Topology};
+use crate::{ClientContact, NodeId, ShardId, Sighting, Topology};
 
 /// The least time between two attempts to bring a peer's topology into line.
 const GOSSIP_TICKS: u64 = 20;
@@ -31,6 +31,8 @@ pub(super) enum Contents {
     Topology(Topology),
     /// Says only that the bulk connection carries what is written to it.
     Receipt,
+    /// For the receiver's [`PeerProcesses`](crate::PeerProcesses), which its driver keeps.
+    Sightings(Vec<Sighting>),
 }
 
 impl Envelope {
@@ -38,12 +40,24 @@ impl Envelope {
         matches!(self.contents, Contents::Receipt)
     }
 
+    /// An envelope to go just before this one.
+    pub(crate) fn with_sightings(&self, sightings: Vec<Sighting>) -> Self {
+        Self { losses: 0, contents: Contents::Sightings(sightings), ..*self }
+    }
+
+    pub(crate) fn sightings(&self) -> Option<&[Sighting]> {
+        match &self.contents {
+            Contents::Sightings(sightings) => Some(sightings),
+            _ => None,
+        }
+    }
+
     /// Whether silence after it means that the connection is broken.
     pub(crate) fn expects_answer(&self) -> bool {
         match &self.contents {
             Contents::Letter(_, letter) => !letter.may_go_unanswered(),
             Contents::Topology(_) => true,
-            Contents::Receipt => false,
+            Contents::Receipt | Contents::Sightings(_) => false,
         }
     }
 }
@@ -84,7 +98,7 @@ impl Node {
 
         match envelope.contents {
             Contents::Topology(topology) => self.set_topology(topology),
-            Contents::Receipt => {}
+            Contents::Receipt | Contents::Sightings(_) => {}
             Contents::Letter(shard, letter) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);

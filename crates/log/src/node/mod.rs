@@ -118,7 +118,7 @@ impl Node {
         let (store, mut recovered) = match open() {
             // Without a topology, nobody has confirmed which cluster this node is of.
             Err(OpenError::Damaged { .. }) if config.topology.is_some() => {
-                Store::set_aside(&*disk, &config.store).and_then(|()| open())
+                Store::set_aside(&*disk, &config.identity, &config.store).and_then(|()| open())
             }
             opened => opened,
         }?;

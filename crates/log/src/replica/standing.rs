@@ -162,9 +162,12 @@ impl Standing {
     fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
         let reports = self.poll.reports.values();
         let stop = reports.clone().find_map(|report| report.stop);
-        let stop = stop.filter(|_| !self.is_cleared && self.lost.is_none())?;
+        // The record also says how far an empty folder's log had come.
+        let is_whole_or_empty = self.lost.is_none_or(|lost| lost == LogEnd::MAX);
+        let stop = stop.filter(|_| !self.is_cleared && is_whole_or_empty)?;
         tracing::info!("a peer witnessed its clean stop, so the other is not waited for");
         self.reported = reports.map(|report| report.end).fold(stop.end, LogEnd::max);
+        self.lost = self.lost.min(Some(self.reported));
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (self.is_cleared, self.abstain_through) = (true, reported_term.max(stop.term));
         Some(self.abstain_through)

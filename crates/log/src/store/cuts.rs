@@ -296,7 +296,10 @@ impl Store {
         needed.extend(filing.chain(self.upkeep.rewrite.as_deref()).map(|rewrite| rewrite.file()));
         needed.extend(cuts.cutting.iter().flat_map(|it| &it.tables).map(|table| table.file()));
         let is_needed = |file| match file {
-            FileName::LossNote | FileName::Aside(..) | FileName::Manifest(_) => true,
+            FileName::LossNote
+            | FileName::Owner(_)
+            | FileName::Aside(..)
+            | FileName::Manifest(_) => true,
             FileName::Segment(number) if number >= cut.boundary_in(number).segment => true,
             file => needed.contains(&file),
         };

@@ -231,6 +231,15 @@ pub enum OpenError {
         /// The folder.
         folder: String,
     },
+    /// Its manifests are damaged too, but it is known to be another node's.
+    #[error(
+        "{folder} is damaged, and belongs to another node or another cluster. It is unchanged; move \
+         it away, or use another folder"
+    )]
+    DamagedAndForeign {
+        /// The folder.
+        folder: String,
+    },
     /// The operating system refused.
     #[error("cannot use {folder}: {error}")]
     Io {

@@ -3,13 +3,15 @@
 //! The store goes on with what it can read, which may be nothing, and leaves a note in the folder.
 //! While the note is there, it says that it may have lost anything, even across restarts. Files
 //! that it could not read are set aside under other names until its owner has found their contents
-//! elsewhere.
+//! elsewhere. The name of one empty file tells whose the folder was, so no other owner does that.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use super::job::{Setback, synced};
 use super::manifest::Manifest;
-use super::{Disk, FileName, OpenError, Store, StoreConfig, WriteMark};
+use super::page::checksum;
+use super::{Disk, FileName, Identity, OpenError, Store, StoreConfig, WriteMark};
 
 /// Whether the store knows how far each of its logs once reached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +25,10 @@ pub(super) enum Track {
 /// The note is an empty file, so it needs no room and no flipped bit can harm it.
 pub(super) fn leave_note(disk: &dyn Disk) -> io::Result<()> {
     tracing::error!(folder = disk.location(), "the folder is damaged, and may have lost anything");
+    write_note(disk)
+}
+
+fn write_note(disk: &dyn Disk) -> io::Result<()> {
     disk.write(FileName::LossNote, 0, &[])?;
     disk.sync(FileName::LossNote)?;
     disk.sync_names()
@@ -32,6 +38,27 @@ pub(super) fn leave_note(disk: &dyn Disk) -> io::Result<()> {
 pub(super) fn remove_note(disk: &dyn Disk) -> Result<(), Setback> {
     disk.remove(FileName::LossNote)?;
     synced(disk.sync_names())
+}
+
+fn owner_mark(owner: &Identity) -> FileName {
+    FileName::Owner(checksum(&postcard::to_stdvec(owner).expect("it can be serialized")))
+}
+
+/// The marks among `files` that are not `owner`'s.
+fn foreign_marks(files: &BTreeMap<FileName, u64>, owner: &Identity) -> Vec<FileName> {
+    let marks = files.range(FileName::Owner(0)..=FileName::Owner(u32::MAX));
+    marks.map(|(&mark, _)| mark).filter(|&mark| mark != owner_mark(owner)).collect()
+}
+
+/// Leaves the mark of the owner that the manifest names, and no other.
+pub(super) fn mark_owner(
+    disk: &dyn Disk,
+    files: &BTreeMap<FileName, u64>,
+    owner: &Identity,
+) -> io::Result<()> {
+    foreign_marks(files, owner).into_iter().try_for_each(|mark| disk.remove(mark))?;
+    disk.write(owner_mark(owner), 0, &[])?;
+    disk.sync(owner_mark(owner))
 }
 
 fn set_aside(disk: &dyn Disk, room_bytes: u64) -> io::Result<()> {
@@ -53,9 +80,23 @@ fn set_aside(disk: &dyn Disk, room_bytes: u64) -> io::Result<()> {
 impl Store {
     /// Makes a folder that is [`OpenError::Damaged`] fit to be opened, as an empty store that has
     /// [lost track](Store::has_lost_track). It deletes files only if the disk has no room at all.
-    pub fn set_aside(disk: &dyn Disk, config: &StoreConfig) -> Result<(), OpenError> {
-        set_aside(disk, 2 * Manifest::least_bytes(config.page_bytes) as u64)
-            .map_err(|error| OpenError::Io { folder: disk.location(), error })
+    pub fn set_aside(
+        disk: &dyn Disk,
+        owner: &Identity,
+        config: &StoreConfig,
+    ) -> Result<(), OpenError> {
+        let refused = |error| OpenError::Io { folder: disk.location(), error };
+        if !foreign_marks(&disk.list().map_err(refused)?, owner).is_empty() {
+            return Err(OpenError::DamagedAndForeign { folder: disk.location() });
+        }
+        set_aside(disk, 2 * Manifest::least_bytes(config.page_bytes) as u64).map_err(refused)
+    }
+
+    /// Makes an empty folder, which takes the place of one that was used, open as a store that has
+    /// [lost track](Store::has_lost_track).
+    pub fn mark_as_lost(disk: &dyn Disk) -> Result<(), OpenError> {
+        tracing::warn!(folder = disk.location(), "the folder is empty, but this node is not new");
+        write_note(disk).map_err(|error| OpenError::Io { folder: disk.location(), error })
     }
 
     /// Whether any write to any shard, even one that is absent here, may be lost without a trace.

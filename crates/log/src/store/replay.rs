@@ -208,6 +208,7 @@ pub(super) fn load_or_format(
         disk.write(copy, 0, &[])?;
         disk.sync(copy)?;
     }
+    remains::mark_owner(disk, &files, identity)?;
     disk.sync_names()?;
     Ok((manifest, weaker))
 }

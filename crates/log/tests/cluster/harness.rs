@@ -63,6 +63,18 @@ impl Cluster {
         *server = Some(Server::start(config(dir, node, listener, &self.topology)).unwrap());
     }
 
+    /// Starts a second process as `node`, on an empty folder and another port, which it gives.
+    pub fn start_twin(&self, node: NodeId) -> (Server, SocketAddr, TempDir) {
+        let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap();
+        (Server::start(config(&dir, node, listener, &self.topology)).unwrap(), address, dir)
+    }
+
+    /// Waits until a node has stopped by itself, and says why.
+    pub async fn failure(&self, node: NodeId) -> String {
+        self.nodes[node.0 as usize - 1].1.as_ref().expect("it was running").failed().await
+    }
+
     pub async fn writer(&self, id: u64, home: ShardId) -> Writer {
         let spec = WriterSpec { id: WriterId(id), home, claim: 0, reserved: false };
         self.client.writer(spec).await.unwrap()

@@ -231,8 +231,8 @@ async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let nodes = [(NodeId(9), "x".repeat(65 << 20))].into();
     let huge = gossip(&Topology { nodes, ..Topology::default() });
     let newer = Topology { version: 2, ..cluster.topology.clone() };
-    let hello =
-        (Some((("test", ClusterId(1)), NodeId(1))), Some((NodeId(9), Route::Bulk)), None::<()>);
+    let caller = (NodeId(9), Some(Route::Bulk), ProcessId(1), "");
+    let hello = (Some((("test", ClusterId(1)), NodeId(1))), Some(caller), None::<()>);
     let bytes = [&preamble()[..], &frame(&message(&hello))[..], &huge, &gossip(&newer)].concat();
 
     let mut socket = TcpStream::connect(&cluster.topology.nodes[&NodeId(1)]).await.unwrap();

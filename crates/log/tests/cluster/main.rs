@@ -8,3 +8,4 @@ mod hostile;
 mod links;
 mod reads_and_writes;
 mod trio;
+mod twins;

@@ -277,7 +277,7 @@ fn bytes_aside(disk: &MemoryDisk) -> u64 {
 fn a_folder_that_is_set_aside_keeps_its_files_and_its_doubt_until_told_otherwise() {
     let disk = without_manifests(0);
     let before = disk.used_bytes();
-    Store::set_aside(&disk, &StoreConfig::tiny()).unwrap();
+    Store::set_aside(&disk, &identity(), &StoreConfig::tiny()).unwrap();
     let (mut rig, slices) = hundred_slices(&disk);
     assert!(rig.store.has_lost_track() && rig.recovered.shards.is_empty());
     assert_eq!(bytes_aside(&disk), before);
@@ -302,7 +302,9 @@ fn a_power_cut_at_any_step_of_setting_aside_does_not_make_the_folder_look_new() 
     for steps in 0..60 {
         let (disk, config) = (without_manifests(steps), StoreConfig::tiny());
         let open = || Store::open(Arc::new(disk.clone()), &identity(), config.clone());
-        let recover = || open().or_else(|_| Store::set_aside(&disk, &config).and_then(|()| open()));
+        let recover = || {
+            open().or_else(|_| Store::set_aside(&disk, &identity(), &config).and_then(|()| open()))
+        };
         disk.fail_after(steps);
         drop(recover());
         disk.crash();
@@ -315,7 +317,7 @@ fn a_damaged_folder_on_a_full_disk_gives_up_just_enough_to_start() {
     let disk = without_manifests(0);
     let before = disk.used_bytes();
     disk.set_capacity(before);
-    Store::set_aside(&disk, &StoreConfig::tiny()).unwrap();
+    Store::set_aside(&disk, &identity(), &StoreConfig::tiny()).unwrap();
     assert!(Rig::on(&disk).store.has_lost_track());
     assert!(bytes_aside(&disk) > before / 2);
 }

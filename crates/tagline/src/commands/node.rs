@@ -16,14 +16,14 @@ use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
-    ClusterId, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Tuning,
+    ClusterId, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
-use super::startup::find_cluster;
+use super::startup::{check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
 
@@ -135,9 +135,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let (cluster, topology) =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
-    if let Some(address) = topology.as_ref().and_then(|it| it.nodes.get(&id)) {
-        ensure!(*address == node.address, "node {id} is at {address}, not {}", node.address);
-    }
+    topology.iter().try_for_each(|it| check_address(&startup, it))?;
     if membership.is_some() {
         // The records and the users' password hashes are in it.
         fs::set_permissions(&args.dir, Permissions::from_mode(0o700))
@@ -161,6 +159,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
+    let topologies = server.topology();
     let mut agent = Agent::start(server, &cluster.name, node.clone());
     let gatekeeper = args.tls.is_some().then(|| Gatekeeper::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
@@ -182,6 +181,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let outcome = tokio::select! {
         reason = failed => Err(anyhow!(reason)),
         crash = agent.failed() => Err(crash.into()),
+        Err(error) = keep_address(&startup, topologies) => Err(error),
         Err(error) = enrol(&admin, id, node) => Err(error),
         _ = terminate.recv() => {
             admin.step_down(id).await;
@@ -200,6 +200,17 @@ async fn serve_foreigners(host: Host, site: Site, mut connections: mpsc::Receive
             false => drop(tokio::spawn(door.clone().serve(client))),
         }
     }
+}
+
+/// Fails once the node's id is listed at another address: another new node was quicker to take it.
+async fn keep_address(
+    startup: &Startup,
+    mut topologies: watch::Receiver<Topology>,
+) -> anyhow::Result<()> {
+    while topologies.changed().await.is_ok() {
+        check_address(startup, &topologies.borrow())?;
+    }
+    Ok(())
 }
 
 /// Adds the node to the catalog, unless it is there.

@@ -1,18 +1,19 @@
 //! A node's first moments: it asks other nodes which cluster they are of, and answers them, until
 //! [`Startup`] lets it open its store. A folder that is refused has not been written to.
 
+use std::collections::VecDeque;
 use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tagline_control::startup::{Answers, Startup, Step};
 use tagline_log::store::{Disk, FileDisk, FolderState, Identity, OpenError, Store, StoreConfig};
 use tagline_log::{ClusterIdentity, ConnectError, Credentials, Introduction, Membership, Topology};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How long a round waits for answers at first. A node that knows its cluster starts without those
 /// that are slower, and the check in every greeting then keeps it apart from any other cluster.
@@ -24,6 +25,8 @@ const MOST_PAUSE: Duration = Duration::from_millis(250);
 /// How long a node is outvoted before it gives up. If its folder is the right one, the others may
 /// be just about to get theirs back.
 const OUTVOTED_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a node whose `--join` addresses are all silent waits for some peer to call it.
+const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// A wait is explained once it has lasted this long, and then again at each interval.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(1);
 const EXPLAIN_INTERVAL: Duration = Duration::from_secs(10);
@@ -45,13 +48,46 @@ pub async fn find_cluster(
     {
         bail!(OpenError::Foreign { folder: disk.location(), owner });
     }
+    if let FolderState::Used(_, topology) = &folder {
+        check_address(startup, topology)?;
+    }
+    let (calls, callers) = watch::channel(VecDeque::new());
     let (own, shown) =
         watch::channel(Introduction { node: startup.node, folder, is_running: false });
     let credentials = membership.map(Membership::credentials).unwrap_or_default();
+    let serving = Introduction::serve(shown, calls, listener, membership.cloned());
+    let finding = async {
+        check_for_twin(startup, &credentials).await?;
+        take_steps(startup, &disk, store, &own, &callers, &credentials).await
+    };
     tokio::select! {
-        Err(error) = Introduction::serve(shown, listener, membership.cloned()) => Err(error.into()),
-        found = take_steps(startup, &disk, store, &own, &credentials) => found,
+        Err(error) = serving => Err(error.into()),
+        found = finding => found,
     }
+}
+
+/// Fails if `topology` lists this node at another address, where its peers would look for it.
+pub fn check_address(startup: &Startup, topology: &Topology) -> anyhow::Result<()> {
+    let Startup { node, address, .. } = startup;
+    let listed = topology.nodes.get(node).unwrap_or(address);
+    ensure!(
+        listed == address,
+        "node {node} is at {listed}, not {address}. A node keeps its address for life, and a new \
+         node needs its own id"
+    );
+    Ok(())
+}
+
+/// Fails if this node runs already. Should its address not answer in time, its peers will tell.
+async fn check_for_twin(startup: &Startup, credentials: &Credentials) -> anyhow::Result<()> {
+    let Startup { node, address, .. } = startup;
+    let answer = timeout(FIRST_ROUND, Introduction::ask(address.clone(), credentials.clone()));
+    ensure!(
+        !matches!(answer.await, Ok(Ok(other)) if other.is_running && other.node == *node),
+        "another process runs as node {node} at {address}, which is this node's address. The folder \
+         is unchanged. Try a backup only on a network that cannot reach the cluster"
+    );
+    Ok(())
 }
 
 async fn take_steps(
@@ -59,6 +95,7 @@ async fn take_steps(
     disk: &FileDisk,
     store: &StoreConfig,
     own: &watch::Sender<Introduction>,
+    callers: &watch::Receiver<VecDeque<String>>,
     credentials: &Credentials,
 ) -> anyhow::Result<(ClusterIdentity, Option<Topology>)> {
     let began = Instant::now();
@@ -66,9 +103,17 @@ async fn take_steps(
     loop {
         let folder = own.borrow().folder.clone();
         let deadline = Instant::now() + began.elapsed().clamp(FIRST_ROUND, LONGEST_ROUND);
-        let (answers, failure) = ask_around(startup, &folder, credentials, deadline).await;
+        // All the nodes that its command line names may have been replaced by now.
+        let callers =
+            callers.borrow().iter().filter(|_| folder.owner().is_none()).cloned().collect();
+        let (answers, failure) = ask_around(startup, &folder, callers, credentials, deadline).await;
         let reason = match startup.decide(&folder, &answers, rand::random()) {
             Step::Start(cluster, topology) => return Ok((cluster, topology)),
+            Step::Rejoin(cluster, topology) => {
+                check_address(startup, &topology)?;
+                Store::mark_as_lost(disk)?;
+                return Ok((cluster, Some(topology)));
+            }
             Step::Refuse(reason) => bail!(reason),
             Step::Format(cluster) => {
                 tracing::info!(%cluster, "creating a new cluster");
@@ -93,7 +138,9 @@ async fn take_steps(
             }
         };
         let is_joining = folder == FolderState::Empty && !startup.seeds.is_empty();
-        if let Some(error) = failure.filter(|_| is_joining && answers.is_empty()) {
+        if let Some(error) = failure.filter(|_| is_joining && answers.is_empty())
+            && began.elapsed() >= CALL_PATIENCE
+        {
             return Err(anyhow!(error).context(format!("joining {}", startup.seeds.join(","))));
         }
         if Instant::now() >= explain_at {
@@ -108,6 +155,7 @@ async fn take_steps(
 async fn ask_around(
     startup: &Startup,
     folder: &FolderState,
+    callers: Vec<String>,
     credentials: &Credentials,
     deadline: Instant,
 ) -> (Answers, Option<ConnectError>) {
@@ -117,6 +165,7 @@ async fn ask_around(
     };
     let (mut answers, mut failure) = (Answers::new(), None);
     let mut asked = startup.addresses(folder, &answers);
+    asked.extend(callers);
     let mut pending = FuturesUnordered::from_iter(asked.iter().cloned().map(ask));
     while !startup.has_majority(folder, &answers, asked.len())
         && let Ok(Some((address, answer))) = timeout_at(deadline, pending.next()).await

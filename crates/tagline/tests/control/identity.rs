@@ -22,7 +22,7 @@ struct Machines {
 
 impl Machines {
     fn new() -> Self {
-        let (first_port, home) = (free_ports(3).unwrap(), TempDir::new().unwrap());
+        let (first_port, home) = (free_ports(4).unwrap(), TempDir::new().unwrap());
         Self { running: BTreeMap::new(), first_port, home }
     }
 
@@ -243,4 +243,69 @@ async fn a_worker_and_a_client_refuse_another_cluster_and_go_on_when_theirs_is_b
     machines.start_all("first").await;
     eventually("both workers are up", async || (processes_up() == 5).then_some(())).await;
     eventually("the client is served", async || client.status(NodeId(1)).await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_folder_of_another_cluster_is_refused_and_unchanged_although_its_manifests_are_damaged() {
+    let (mut machines, ..) = Machines::with_old_and_new_cluster().await;
+    for copy in ["0.manifest", "1.manifest"] {
+        fs::write(machines.folder(3, "old").join(copy), "damaged").unwrap();
+    }
+    let before = machines.contents(3, "old");
+    machines.start(3, "old", "");
+    machines.await_log("3", "belongs to another node or another cluster").await;
+    assert!(machines.contents(3, "old") == before);
+}
+
+#[tokio::test]
+async fn a_copy_of_a_node_that_runs_is_refused() {
+    let mut machines = Machines::new();
+    machines.start_all("real").await;
+    machines.start(3, "new", "");
+    machines.await_cluster().await;
+
+    let founders = NODES.map(|id| format!("{id}={}", machines.address(id))).join(",");
+    let dir = machines.folder(3, "real");
+    let place = format!("--id 3 --listen {} --dir {}", machines.address(4), dir.display());
+    machines.spawn("copy", &format!("node {place} --create {founders}"));
+    machines.await_log("copy", "another process runs").await;
+    machines.await_cluster().await;
+}
+
+/// With its peers silent, a node cannot tell that its folder is foreign, and `status` needs it to run.
+#[tokio::test]
+#[should_panic(expected = "the foreign folder was written to")]
+async fn known_issue_a_foreign_folder_that_starts_before_the_other_nodes_is_written_to() {
+    let (mut machines, ..) = Machines::with_old_and_new_cluster().await;
+    machines.kill_nodes();
+    let before = machines.contents(3, "old");
+    machines.start(3, "old", "");
+    machines.await_log("3", "the node has").await;
+    machines.kill("3");
+    assert!(machines.contents(3, "old") == before, "the foreign folder was written to");
+}
+
+/// Without `--cluster-id`, nothing tells this from a first start.
+#[tokio::test]
+#[should_panic(expected = "acknowledged records are left in the other folders")]
+async fn known_issue_founders_whose_disks_are_all_unmounted_take_writes_that_are_then_stranded() {
+    let mut machines = Machines::new();
+    for disks in ["real", "unmounted"] {
+        machines.start_all(disks).await;
+        machines.create_stream_of_hundred();
+    }
+    machines.start_all("real").await;
+    let count = machines.count_records().await;
+    assert!(count == 200, "acknowledged records are left in the other folders");
+}
+
+#[tokio::test]
+async fn a_new_disk_finds_its_cluster_through_the_peers_that_call_it() {
+    let mut machines = Machines::new();
+    let real = machines.start_all("real").await;
+    let (listen, dir, gone) = (machines.address(3), machines.folder(3, "new"), machines.address(4));
+    let place = format!("--id 3 --listen {listen} --dir {}", dir.display());
+    let options = format!("--create 1=127.0.0.1:1,2={gone},3={listen} --cluster-id {real}");
+    machines.spawn("3", &format!("node {place} {options}"));
+    assert_eq!(machines.await_cluster().await, real);
 }

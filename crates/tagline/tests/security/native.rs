@@ -91,7 +91,7 @@ async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
 
 /// The first bytes of a node that wants to send Raft's messages.
 fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
-    let hello = (None::<()>, Some((NodeId(2), Route::Live)), login);
+    let hello = (None::<()>, Some((NodeId(2), Some(Route::Live), 1u64, "")), login);
     let body = &encode(&hello)[..];
     let words =
         [tagline_log::FORMAT, body.len() as u32, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes);

@@ -217,7 +217,9 @@ impl Run {
         self.settle();
         let usage = self.store.usage();
         assert!(usage.tables == 0 && usage.segments <= 1, "space was not given back: {usage:?}");
-        assert!(self.disk.list().unwrap().len() <= 4, "files were left: {:?}", self.disk.list());
+        let mut files = self.disk.list().unwrap();
+        files.retain(|file, _| !matches!(file, FileName::Owner(_)));
+        assert!(files.len() <= 4, "files were left: {files:?}");
         usage
     }
 
