@@ -4,6 +4,8 @@
 //! one even mix would. Anything may happen to any number of processes and wires. Only disks are
 //! spared: a majority of each group keeps what it has synced.
 
+mod mix_ups;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,7 +28,7 @@ const SICKNESS_TIME: Duration = ms(1000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 22] = [
+const FAULTS: [(Fault, u32); 25] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -45,6 +47,9 @@ const FAULTS: [(Fault, u32); 22] = [
     (Nemesis::wipe, 3),
     (Nemesis::back_up, 4),
     (Nemesis::roll_back, 4),
+    (Nemesis::try_backup, 1),
+    (Nemesis::replace_running_node, 2),
+    (Nemesis::unmount_most_disks, 1),
     (Nemesis::move_shard, 3),
     (Nemesis::destroy, 1),
     (Nemesis::stop_cleanly, 4),
@@ -58,6 +63,8 @@ enum Relief {
     SpeedUp(NodeId),
     StopLosing(NodeId),
     MakeRoom(NodeId),
+    SwitchOff(NodeId),
+    Mount(NodeId, DiskSnapshot),
 }
 
 pub(crate) struct Nemesis {
@@ -170,6 +177,16 @@ impl Nemesis {
                 }
                 Relief::SpeedUp(node) => world.slow_disk(node, Duration::ZERO),
                 Relief::StopLosing(node) => world.lose_packets(node, 0.0),
+                Relief::SwitchOff(twin) => {
+                    world.stop(twin, Stop::PowerCut);
+                    world.slow_disk(twin, Duration::ZERO);
+                    world.disk(twin).set_capacity(ROOMY_BYTES);
+                }
+                Relief::Mount(node, real) => {
+                    world.stop(node, Stop::PowerCut);
+                    world.disk(node).restore(&real);
+                    self.operator.harmed.insert(node, Harm::Forgetful);
+                }
                 Relief::MakeRoom(node) => world.disk(node).set_capacity(ROOMY_BYTES),
             }
         }
@@ -407,6 +424,9 @@ impl Nemesis {
 
     /// Changes a shard's preferred leader, and moves one of its replicas if there is a spare node.
     fn move_shard(&mut self, world: &mut World, _: NodeId) {
+        if self.operator.has_unmounted() {
+            return;
+        }
         let shard = ShardId(world.rng.random_range(0..world.shape().shards));
         let mut replicas = world.topology().shards[&shard].replicas.clone();
         replicas.shuffle(&mut world.rng);

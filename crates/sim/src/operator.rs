@@ -16,6 +16,8 @@ pub(crate) enum Harm {
     Forgetful,
     /// Its disk may have damage that it has not noticed yet, until it is wiped.
     Rotten,
+    /// It runs on an empty folder, and will go back to its own disk, which is old by then.
+    Unmounted,
     /// It is gone for good, until its shards have other homes.
     Destroyed,
 }
@@ -67,7 +69,7 @@ impl Operator {
         }
         self.harmed.retain(|&node, harm| match harm {
             Harm::Forgetful => !(is_whole(world, node) && world.is_synced(node)),
-            Harm::Rotten => true,
+            Harm::Rotten | Harm::Unmounted => true,
             Harm::Destroyed => held_by(world, node).next().is_some(),
         });
     }
@@ -98,7 +100,13 @@ impl Operator {
     /// Whether every group would still have a sound majority if `node` came to harm.
     pub(crate) fn can_spare(&self, world: &World, node: NodeId) -> bool {
         let others = self.harmed.keys().filter(|&&other| other != node).count() as u32;
-        others < (world.shape().replicas - 1) / 2
+        others < (world.shape().replicas - 1) / 2 && !self.has_unmounted()
+    }
+
+    /// Whether some nodes are about to go back to older disks. A shard that moved onto several of
+    /// them would have most of its replicas rolled back.
+    pub(crate) fn has_unmounted(&self) -> bool {
+        self.harmed.values().any(|&harm| harm == Harm::Unmounted)
     }
 
     /// The nodes that have not been destroyed.

@@ -24,6 +24,8 @@ pub enum Bug {
     VolatileCache,
     /// A restarted node takes part at once, whatever its disk has forgotten.
     TrustsAnyDisk,
+    /// Whichever process spoke last under a node's id is taken for that node.
+    BelievesAnyCaller,
     /// A publish is stored and then reported as refused.
     FalseRefusal,
     /// A repeated publish is not recognised.
@@ -82,6 +84,10 @@ impl Saboteur {
     pub fn cut_power(&self, node: NodeId, disk: &MemoryDisk) {
         self.mounted.get(&node).into_iter().for_each(|earlier| disk.restore(earlier));
         disk.crash();
+    }
+
+    pub fn believes_any_caller(&self) -> bool {
+        self.bug == Some(Bug::BelievesAnyCaller)
     }
 
     pub fn trusts_any_disk(&self) -> bool {

@@ -6,12 +6,13 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
-use tagline_log::store::{Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
+use tagline_log::store::{Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig};
 use tagline_log::{
     ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
-    ReplicaStatus, Role, ShardId, StartError,
+    PeerProcesses, ProcessId, ReplicaStatus, Role, ShardId, StartError,
 };
 
+use super::twins::{both_machines, node_on};
 use super::{EPOCH, Event, Party, Visit, World};
 
 /// An operator's connection, on which nobody waits for the reply.
@@ -34,10 +35,12 @@ pub(super) struct Host {
     pub is_powered: bool,
     /// How often a process has started here.
     pub life: u64,
-    process: Option<Process>,
+    pub process: Option<Process>,
 }
 
-struct Process {
+pub(super) struct Process {
+    pub id: ProcessId,
+    pub peers: PeerProcesses,
     node: Node,
     started: Duration,
     /// By how much its monotonic clock has jumped since.
@@ -63,6 +66,11 @@ impl Host {
         Self { disk, disk_delay, clock_error_ms: 0, is_powered: true, life: 0, process: None }
     }
 
+    /// A machine for a node that is not new.
+    pub fn twin(seed: u64) -> Self {
+        Self { life: 1, ..Self::new(seed) }
+    }
+
     fn wall_ns(&self, now: Duration) -> u64 {
         ((EPOCH + now).as_nanos() as u64).saturating_add_signed(self.clock_error_ms * 1_000_000)
     }
@@ -75,18 +83,27 @@ impl World {
         let config = NodeConfig {
             identity: Identity {
                 cluster: tagline_log::ClusterIdentity::new("simulated", 1),
-                node: id,
+                node: node_on(id),
             },
             topology: self.topologies.choose(&mut self.rng).cloned(),
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: self.tuning.clone(),
         };
+        let mut holders = self.topology().shards.values().flat_map(|place| place.holders());
+        let is_holder = holders.any(|holder| holder == node_on(id));
+        drop(holders);
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
+        // A real node learns from its peers' topology that it is not new.
+        if host.life > 0 && is_holder && Store::inspect(&host.disk)? == FolderState::Empty {
+            Store::mark_as_lost(&host.disk)?;
+        }
+        let seed = self.rng.random();
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
-        let node = Node::open(self.saboteur.mount(id, &host.disk), config, self.rng.random(), now)?;
+        let node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
-        host.process = Some(Process { node, started, jumped: Duration::ZERO, inbox, jobs });
+        let (process, peers, jumped) = (ProcessId(seed), PeerProcesses::default(), Duration::ZERO);
+        host.process = Some(Process { id: process, peers, node, started, jumped, inbox, jobs });
         (host.life, host.is_powered) = (host.life + 1, true);
         self.mark(id, "started", "");
         if self.saboteur.trusts_any_disk() {
@@ -222,8 +239,10 @@ impl World {
     }
 
     pub(super) fn end_job(&mut self, id: NodeId, job: u64) {
-        if let Some(job) = self.process(id).and_then(|process| process.jobs.remove(&job)) {
-            self.tell_node(id, Input::Done(Box::new(job.run())));
+        for id in both_machines(id) {
+            if let Some(job) = self.process(id).and_then(|process| process.jobs.remove(&job)) {
+                self.tell_node(id, Input::Done(Box::new(job.run())));
+            }
         }
     }
 
@@ -283,7 +302,7 @@ impl World {
         }
     }
 
-    fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+    pub(super) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
         self.hosts.get_mut(&id)?.process.as_mut()
     }
 }

@@ -8,6 +8,7 @@ mod clients;
 mod hosts;
 mod machines;
 mod network;
+mod twins;
 mod wiretap;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use machines::Machines;
 pub use machines::{Packets, Purpose};
 use network::Network;
 pub use network::Weather;
+use twins::Sender;
 use wiretap::Wiretap;
 pub(crate) use wiretap::{Appends, Fences};
 
@@ -66,7 +68,7 @@ enum Event {
     Tick(Party),
     Wake(Party),
     JobEnds(NodeId, u64),
-    Envelope { from: NodeId, to: NodeId, envelope: Box<Envelope> },
+    Envelope { from: Sender, to: NodeId, envelope: Box<Envelope> },
     PeerLost { peer: NodeId, to: NodeId },
     Requests(ConnectionId),
     Responses(ConnectionId),
@@ -247,7 +249,7 @@ impl World {
                 self.trace.collect(self.now, party);
             }
             Event::JobEnds(node, job) => self.end_job(node, job),
-            Event::Envelope { from, to, envelope } => self.deliver_envelope(from, to, envelope),
+            Event::Envelope { from, to, envelope } => self.deliver_envelope(&from, to, envelope),
             Event::PeerLost { peer, to } => self.tell_node(to, Input::PeerLost(peer)),
             Event::Requests(connection) => self.deliver_request(connection),
             Event::Responses(connection) => self.deliver_response(connection),

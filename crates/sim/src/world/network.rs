@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use tagline_log::protocol::{Request, Response};
 use tagline_log::{ConnectionId, Envelope, NodeId};
 
+use super::twins::Sender;
 use super::{Event, Input, Party, Purpose, Visit, World};
 use crate::ms;
 
@@ -177,7 +178,7 @@ impl World {
         pipes.any(|pipe| pipe.is_closed && pipe.frames.len() > 1)
     }
 
-    fn is_cut(&self, from: impl Into<Party>, to: impl Into<Party>) -> bool {
+    pub(super) fn is_cut(&self, from: impl Into<Party>, to: impl Into<Party>) -> bool {
         self.network.cuts.contains(&(from.into(), to.into()))
     }
 
@@ -194,6 +195,7 @@ impl World {
     }
 
     pub(super) fn send_envelope(&mut self, from: NodeId, to: NodeId, envelope: Envelope) {
+        let (to, sender) = self.route(from, to);
         self.machines.note_message(self.now, from.into(), to.into(), Purpose::Replication);
         if self.is_cut(from, to) || self.rng.random_bool(self.weather.loss) {
             return;
@@ -201,12 +203,17 @@ impl World {
         let twin = self.rng.random_bool(self.weather.duplication).then(|| envelope.clone());
         for envelope in twin.into_iter().chain([envelope]).map(Box::new) {
             let time = self.travel_time() + self.resend_time(from, to);
-            self.schedule(time, Event::Envelope { from, to, envelope });
+            self.schedule(time, Event::Envelope { from: sender.clone(), to, envelope });
         }
     }
 
-    pub(super) fn deliver_envelope(&mut self, from: NodeId, to: NodeId, envelope: Box<Envelope>) {
-        if self.node(to).is_some() {
+    pub(super) fn deliver_envelope(
+        &mut self,
+        sender: &Sender,
+        to: NodeId,
+        envelope: Box<Envelope>,
+    ) {
+        if let Some(from) = self.admit(sender, to) {
             self.trace.message(self.now, from.into(), to.into(), &envelope);
             self.tell_node(to, Input::Envelope(from, envelope));
         }

@@ -20,3 +20,5 @@ mod stage;
 mod stalls;
 mod state;
 mod tasks;
+mod twins;
+mod unmounted;

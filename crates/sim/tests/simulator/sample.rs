@@ -3,7 +3,7 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 19] = [
+const LOG_BRANCHES: [&str; 22] = [
     "catching up from a snapshot",
     "copying slows down",
     "slices are damaged",
@@ -16,6 +16,9 @@ const LOG_BRANCHES: [&str; 19] = [
     "exited because its disk failed",
     "all nodes lose power",
     "disk wiped",
+    "disk not mounted",
+    "backup started beside it",
+    "another process is its node",
     "witnessed its clean stop",
     "disk rolled back",
     "repeats not stored again",

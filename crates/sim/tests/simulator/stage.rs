@@ -146,6 +146,10 @@ impl Stage {
         self.operator.destroy(&mut self.world, node);
     }
 
+    pub fn into_world(self) -> World {
+        self.world
+    }
+
     /// Heals the network, and checks every promise against all that has happened.
     #[track_caller]
     pub fn finish(self) {

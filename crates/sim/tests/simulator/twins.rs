@@ -1,0 +1,137 @@
+//! Two processes that run as one node never both count.
+
+use tagline_log::{NodeId, ReadSpec, Role};
+use tagline_sim::{Bug, Fate, Shape, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+
+const REPLACED: NodeId = NODES[2];
+
+/// Freezes a node's machine, and starts the node on an empty one. Gives the old machine's name.
+fn replace_frozen_node(stage: &mut Stage) -> NodeId {
+    stage.pause(REPLACED);
+    stage.move_address(REPLACED);
+    stage.start(REPLACED).unwrap();
+    stage.wait_for("the new node", |it| it.role(REPLACED) == Role::Follower);
+    stage.twin(REPLACED)
+}
+
+fn separate(stage: &mut Stage, near: &[NodeId], far: &[NodeId]) {
+    for (&one, &other) in near.iter().flat_map(|one| far.iter().map(move |other| (one, other))) {
+        stage.cut(one, other);
+        stage.cut(other, one);
+    }
+}
+
+fn is_saved_soon(stage: &mut Stage, writer: Writer) -> bool {
+    let record = stage.append(writer, ORDERS);
+    stage.run_for(ms(5000));
+    matches!(stage.fate(record), Fate::Saved(_))
+}
+
+/// Whether the leader and the old machine save a record while the other two are paused.
+fn forms_a_majority_on_waking(stage: &mut Stage, wake: impl FnOnce(&mut Stage, NodeId)) -> bool {
+    let writer = stage.writer(HOME);
+    let old = replace_frozen_node(stage);
+    [NODES[1], REPLACED].into_iter().for_each(|node| stage.pause(node));
+    stage.resume(old);
+    wake(stage, old);
+    is_saved_soon(stage, writer)
+}
+
+#[test]
+fn a_machine_that_wakes_up_after_it_was_replaced_forms_no_majority() {
+    let mut stage = Stage::group(3);
+    assert!(!forms_a_majority_on_waking(&mut stage, |_, _| {}));
+    [NODES[1], REPLACED].into_iter().for_each(|node| stage.resume(node));
+    stage.finish();
+}
+
+#[test]
+fn it_does_if_any_caller_is_believed() {
+    let shape = Shape { nodes: 3, shards: 1, replicas: 3 };
+    let mut stage = Stage::new(shape, Some(Bug::BelievesAnyCaller));
+    assert!(forms_a_majority_on_waking(&mut stage, |_, _| {}));
+}
+
+#[test]
+fn nor_does_it_if_it_takes_the_address_back() {
+    let take_address = |stage: &mut Stage, _| stage.move_address(REPLACED);
+    assert!(!forms_a_majority_on_waking(&mut Stage::group(3), take_address));
+}
+
+#[test]
+fn a_peer_that_never_met_the_new_process_learns_of_it_from_the_others() {
+    let (mut stage, [first, second, _, fourth, last]) = (Stage::group(5), NODES);
+    stage.begin_move(&[last, first, second, REPLACED, fourth]);
+    stage.wait_for("the last node to lead", |it| it.leader(HOME) == Some(last));
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    separate(&mut stage, &[last], &[REPLACED]);
+    let old = replace_frozen_node(&mut stage);
+    stage.resume(old);
+    separate(&mut stage, &[old], &[first, second, fourth]);
+    stage.wait_for("the last node to lead again", |it| it.leader(HOME) == Some(last));
+    stage.save(writer, ORDERS);
+
+    [first, second, REPLACED].into_iter().for_each(|node| stage.pause(node));
+    assert!(!is_saved_soon(&mut stage, writer));
+}
+
+/// The new process acknowledges a record, and dies with the only other node that has it. Then the
+/// old one wakes up and takes the address back. Gives whether the shard goes on without the record.
+fn loses_a_record_after_restarting(restarted: &[NodeId]) -> bool {
+    let (mut stage, [first, laggard, ..]) = (Stage::group(3), NODES);
+    let old = replace_frozen_node(&mut stage);
+    restarted.iter().for_each(|&node| stage.restart(node, |_| {}));
+    stage.wait_for("the first node to lead", |it| it.leader(HOME) == Some(first));
+    stage.wait_for("the second to follow", |it| it.role(laggard) == Role::Follower);
+    let writer = stage.writer(HOME);
+    stage.isolate(laggard);
+    let saved = stage.save(writer, ORDERS);
+
+    [first, REPLACED].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.resume(old);
+    stage.move_address(REPLACED);
+    stage.heal();
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(8000));
+    stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved)
+}
+
+#[test]
+fn a_peer_that_restarts_is_told_which_process_was_replaced() {
+    assert!(!loses_a_record_after_restarting(&NODES[1..2]));
+}
+
+/// Which processes were replaced is known only in memory.
+#[test]
+#[should_panic(expected = "a record that the new process acknowledged is lost")]
+fn known_issue_peers_that_all_restart_believe_a_replaced_process_that_takes_the_address_back() {
+    let is_lost = loses_a_record_after_restarting(&NODES[..2]);
+    assert!(!is_lost, "a record that the new process acknowledged is lost");
+}
+
+/// To the two that are left, this is just as if the restored node had only been paused.
+#[test]
+#[should_panic(expected = "a record that the restored node had acknowledged is lost")]
+fn known_issue_a_machine_that_is_restored_with_its_memory_is_not_noticed() {
+    let [first, restored, laggard, ..] = NODES;
+    let begin = || {
+        let mut stage = Stage::group(3);
+        let writer = stage.writer(HOME);
+        stage.isolate(laggard);
+        stage.wait_for("its disk to be idle", |it| it.now() > ms(1000));
+        (stage, writer)
+    };
+    let ((mut stage, writer), (earlier, _)) = (begin(), begin());
+    let saved = stage.save(writer, ORDERS);
+
+    stage.stop(first, Stop::PowerCut);
+    stage.restore_with_memory(restored, earlier.into_world());
+    stage.heal();
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(8000));
+    let is_lost = stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved);
+    assert!(!is_lost, "a record that the restored node had acknowledged is lost");
+}

@@ -1,0 +1,51 @@
+//! A shard most of whose nodes start on empty folders stops, and goes on when their disks are back.
+
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Fate, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+fn stops_until_the_disks_are_back(mut stage: Stage, unmounted: &[NodeId]) {
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    let disks = Vec::from_iter(unmounted.iter().map(|&node| (node, stage.disk(node).snapshot())));
+    unmounted.iter().for_each(|&node| stage.disk(node).wipe());
+    stage.heal();
+    stage.nodes().for_each(|node| stage.start(node).unwrap());
+
+    let record = stage.append(writer, ORDERS);
+    stage.run_for(ms(3000));
+    assert_eq!((stage.leader(HOME), stage.fate(record)), (None, Fate::Unknown));
+    assert!(unmounted.iter().all(|&node| stage.role(node) == Role::Stranded));
+    for (node, real) in disks {
+        stage.restart(node, |disk| disk.restore(&real));
+        stage.run_for(ms(2000));
+    }
+    stage.finish();
+}
+
+#[test]
+fn a_shard_whose_folders_are_all_empty_does_not_start_afresh() {
+    stops_until_the_disks_are_back(Stage::group(3), &NODES[..3]);
+    stops_until_the_disks_are_back(Stage::group(1), &NODES[..1]);
+}
+
+#[test]
+fn two_empty_replicas_do_not_follow_a_laggard() {
+    let mut stage = Stage::group(3);
+    stage.isolate(NODES[2]);
+    stops_until_the_disks_are_back(stage, &NODES[..2]);
+}
+
+#[test]
+fn vouching_for_one_of_them_goes_on_from_the_disk_that_is_left() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(100));
+    NODES[..2].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.wait_for("the shard to stop", |it| it.role(NODES[0]) == Role::Stranded);
+    stage.vouch(NODES[0]);
+    stage.finish();
+}
