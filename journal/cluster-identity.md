@@ -43,7 +43,6 @@ and written a checkpoint, and the greetings keep it from exchanging a single mes
 
 ## What remains
 
-- Without `--cluster-id`, founders that all have empty folders create a new cluster, which accepts writes. Nothing can tell that from a first start.
-- A folder whose manifests are both damaged names no cluster, so it is taken for one of the cluster that most nodes are of.
-- The majority that an empty node waits for is of nodes, not of each shard's replicas. In a larger cluster, two lost disks of one shard are not noticed.
-- The simulator's network has no greetings. `control/tests/startup.rs` runs the real decision under seeded crashes and stale answers instead.
+- Without `--cluster-id`, founders that all have empty folders create a new cluster, which accepts writes. Nothing can [tell that from a first start](bugs/founders-on-empty-folders.md).
+- A foreign folder that starts before its peers [is written to](bugs/foreign-folder.md).
+- The simulator's network has no greetings, though it does model [which process is a node](bugs/replaced-node-comes-back.md). `control/tests/startup.rs` runs the real decision under seeded crashes and stale answers instead.

@@ -59,6 +59,8 @@ all damaged, leaves the same note and keeps its files in use.
 Two things had to change with it. A replica whose loss is not made up for now polls again, or it would not notice that a damaged peer has
 healed or been vouched for. And only damaged *voters* count against it, or a damaged voter and a damaged learner would wait for each other.
 
+A node that [rejoins on an empty folder](bugs/unmounted-disks-of-one-shard.md) now leaves the same note, so two wiped replicas of three no longer follow the third.
+
 The folder no longer says which cluster it is of, so this happens only when `--create` or `--join` has told the node
 whom to [ask](cluster-identity.md).
 

@@ -1,0 +1,12 @@
+# Founders whose disks are all unmounted create a new cluster, whose records are then stranded
+
+**This is open** for founders without `--cluster-id`. `known_issue_founders_whose_disks_are_all_unmounted_take_writes_that_are_then_stranded` shows it.
+
+**Why it cannot be fixed while `--create` stays on the command line.** At a first start, each founder has an empty folder, a command line with `--create`, and peers that say that their folders are empty. With every disk unmounted it has
+just the same, so it must do the same. Some input has to differ, and there are three candidates.
+
+- **The command line.** That is `--cluster-id`, with which a node never creates a cluster. `deploy/cluster` adds it after the first start. A separate step that formats the folders, as Kafka has, would force this on everyone, and break every script that starts a cluster.
+- **A file outside the folder.** A service or a container may have no other place to write. And the file would refuse an operator who empties the folders in order to start again, which looks the same.
+- **Workers of the old cluster that keep calling.** They may be down too, and they also call when a new cluster is wanted.
+
+**What is at stake.** Neither cluster harms the other's disks. The stranded records can be read by starting the nodes on those folders again. If only some of the founders' disks are missing, no cluster is created, and a shard that [misses most of its disks](unmounted-disks-of-one-shard.md) stops.

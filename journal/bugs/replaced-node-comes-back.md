@@ -1,0 +1,31 @@
+# Two processes could act as one node, and each form a majority
+
+**How it showed.** A backup was tried on spare machines beside the cluster (`backup-tried-on-spare-machines`). A machine was replaced, and the old one was switched on
+again (`replaced-node-comes-back`) or woke from a freeze (`replaced-node-wakes-up`). Acknowledged records were lost in all three. Four new nodes with one id all took part
+(`two-new-nodes-cannot-share-an-id`). Folders that were started at new addresses ran, served nothing and did not say why (`a-cluster-at-new-addresses-serves-or-says-why`).
+
+**Cause.** A node took any connection that claimed a peer's id. The controller also let any beat change the address of the node that it named.
+
+**Fix.** Each process draws a random id, and a node believes one process for each peer: the last that answered at the peer's listed address
+(`log/src/peer_processes.rs`). A caller that it does not know yet is called back there (`net/caller_check.rs`). Source addresses play no part, so proxies and
+listeners on 0.0.0.0 work as before.
+
+- A process that another has followed at the address is never believed again, and its connections end at their next message. When it dials again it is told so, and exits with an error.
+- A new process must hear from enough peers to cover every majority before it takes part, and each of those has dropped the old one by then. They tell the other
+  peers, ahead of any further message, and those check the address again. Nodes that restart learn of replaced processes in the same way.
+- A node does not start if a running process answers under its id at its own address, or if its folder lists it at another address. It exits if its id is listed at another address later.
+- The controller ignores a beat from another address.
+
+We did not record in the log which folder stands for an id. An old folder under a new process is only a rollback, which the poll covers, and it must be let in: it may be the
+real disk, mounted late. The danger is an old *process*, which has polled already.
+
+**Tests.** `crates/sim/tests/simulator/twins.rs`, with the planted bug `BelievesAnyCaller`; `crates/log/tests/cluster/twins.rs` on sockets; `a_copy_of_a_node_that_runs_is_refused`;
+`a_second_process_with_a_nodes_id_does_not_take_its_place_in_the_catalog`. The simulator's random faults start backups beside their nodes, and replace machines that run on.
+
+**Cost.** The greeting between nodes has changed, and there is a new kind of envelope. The first connection from each process costs one more, in the other direction. So two nodes
+of which only one can dial the other get a link only when that one dials. A start waits up to a second longer if the node's own address drops its packets.
+
+**What remains.** Replaced processes are remembered only in memory, 64 for each peer. Suppose that a frozen machine is replaced, that all of its peers are then down at the same time, and that it
+later wakes up *and takes its address back*. It is believed, although it lacks what its successor acknowledged, and one more failure can lose those records
+(`known_issue_peers_that_all_restart_believe_a_replaced_process_that_takes_the_address_back`). The same holds if the peers that its successor reached had all restarted since it froze.
+A fix would keep the list on disk, synced before a poll is answered. That has not been tried.

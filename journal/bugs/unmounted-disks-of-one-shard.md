@@ -1,0 +1,15 @@
+# A shard whose nodes started on empty folders began afresh, and overwrote its real disks
+
+**How it showed.** In `unmounted-disks-of-one-shard`, three of seven nodes boot before their disks are mounted. Their shard started empty and took writes, and with the disks back, old and new records were gone.
+
+**Cause.** An empty node waited only for most of the cluster's *nodes*. Its replicas then passed for old disks, which is safe only for a minority of a shard.
+
+**Fix.** An empty node to which its peers' topology gives a replica knows that it has lost its disk. It leaves the same note in its folder as one with damaged manifests, before it opens its store.
+While the note is there, its replicas take part only where most voters have no such loss. Otherwise the shard stops, and `status` says to mount the disks or to vouch. The note outlasts restarts, and goes
+when the node has caught up. `--force-join` leaves none. The witness of a clean stop can still let such a replica back in, since its record says how far the lost log had come.
+
+**Tests.** `crates/sim/tests/simulator/unmounted.rs`, and `an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced`. The simulator's random faults start most or all of a shard's nodes on empty folders, and give the disks back later.
+
+**Cost.** A shard that has lost most of its disks for good, or its only one, now needs `tagline node vouch`. It used to go on without its records and without a word.
+
+**What remains.** A folder that has been used under the mount point before is an old disk and not an empty one.
