@@ -177,11 +177,7 @@ impl Nemesis {
                 }
                 Relief::SpeedUp(node) => world.slow_disk(node, Duration::ZERO),
                 Relief::StopLosing(node) => world.lose_packets(node, 0.0),
-                Relief::SwitchOff(twin) => {
-                    world.stop(twin, Stop::PowerCut);
-                    world.slow_disk(twin, Duration::ZERO);
-                    world.disk(twin).set_capacity(ROOMY_BYTES);
-                }
+                Relief::SwitchOff(twin) => world.stop(twin, Stop::PowerCut),
                 Relief::Mount(node, real) => {
                     world.stop(node, Stop::PowerCut);
                     world.disk(node).restore(&real);

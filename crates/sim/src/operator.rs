@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
+use tagline_log::store::{Disk, FileName};
 use tagline_log::{NodeId, ReplicaStatus, Role, ShardId};
 
 use crate::{Stop, World};
@@ -68,7 +69,9 @@ impl Operator {
             }
         }
         self.harmed.retain(|&node, harm| match harm {
-            Harm::Forgetful => !(is_whole(world, node) && world.is_synced(node)),
+            Harm::Forgetful => {
+                !(is_whole(world, node) && world.is_synced(node)) || has_loss_note(world, node)
+            }
             Harm::Rotten | Harm::Unmounted => true,
             Harm::Destroyed => held_by(world, node).next().is_some(),
         });
@@ -129,6 +132,11 @@ fn has_moved(world: &World, shard: ShardId) -> bool {
         let wanted = &topology.shards[&shard].replicas;
         learners.is_empty() && BTreeSet::from_iter(&voters) == BTreeSet::from_iter(wanted)
     })
+}
+
+/// Until the note is gone, a restart would have the node doubt its disk again.
+fn has_loss_note(world: &World, node: NodeId) -> bool {
+    world.disk(node).list().is_ok_and(|files| files.contains_key(&FileName::LossNote))
 }
 
 fn held_by(world: &World, node: NodeId) -> impl Iterator<Item = ShardId> {

@@ -1,10 +1,12 @@
 //! Faults in which a process or a disk is not the one that its node had.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tagline_log::{NodeId, ShardId};
 
-use super::{Nemesis, Relief};
+use super::{Nemesis, ROOMY_BYTES, Relief};
 use crate::operator::Harm;
 use crate::{Stop, World, ms};
 
@@ -30,6 +32,8 @@ impl Nemesis {
             return;
         }
         world.move_address(node);
+        world.slow_disk(node, Duration::ZERO);
+        world.disk(node).set_capacity(ROOMY_BYTES);
         world.disk(node).wipe();
         if let Some(backup) = self.backups.get(&node).filter(|_| world.rng.random()) {
             world.disk(node).restore(backup);
