@@ -12,6 +12,7 @@ the receiver's state and are taken in the order of those watermarks, and then of
 would have broken each partition's order. Only the shuffles that lead to a job's own timers, expiring state or `split_late` are sorted.
 Windows, sessions and interval joins give the same rows for events that are on time in any order, so they do not wait, and nothing in
 billing does. A stage with one lane now closes its panes between events, so that its late events always get the same rows.
+Timers and rows that fall due together go in the order of their keys, since a takeover loses the order in which they came.
 
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
 layouts, and demands the same rows.

@@ -14,11 +14,14 @@ use crate::encoding::{Misfit, put, recall, take};
 use crate::read_back::assert_readable;
 use crate::{Data, Time};
 
-/// A value for each pair of a due time and a key, taken out in order of time.
+/// A value for each pair of a due time and a key, taken out in order of time and then of
+/// the encoded key. The order in which they came depends on timing, and a takeover loses it.
 pub(crate) struct Agenda<K, V> {
     slots: Slots<V>,
     /// Every occupied slot. Not logged: it is rebuilt from the keys.
     due: BTreeMap<Time, VecDeque<u32>>,
+    /// The due time whose slots are in the order of their keys, but for any that came after the first left.
+    sorted: Option<Time>,
     len: usize,
     key: Vec<u8>,
     keys: PhantomData<K>,
@@ -29,6 +32,7 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
         Self {
             slots: Slots::new(),
             due: BTreeMap::new(),
+            sorted: None,
             len: 0,
             key: Vec::new(),
             keys: PhantomData,
@@ -93,9 +97,13 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");
+        if self.sorted.replace(*first.key()) != self.sorted {
+            first.get_mut().make_contiguous().sort_unstable_by_key(|&slot| self.slots.key(slot));
+        }
         let slot = first.get_mut().pop_front().expect("no time is kept without entries");
         if first.get().is_empty() {
             first.remove();
+            self.sorted = None;
         }
         self.len -= 1;
         let (_, key): (Time, K) = recall(self.slots.key(slot));

@@ -136,7 +136,7 @@ impl Lane {
                 (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
             }
             step.origin = None;
-            while sorter.evict() && step.spend(1) {}
+            while sorter.tidy() && step.spend(1) {}
         }
         Ok(())
     }

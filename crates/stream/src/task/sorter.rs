@@ -57,7 +57,7 @@ pub(super) struct Sorter {
     members: Vec<Member>,
     /// By order of arrival.
     waiting: Table<u64, Waiting>,
-    overflow: SharedStore,
+    overflow: Rc<RefCell<Arena>>,
     evictor: Evictor,
     /// Not logged: it is rebuilt from the events.
     ranks: BTreeSet<Rank>,
@@ -164,9 +164,11 @@ impl Sorter {
         (waiting.shuffle, waiting.event, waiting.origin)
     }
 
-    /// Moves one event to where the worker's budget applies, if many wait. Says whether it did.
-    pub fn evict(&mut self) -> bool {
-        (self.evictor)()
+    /// Frees a block of events that have left, or moves an event to where the worker's budget applies.
+    /// Says whether there was anything to do.
+    pub fn tidy(&mut self) -> bool {
+        let has_dropped = self.overflow.borrow_mut().drop_expired_block();
+        has_dropped || (self.evictor)()
     }
 }
 

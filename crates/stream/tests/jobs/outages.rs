@@ -211,6 +211,22 @@ fn timers_behind_windows() {
 }
 
 #[test]
+fn timers_behind_timers_and_windows_of_many_keys_that_fall_due_together() {
+    // Each row's key shows in the time of what the second process sees.
+    fn witness(rows: Stream<u32>) {
+        let rows = rows.key_by(|_| 0_u32).scan("none", |_: &mut u8, key, out| {
+            out.emit_at(out.time() + Time::from(key), key);
+        });
+        rows.key_by(|_| 0).already_partitioned().process(Witness::new).write(Sink::json("out"));
+    }
+    assert_timeless(|job| witness(by_key(merged(job)).process(Witness::new).map(|row| row.0)));
+    assert_timeless_in(&LAYOUTS, LATENESS_MS, |job| {
+        let counts = by_key(merged(job)).tumbling(Duration::from_millis(50)).count("n");
+        witness(counts.map(|row| row.key));
+    });
+}
+
+#[test]
 fn timers_of_streams_from_different_stages() {
     assert_timeless(|job| {
         let deep = by_key(by_key(read(job, "left")).shuffled());
@@ -294,4 +310,37 @@ fn known_issue_which_session_takes_a_late_event_of_several_partitions_depends_on
 #[should_panic(expected = "the rows are not those of a live run")]
 fn known_issue_which_pairs_a_late_event_of_several_partitions_finds_depends_on_timing() {
     assert_timeless_in(&[(3, 5)], 150, pairs);
+}
+
+#[test]
+fn events_that_wait_for_a_quiet_partition_survive_takeovers_and_leave_nothing_behind() {
+    fn define(job: &mut Job) {
+        let (on_time, _) = by_key(read(job, "left")).shuffled().split_late();
+        on_time.write(Sink::json("out"));
+    }
+    let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
+    let mut job = rehearse(define, 2, 3).with_memory(memory);
+    let send = |job: &mut Rehearsal, partition, time: Time| {
+        job.send_batch("left", partition, [(None, Some(format!("[0,{time}]").as_bytes()))]);
+    };
+    for time in 0..30_000 {
+        send(&mut job, 0, time);
+        if time % 100 == 0 {
+            job.run();
+        }
+        if time % 7_000 == 0 {
+            job.crash();
+        }
+    }
+    assert_eq!(job.take::<Event>("out"), []);
+    let waiting_bytes = job.changelog_bytes();
+    send(&mut job, 1, 100_000);
+    let times = job.take::<Event>("out").into_iter().map(|it| it.1);
+    assert!(times.filter(|&time| time < 100_000).eq(0..30_000));
+    for time in 100_000..101_000 {
+        (0..2).for_each(|partition| send(&mut job, partition, time));
+        job.run();
+    }
+    assert!(job.changelog_bytes() * 10 < waiting_bytes, "{}", job.changelog_bytes());
+    assert!(job.state_bytes() < 10_000, "{}", job.state_bytes());
 }
