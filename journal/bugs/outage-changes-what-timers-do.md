@@ -24,7 +24,9 @@ timers. Shuffled events have a header where they need one, and tasks have more s
 
 **What remains.** With several partitions, an event that is behind its own partition's watermark can still meet a window, a session or an interval
 join before or after the other partitions have closed it. It is then counted in the window's first row or a further one, joins a session or
-starts its own, and finds or misses a partner. The three `known_issue_` tests in `outages.rs` show this, and `split_late` avoids it. Treating
+starts its own, and finds or misses a partner. Three `known_issue_` tests in `outages.rs` show this, and `split_late` avoids it. Treating
 every such event as late would be repeatable, but would give further rows for windows that are still open, which billing's rule 5 forbids.
-The same holds, untested, for a process that follows both a side's watermark and another: with several partitions the two may be seen
-at different distances from each other.
+
+After a shuffle, a process whose timers follow two different watermarks has the same ones fired before each event. But their order between two
+events can differ, and so can what a side's timer finds expired, since a shuffle does not tell of every step of each watermark. A fourth
+`known_issue_` test shows this.

@@ -38,6 +38,8 @@ struct Dial {
     is_awaited: Cell<bool>,
     /// Whether results depend on what it shows at each event.
     needs_order: Cell<bool>,
+    /// Whether timers follow it without the stream that it is connected to.
+    is_followed_alone: Cell<bool>,
     /// Whether its owner makes the same events in whatever order it gets its own.
     forgets_order: bool,
     /// See [`Clock::foresee`].
@@ -52,6 +54,7 @@ impl Dial {
             grain: Cell::new(0),
             is_awaited: Cell::new(false),
             needs_order: Cell::new(false),
+            is_followed_alone: Cell::new(false),
             forgets_order: false,
             foreseen: Cell::new(Time::MIN),
             parents,
@@ -122,6 +125,16 @@ impl Clock {
     pub fn demand_order(&self) {
         self.0.needs_order.set(true);
         self.0.parents.iter().filter(|_| !self.0.forgets_order).for_each(Self::demand_order);
+    }
+
+    /// Notes that timers follow it without the stream that it is connected to.
+    pub fn follow_alone(&self) {
+        self.0.is_followed_alone.set(true);
+        self.0.parents.iter().filter(|_| !self.0.forgets_order).for_each(Self::follow_alone);
+    }
+
+    pub fn is_followed_alone(&self) -> bool {
+        self.0.is_followed_alone.get()
     }
 
     pub fn is_awaited(&self) -> bool {

@@ -164,6 +164,9 @@ impl<K: Key> State<K> {
     /// Timers that follow the watermark of one side alone, if the input has two.
     pub fn timers_on(&mut self, name: &str, side: Side) -> Timers<K> {
         let clock = self.sides.as_ref().map_or(&self.clock, |sides| &sides[side as usize]);
+        if self.sides.is_some() {
+            clock.follow_alone();
+        }
         self.timers_by(name, clock.clone())
     }
 

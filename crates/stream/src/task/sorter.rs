@@ -46,6 +46,7 @@ struct Waiting {
 struct Member {
     shuffle: usize,
     needs_order: bool,
+    is_followed_alone: bool,
     /// The least watermark that its senders have announced. No event that is still to come has less.
     announced: Clock,
     /// How many waiting events have each watermark.
@@ -71,6 +72,7 @@ impl Sorter {
         let member = |shuffle: usize| Member {
             shuffle,
             needs_order: graph.shuffles[shuffle].received.needs_order(),
+            is_followed_alone: graph.shuffles[shuffle].received.is_followed_alone(),
             announced: Clock::behind(Vec::new()),
             census: BTreeMap::new(),
         };
@@ -136,20 +138,23 @@ impl Sorter {
         })
     }
 
-    /// Whether the first event ranks before any that is still to come.
+    /// Whether the first event ranks before any that is still to come, and every timer that is to fire
+    /// before it can.
     pub fn has_due(&self) -> bool {
         let Some(first) = self.ranks.first() else { return false };
-        let announced =
-            self.members.iter().filter(|it| it.needs_order).map(|it| it.announced.get());
-        let least = announced.clone().min().unwrap_or(Time::MAX);
-        let pairs = || announced.clone().zip(&first.watermarks);
+        let members = || self.members.iter().filter(|it| it.needs_order).zip(&first.watermarks);
+        let is_reached = |(it, &own): (&Member, &Time)| it.announced.get() >= own;
+        let least = members().map(|(it, _)| it.announced.get()).min().unwrap_or(Time::MAX);
         if least > first.least || least == Time::MAX {
-            return true;
+            // A sender that has no partition of a stream has no watermark for it to reach.
+            return members()
+                .filter(|(it, own)| it.is_followed_alone && **own < Time::MAX)
+                .all(is_reached);
         }
         // This lets events pass while one of two connected streams is quiet.
         self.has_one_carrier
-            && pairs().all(|(all, &own)| all >= own)
-            && pairs().any(|(all, &own)| all > own)
+            && members().all(is_reached)
+            && members().any(|(it, &own)| it.announced.get() > own)
     }
 
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.

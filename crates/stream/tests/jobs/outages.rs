@@ -186,6 +186,48 @@ fn timers_of_one_side() {
 }
 
 #[test]
+fn timers_of_one_side_beside_expiry_by_both() {
+    assert_timeless(|job| {
+        let make = |state: &mut State<u32>| {
+            let (recent, timers) =
+                (state.expiring("recent"), state.timers_on("timers", Side::Left));
+            Witness::with(state, Some(recent), timers)
+        };
+        connected(job).process(make).write(Sink::json("out"));
+    });
+}
+
+/// Which of them have fired before each event is certain. Their order since the last event is not, as a
+/// shuffle does not tell of every step of each watermark.
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_after_a_shuffle_the_order_of_two_sides_timers_depends_on_timing() {
+    struct Sides([Timers<u32>; 2], Table<u32, Time>);
+    impl Process for Sides {
+        type Key = u32;
+        type In = Either<Event, Event>;
+        type Out = (u32, Time, Time);
+
+        fn on_event(&mut self, key: &u32, event: Self::In, out: &mut Out<'_, Self::Out>) {
+            self.0[usize::from(matches!(event, Either::Right(_)))].set(key, out.time() + 60);
+        }
+
+        fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Self::Out>) {
+            let previous = std::mem::replace(&mut *self.1.entry(key), out.time());
+            out.emit((*key, previous, out.time()));
+        }
+    }
+    assert_timeless(|job| {
+        let make = |state: &mut State<u32>| {
+            let timers =
+                [state.timers_on("left", Side::Left), state.timers_on("right", Side::Right)];
+            Sides(timers, state.table("last"))
+        };
+        connected(job).process(make).write(Sink::json("out"));
+    });
+}
+
+#[test]
 fn timers_behind_a_scan_and_a_second_shuffle() {
     assert_timeless(|job| {
         let passed = by_key(merged(job)).scan("none", |_: &mut u8, event, out| out.emit(event));
