@@ -121,8 +121,18 @@ impl Sorter {
     ) {
         // A member that comes from another stage is held to the least that this sender has.
         let least = watermarks.iter().map(|it| it.1).min().unwrap_or(Time::MIN);
-        let of = |member: &Member| watermarks.iter().find(|it| it.0 == member.shuffle);
-        let watermarks = self.members.iter().map(|it| of(it).map_or(least, |it| it.1)).collect();
+        let of = |member: &Member| match watermarks.iter().find(|it| it.0 == member.shuffle) {
+            Some(&(_, own)) if own < Time::MAX => own,
+            None if least < Time::MAX => least,
+            // The sender has no partition of that stream. The others' watermarks would never get so far.
+            _ => member
+                .census
+                .keys()
+                .next_back()
+                .map_or(Time::MIN, |it| *it)
+                .max(member.announced.get()),
+        };
+        let watermarks = self.members.iter().map(of).collect();
         let event = Bytes::copy_from_slice(event);
         let waiting = Waiting { sender, watermarks, shuffle, event, origin };
         self.ranks.insert(enlist(&mut self.members, self.next_arrival, &waiting));
@@ -146,10 +156,7 @@ impl Sorter {
         let is_reached = |(it, &own): (&Member, &Time)| it.announced.get() >= own;
         let least = members().map(|(it, _)| it.announced.get()).min().unwrap_or(Time::MAX);
         if least > first.least || least == Time::MAX {
-            // A sender that has no partition of a stream has no watermark for it to reach.
-            return members()
-                .filter(|(it, own)| it.is_followed_alone && **own < Time::MAX)
-                .all(is_reached);
+            return members().filter(|(it, _)| it.is_followed_alone).all(is_reached);
         }
         // This lets events pass while one of two connected streams is quiet.
         self.has_one_carrier
@@ -186,4 +193,26 @@ fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
     }
     let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
     Rank { least, watermarks, sender: waiting.sender, arrival }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::{ShardId, Tag};
+
+    use super::*;
+    use crate::{Definition, Job, Params, Source};
+
+    #[test]
+    fn the_events_of_a_sender_with_no_partition_of_the_followed_stream_do_not_wait_for_ever() {
+        let define = |job: &mut Job| {
+            _ = job.read(Source::json("in")).key_by(u32::clone).shuffled().split_late();
+        };
+        let graph = Definition::new("late", define).build(&Params::new()).unwrap();
+        let (mut sorter, shard) = (Sorter::new(&graph, vec![0]), ShardId::CONTROL);
+        let origin = Origin { tag: Tag::local(shard, 1, 0), shard, offset: 0 };
+        sorter.announced(0).unwrap().raise(5);
+        sorter.add((0, 1), &[(0, Time::MAX)], (0, b"event"), origin);
+        sorter.announced(0).unwrap().raise(6);
+        assert!(sorter.has_due());
+    }
 }
