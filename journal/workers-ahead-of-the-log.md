@@ -16,7 +16,7 @@ client retried that refusal for ever. Reading the code showed seven more ways to
 | An idle task's markers | Its lost outputs are never produced again | After a broken connection every task saves a marker, empty if need be. |
 | Trims that were on their way | They delete the restored changelog | Holds and trims end with any connection, and wait for that marker. |
 | A standby | It applies new markers to the wrong state | Each slice of a changelog must start where the last one ended. |
-| The input of the first marker since the backup | The log has all earlier markers, so it accepts this one | A task that had been quiet for 2 s drops its unsaved work when a connection breaks. |
+| The input of the first marker since the backup | The log has all earlier markers, so it accepts this one | A shard whose replicas have all restarted [takes no more markers](bugs/marker-outlives-restore.md) from the instances that it had. |
 | The version of its duties, and its claims | The worker ignores the controller, and shards refuse its claims | The controller skips past any version or claim that it hears of, and trusts only versions that it has sent itself (`control/tests/controller/restores.rs`). |
 | The shared tags that a shard had joined | Every marker is refused | The client joins again when it is refused. This has no test. |
 
@@ -26,8 +26,8 @@ None was measured. They were judged by what they miss, and by what they cost at 
 
 - **Reload every task when a connection breaks.** Exact and simple, but every failover would then cost as much as losing the workers.
 - **A random id for each cold start of a shard, pinned by sessions.** Exact, and one mechanism for the whole table. But a leader cannot
-  tell a cold start from a quick restart without a change to the rejoin protocol, and every power cut would reload all state. It is the
-  next step if the limits below matter.
+  tell a cold start from a quick restart without a change to the rejoin protocol, and every power cut would reload all state. A simpler form
+  of it [was added later](bugs/marker-outlives-restore.md), at that price.
 - **Versions that jump to the time of day at each new controller.** Shorter than skipping, but a clock that had been ahead would leave
   workers deaf for as long.
 - **Prove the state with a marker.** Chosen. A busy task pays nothing, and an idle one a marker for each failover.
@@ -36,7 +36,6 @@ A wrong guess: the token seemed to be all that was needed. The trims were found 
 
 ## What is left
 
-- If the nodes stop within about two seconds of the backup's moment, a busy task's first marker since then can be accepted although its
-  input is lost. The task then [stops and says so](restored-logs.md), and a second restore mends it.
-- A worker keeps the newest topology that it has seen. If shards or nodes were added after the backup, restart the workers.
-- A worker that is frozen until the restored catalog has given a lost job's id to another job keeps the old plan for it.
+- A task that was given a plan after the backup, and whose fence had not been answered when the nodes stopped, [runs that plan](bugs/worker-keeps-lost-plan.md)
+  until its worker hears from the controller.
+- A worker finds the restored cluster only through [a node that its last topology lists](bugs/workers-keep-shards-that-a-restore-undid.md).

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::controller::SLOW_BEAT;
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
-use crate::{Duties, Hang, Phase, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
+use crate::{Duties, Hang, JobId, Phase, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
 const OVERDUE: Duration = Duration::from_millis(220);
@@ -44,6 +44,8 @@ const ALL_ERRORS_BYTES: usize = MAX_REQUEST_BYTES / 8;
 pub struct Attendant {
     worker: Worker,
     duties: Duties,
+    /// Those of the jobs in `duties`.
+    fingerprints: BTreeMap<JobId, u64>,
     version: u64,
     has_news: bool,
     /// If it is leaving, when it will go unless the controller tells it to wait.
@@ -82,6 +84,7 @@ impl Attendant {
         Self {
             worker,
             duties: Duties::default(),
+            fingerprints: BTreeMap::new(),
             version: 0,
             has_news: false,
             leave_at: None,
@@ -286,7 +289,7 @@ impl Attendant {
             version: self.version,
             leaving: self.leave_at.is_some(),
             idle: now >= self.busy_at + IDLE_AFTER,
-            jobs: self.duties.jobs.values().map(|job| (job.id, job.revision)).collect(),
+            jobs: self.fingerprints.iter().map(|(&id, &fingerprint)| (id, fingerprint)).collect(),
             reports: self.abridged_reports(),
         };
         let question = Inquiry::Owner(encode(&Request::Worker(beat)));
@@ -323,6 +326,10 @@ impl Attendant {
             self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
             self.has_news |= duties != self.duties;
             self.has_progress |= self.has_news;
+            self.fingerprints.retain(|id, _| duties.jobs.get(id) == self.duties.jobs.get(id));
+            for (&id, job) in &duties.jobs {
+                self.fingerprints.entry(id).or_insert_with(|| job.fingerprint());
+            }
             (self.version, self.duties) = (version, duties);
         }
     }

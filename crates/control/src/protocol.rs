@@ -91,8 +91,8 @@ pub struct WorkerBeat {
     pub leaving: bool,
     /// Whether its tasks have had nothing to do for a while. If all workers say so, they beat slowly.
     pub idle: bool,
-    /// The jobs whose plans it has, each with its revision.
-    pub jobs: Vec<(JobId, u32)>,
+    /// The jobs whose plans it has, each with its [fingerprint](crate::Job::fingerprint).
+    pub jobs: Vec<(JobId, u64)>,
     /// How its duties are going.
     pub reports: Vec<(TaskId, TaskReport)>,
 }

@@ -85,6 +85,8 @@ pub struct TaskReport {
     pub error: Option<String>,
     /// Set if its thread has stopped turning. The rest is then the last that it said.
     pub hang: Option<Hang>,
+    /// Its claim, if that may be from before a restore. It waits until it is given another.
+    pub doubted_claim: Option<u64>,
 }
 
 /// Says that a task is on a thread that has stopped turning.

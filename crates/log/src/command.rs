@@ -145,6 +145,10 @@ pub struct Append<B> {
     pub reserved: bool,
     /// The packed records.
     pub run: B,
+    /// Whether the run follows from what the writer has read in the log since its fence. If every
+    /// replica of the shard has restarted since then, those records may have been undone by a restore,
+    /// and the run is refused as [out of order](Refusal::OutOfOrder).
+    pub is_bound: bool,
 }
 
 /// One slice of a [`Command::Publish`].

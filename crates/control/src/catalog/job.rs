@@ -152,6 +152,20 @@ pub struct Job {
 }
 
 impl Job {
+    /// Stands for all of it. Its id and revision cannot, because a catalog that is restored from a
+    /// backup gives them out again.
+    pub fn fingerprint(&self) -> u64 {
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &crate::protocol::encode(self))
+    }
+
+    /// Whether its tasks are made from just what those of `other` are.
+    pub fn has_tasks_of(&self, other: &Self) -> bool {
+        let Self { id, plan, stream_spaces, first_space, running: _, revision, previous: _ } = self;
+        (*id, stream_spaces, *first_space, *revision)
+            == (other.id, &other.stream_spaces, other.first_space, other.revision)
+            && Plan { standbys: other.plan.standbys, ..plan.clone() } == other.plan
+    }
+
     /// Its own spaces. They are trimmed away when it is removed.
     pub fn spaces(&self) -> Range<u32> {
         self.first_space..self.first_space + self.plan.spaces

@@ -21,6 +21,8 @@ struct Sheet {
 pub(crate) struct DutyRoll {
     /// Nobody is told of a catalog that a crash could take back.
     saved: Catalog,
+    /// Those of its jobs.
+    fingerprints: BTreeMap<JobId, u64>,
     sheets: BTreeMap<WorkerId, Sheet>,
 }
 
@@ -55,6 +57,12 @@ impl DutyRoll {
             }
         }
         for difference in before.jobs.diff(&self.saved.jobs) {
+            match difference {
+                DiffItem::Add(&id, job) | DiffItem::Update { new: (&id, job), .. } => {
+                    self.fingerprints.insert(id, job.fingerprint())
+                }
+                DiffItem::Remove(id, _) => self.fingerprints.remove(id),
+            };
             let DiffItem::Update { new: (&job, _), .. } = difference else { continue };
             let has_part = |sheet: &Sheet| sheet.tasks.keys().any(|task| task.job == job);
             touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
@@ -85,7 +93,7 @@ impl DutyRoll {
         &mut self,
         worker: WorkerId,
         have: u64,
-        has_jobs: &[(JobId, u32)],
+        has_jobs: &[(JobId, u64)],
     ) -> Option<Duties> {
         let sheet = self.sheets.entry(worker).or_default();
         if have > self.saved.version || sheet.sent == Some(have) && have >= sheet.version {
@@ -98,7 +106,7 @@ impl DutyRoll {
             Duty::Standby => true,
         });
         let jobs = tasks.keys().filter_map(|task| self.saved.jobs.get(&task.job));
-        let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, job.revision)));
+        let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, self.fingerprints[&job.id])));
         let hangs = tasks.keys().map(|task| (*task, self.saved.assignments[task].hangs));
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
         Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks, hangs })

@@ -72,7 +72,7 @@ struct Held {
     until: Duration,
     incarnation: u64,
     version: u64,
-    jobs: Vec<(JobId, u32)>,
+    jobs: Vec<(JobId, u64)>,
 }
 
 /// Decides everything in the catalog, for one term of the control shard.

@@ -4,6 +4,9 @@
 //! running take no duties of a lower version than they have had, and a shard that has seen a claim
 //! refuses every lower one. A controller that has merely been replaced sees the same signs, and
 //! does no harm by acting on them, because it can save nothing.
+//!
+//! A worker that cannot tell whether a restore has undone its claim, and with it the plan that came
+//! with it, asks for a new one.
 
 use crate::{Catalog, Change, WorkerBeat};
 
@@ -20,6 +23,13 @@ pub(super) fn catch_up(catalog: &Catalog, beat: &WorkerBeat) -> Vec<Change> {
             && catalog.is_current(assignment.worker, assignment.claim)
         {
             highest = highest.max(claim);
+            changes.push(Change::Assign(*task, assignment.worker, assignment.standbys.clone()));
+        } else if let Some(assignment) = catalog.assignments.get(task)
+            && report.doubted_claim == Some(assignment.claim)
+            && catalog.is_current(assignment.worker, assignment.claim)
+            // Otherwise the task is outdated, and is about to be given to a worker with the code.
+            && beat.worker.codes.contains(&catalog.jobs[&task.job].plan.release.code)
+        {
             changes.push(Change::Assign(*task, assignment.worker, assignment.standbys.clone()));
         }
     }

@@ -57,3 +57,36 @@ fn a_task_whose_shard_has_seen_a_higher_claim_gets_one_above_it() {
     assert!(world.catalog.assignments.values().all(|assignment| assignment.claim > 5000));
     assert_workers_follow_the_catalog(&world);
 }
+
+#[test]
+fn a_worker_is_sent_a_plan_that_has_the_id_and_revision_of_its_undone_one() {
+    let upgrade = |world: &mut World, limit: &str| {
+        let job = world.catalog.job("count").unwrap();
+        let (from, mut release) = ((job.id, job.revision), job.plan.release.clone());
+        release.params.insert("limit".into(), limit.into());
+        world.edit(Edit::UpgradeJob { name: "count".into(), from, release }).unwrap();
+        world.run(millis(3000));
+    };
+    let mut world = World::with_job(1, 2, 0);
+    let backup = world.catalog.clone();
+    upgrade(&mut world, "undone");
+    (world.workers[0].frozen, world.workers[0].keeps_plans) = (true, true);
+    world.restore(&backup);
+    upgrade(&mut world, "kept");
+    world.workers[0].frozen = false;
+    world.run(millis(3000));
+    let job = world.workers[0].duties.jobs.values().next().unwrap();
+    assert_eq!((job.revision, &*job.plan.release.params["limit"]), (2, "kept"));
+}
+
+#[test]
+fn a_task_whose_worker_doubts_its_claim_gets_one_new_claim() {
+    let mut world = World::with_job(2, 2, 0);
+    let task = world.running(0)[0];
+    let before = world.catalog.clone();
+    world.workers[0].doubted_claim = Some(before.assignments[&task].claim);
+    world.run(millis(1000));
+    let (old, new) = (&before.assignments[&task], &world.catalog.assignments[&task]);
+    assert_eq!((new.worker, new.claim), (old.worker, before.version + 1));
+    assert_workers_follow_the_catalog(&world);
+}

@@ -26,6 +26,10 @@ pub struct Process {
     pub started: BTreeMap<(TaskId, u64), Arc<Job>>,
     /// The claim that the log has seen for each of its tasks, if that is not from this catalog.
     pub claim_in_log: u64,
+    /// A claim of which it says that it may be from before a restore.
+    pub doubted_claim: Option<u64>,
+    /// Whether it says which plans it has, and so is sent only the others.
+    pub keeps_plans: bool,
     /// What it says of threads that have stopped turning.
     pub hangs: BTreeMap<TaskId, Hang>,
     version: u64,
@@ -259,6 +263,7 @@ impl World {
                     revision: job.revision,
                     error,
                     higher_claim,
+                    doubted_claim: process.doubted_claim,
                     millicores: usage.map(|usage| usage.0),
                     state_bytes: usage.map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
@@ -268,6 +273,8 @@ impl World {
         };
         let reports = process.duties.tasks.iter().map(report).collect();
         let (worker, version, leaving) = (process.worker.clone(), process.version, process.leaving);
+        let kept = process.duties.jobs.values().filter(|_| process.keeps_plans);
+        let jobs = kept.map(|job| (job.id, job.fingerprint())).collect();
         process.waiting = Some(asker);
         self.askers.insert(asker, at);
         self.beats += 1;
@@ -277,7 +284,7 @@ impl World {
             version,
             leaving,
             idle: self.is_idle,
-            jobs: Vec::new(),
+            jobs,
             reports,
         };
         self.controller.handle_worker(self.now, asker, &beat);
@@ -313,7 +320,11 @@ impl World {
                 (Some(process), reply) => {
                     process.waiting = None;
                     process.dismissed |= reply == Reply::Dismissed;
-                    if let Reply::Duties { version, duties } = reply {
+                    if let Reply::Duties { version, mut duties } = reply {
+                        for (id, job) in process.duties.jobs.iter().filter(|_| process.keeps_plans)
+                        {
+                            duties.jobs.entry(*id).or_insert_with(|| job.clone());
+                        }
                         (process.version, process.duties) = (version, duties);
                     }
                 }

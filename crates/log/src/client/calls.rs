@@ -12,7 +12,7 @@ pub(super) struct Call {
     pub shard: ShardId,
     /// What to send again. None for a call that is tried only once.
     operation: Option<Operation>,
-    purpose: Purpose,
+    pub purpose: Purpose,
     /// An attempt went unanswered, so a later refusal does not prove that nothing happened.
     doubtful: bool,
 }

@@ -79,7 +79,7 @@ pub enum Event {
         /// The writer.
         writer: WriterKey,
         /// Why. [`Refusal::OutOfOrder`] means that the shard has lost records that it had saved, as
-        /// when it is restored from a backup.
+        /// when it is restored from a backup, or for a bound writer that it may have.
         refusal: Refusal,
         /// Records that may have been saved just before the end.
         unknown: Range<u64>,

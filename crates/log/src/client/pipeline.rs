@@ -35,6 +35,8 @@ pub(super) struct Pipeline {
     pub spec: WriterSpec,
     /// That of its fence.
     token: u64,
+    /// See [`Append::is_bound`].
+    pub is_bound: bool,
     /// Known once the fence is committed.
     pub instance: Option<u64>,
     /// Sealed runs, oldest first. Those with an attempt are always a prefix.
@@ -80,6 +82,7 @@ impl Pipeline {
         Self {
             spec,
             token,
+            is_bound: false,
             instance: None,
             runs: VecDeque::new(),
             open,
@@ -143,7 +146,9 @@ impl Pipeline {
                 return run.unjoined.is_empty();
             }
             let (token, first, packed) = (self.token, run.numbers.start, run.packed.clone());
-            let append = Append { writer, instance, token, first, after, reserved, run: packed };
+            let is_bound = self.is_bound;
+            let append =
+                Append { writer, instance, token, first, after, reserved, run: packed, is_bound };
             run.attempt = Some(send(append, run.bytes));
         }
         false
@@ -194,7 +199,7 @@ impl Pipeline {
     fn is_final(&self, refusal: Refusal) -> bool {
         match refusal {
             Refusal::NotLeader(_) | Refusal::Busy | Refusal::Moved(_) => false,
-            // Every run before the oldest was saved, so the shard has been rolled back.
+            // Every run before the oldest was saved, so the shard has been rolled back, or may have been.
             Refusal::OutOfOrder => true,
             // Only the shard's state can say what became of a doubtful run, so wait for room.
             Refusal::DiskFull => !self.spec.reserved && !self.runs[0].doubtful,

@@ -11,6 +11,8 @@ use crate::{NodeId, ShardId, Topology};
 
 pub(super) struct Router {
     topology: Topology,
+    /// Another that is no newer, and the nodes that have given it since any last gave ours.
+    rival: Option<(Topology, BTreeSet<NodeId>)>,
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
     links: BTreeMap<NodeId, Vigil>,
@@ -19,6 +21,7 @@ pub(super) struct Router {
     outbox: VecDeque<Transmit>,
     last_id: u64,
     pub connections_lost: u64,
+    pub shards_lost: u64,
 }
 
 impl Router {
@@ -26,12 +29,14 @@ impl Router {
         let (leaders, links, outbox) = Default::default();
         Self {
             topology,
+            rival: None,
             leaders,
             links,
             are_candidates_stale: false,
             outbox,
             last_id: 0,
             connections_lost: 0,
+            shards_lost: 0,
         }
     }
 
@@ -41,10 +46,47 @@ impl Router {
 
     pub fn learn(&mut self, topology: &Topology) {
         if topology.version > self.topology.version {
-            self.topology = topology.clone();
-            self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
-            self.are_candidates_stale = true;
+            self.adopt(topology);
         }
+    }
+
+    /// Takes a node's answer about the topology. One that is no newer than ours usually means that
+    /// the node is behind. If most replicas of its control shard give it, a restore has undone ours.
+    pub fn hear(&mut self, node: NodeId, topology: &Topology) {
+        if topology.version > self.topology.version {
+            return self.adopt(topology);
+        } else if *topology == self.topology {
+            self.rival.take_if(|(rival, _)| control_replicas(rival).any(|it| it == node));
+            return;
+        }
+        let same = self.rival.take().filter(|(rival, _)| rival == topology);
+        let (rival, mut backers) = same.unwrap_or_else(|| (topology.clone(), BTreeSet::new()));
+        backers.insert(node);
+        let judges = control_replicas(&rival).filter(|it| self.topology.nodes.contains_key(it));
+        let (agreeing, silent): (Vec<_>, Vec<_>) = judges.partition(|it| backers.contains(it));
+        match agreeing.len() > silent.len() || silent.is_empty() {
+            true => self.adopt(topology),
+            false => self.rival = Some((rival, backers)),
+        }
+    }
+
+    fn adopt(&mut self, topology: &Topology) {
+        let is_gone = |shard| !topology.shards.contains_key(shard);
+        self.shards_lost += self.topology.shards.keys().filter(|&it| is_gone(it)).count() as u64;
+        self.leaders.retain(|shard, _| topology.shards.contains_key(shard));
+        self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
+        (self.topology, self.rival, self.are_candidates_stale) = (topology.clone(), None, true);
+    }
+
+    /// A node to ask about the topology, a different one for each `turn`. While ours has a rival,
+    /// every other turn goes to one that can settle that.
+    pub fn informant(&self, turn: u64) -> Option<NodeId> {
+        let rival = self.rival.iter().filter(|_| turn.is_multiple_of(2));
+        let judges = rival.flat_map(|(rival, backers)| {
+            control_replicas(rival).filter(|it| !backers.contains(it))
+        });
+        let judges = Vec::from_iter(judges.filter(|&node| self.is_usable(node)));
+        judges.get(turn as usize / 2 % judges.len().max(1)).copied().or_else(|| self.any(turn))
     }
 
     /// The best guess at the shard's leader, unless every candidate is suspect.
@@ -84,7 +126,7 @@ impl Router {
     }
 
     /// Any usable node, a different one for each `turn`.
-    pub fn any(&self, turn: u64) -> Option<NodeId> {
+    fn any(&self, turn: u64) -> Option<NodeId> {
         let nodes = self.topology.nodes.keys().copied();
         let usable: Vec<_> = nodes.filter(|&node| self.is_usable(node)).collect();
         usable.get(turn as usize % usable.len().max(1)).copied()
@@ -195,6 +237,39 @@ impl Router {
             if link.set_candidate(candidates.contains(&node)) {
                 self.outbox.push_back(Transmit::Send(node, Request::Ping));
             }
+        }
+    }
+}
+
+fn control_replicas(topology: &Topology) -> impl Iterator<Item = NodeId> {
+    topology.shards.get(&ShardId::CONTROL).into_iter().flat_map(|it| it.replicas.iter().copied())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Placement;
+
+    /// Five nodes, of which the first three have every shard.
+    fn topology(version: u64, shards: u16) -> Topology {
+        let placement = Placement::new((1..=3).map(NodeId).collect());
+        let mut topology = Topology { version, ..Topology::default() };
+        topology.nodes.extend((1..=5).map(|id| (NodeId(id), String::new())));
+        topology.shards.extend((0..shards).map(|id| (ShardId(id), placement.clone())));
+        topology
+    }
+
+    #[test]
+    fn a_topology_that_is_no_newer_is_taken_only_from_most_of_its_control_shard() {
+        for version in [4, 5] {
+            let (ours, restored) = (topology(5, 3), topology(version, 2));
+            let mut router = Router::new(ours.clone());
+            [4, 5, 1, 1].into_iter().for_each(|node| router.hear(NodeId(node), &restored));
+            router.hear(NodeId(2), &ours);
+            router.hear(NodeId(3), &restored);
+            assert_eq!((router.topology(), router.shards_lost), (&ours, 0));
+            router.hear(NodeId(1), &restored);
+            assert_eq!((router.topology(), router.shards_lost), (&restored, 1));
         }
     }
 }

@@ -80,7 +80,7 @@ impl Session {
         }
     }
 
-    /// The newest topology that the session has seen.
+    /// The newest topology that the session has seen, unless a restore has undone that one.
     pub fn topology(&self) -> &Topology {
         self.router.topology()
     }
@@ -101,6 +101,12 @@ impl Session {
     /// the session has heard from still have all that they told it.
     pub fn connections_lost(&self) -> u64 {
         self.router.connections_lost
+    }
+
+    /// How often a shard has gone from the topology, as when a restore undoes its creation. Whatever
+    /// waits for such a shard waits for ever, unless it is given up.
+    pub fn shards_lost(&self) -> u64 {
+        self.router.shards_lost
     }
 
     /// Orders all later appends after a position that was learned outside this session.
@@ -176,7 +182,7 @@ impl Session {
             }
             Response::Reply(id, reply) => {
                 if let Reply::Topology(topology) = &reply {
-                    self.router.learn(topology);
+                    self.router.hear(node, topology);
                 }
                 if let Some(Work::Inquiry(call)) = self.finish(id) {
                     self.events.push_back(Event::Told { call, reply: Some(reply) });
@@ -197,6 +203,7 @@ impl Session {
         self.router.lost(node);
         if self.connections_lost() != lost_before {
             self.end_calls_while_connected();
+            self.restart_joins();
         }
         let broken = self.attempts.iter().filter(|(_, (to, _))| *to == node);
         let broken: BTreeSet<_> = broken.map(|(&id, _)| id).collect();
@@ -227,7 +234,7 @@ impl Session {
         let due = self.parked.take_due(self.ticks);
         if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
             self.refreshed_tick = self.ticks;
-            if let Some(node) = self.router.any(self.rng.random()) {
+            if let Some(node) = self.router.informant(self.rng.random()) {
                 self.attempt(node, Work::Refresh, |id| Request::Inquire(id, Inquiry::Topology));
             }
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
-use super::calls::Purpose;
+use super::calls::{Call, Purpose};
 use super::pipeline::{Pipeline, Setback};
 use super::session::Work;
 use super::{AppendError, Event, Session, WriterKey, WriterSpec};
@@ -24,6 +24,14 @@ impl Session {
         let fence = Command::Fence { writer: spec.id, claim: spec.claim, token };
         self.writers.insert(key, Pipeline::new(spec, token));
         self.start_call(spec.home, fence.into(), Purpose::Fence(key));
+        key
+    }
+
+    /// The same for a writer whose records follow from what it reads after its fence. It ends if the
+    /// log may have been restored from a backup: see [`Append::is_bound`](crate::Append::is_bound).
+    pub fn open_bound_writer(&mut self, spec: WriterSpec) -> WriterKey {
+        let key = self.open_writer(spec);
+        self.writers.get_mut(&key).expect("just opened").is_bound = true;
         key
     }
 
@@ -83,6 +91,22 @@ impl Session {
         let mut tags = Vec::from_iter(joined.map(|((_, tag), _)| tag));
         tags.sort_unstable();
         self.join(home, tags);
+    }
+
+    /// Takes every unfinished join back to its first step. A restore may have undone the admission
+    /// that it has got, or the very shard that is to be admitted.
+    pub(super) fn restart_joins(&mut self) {
+        let is_midway = |_: &_, call: &mut Call| {
+            matches!(call.purpose, Purpose::Admit { .. } | Purpose::Join { .. })
+        };
+        for (_, call) in Vec::from_iter(self.calls.extract_if(.., is_midway)) {
+            let (home, tags) = match call.purpose {
+                Purpose::Admit { guest, tags } => (guest, tags),
+                Purpose::Join { tags } => (call.shard, tags),
+                _ => unreachable!("only those were taken"),
+            };
+            self.start_call(home, Query::Describe(tags.clone()).into(), Purpose::Survey { tags });
+        }
     }
 
     /// Those of `tags` that `home` must join, and that this session had not yet seen to.
@@ -262,4 +286,42 @@ fn needs_join(home: ShardId, tag: Tag) -> bool {
 
 fn is_joined(joins: &Joins, home: ShardId, tag: Tag) -> bool {
     !needs_join(home, tag) || joins.get(&(home, tag)) == Some(&true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Response;
+    use crate::{Operation, Placement, Stamp, Topology, Transmit};
+
+    const NODE: NodeId = NodeId(1);
+
+    fn next_call(session: &mut Session) -> (RequestId, Operation) {
+        loop {
+            match session.poll_transmit() {
+                Some(Transmit::Send(_, Request::Call(id, _, operation))) => return (id, operation),
+                Some(Transmit::Send(_, Request::Ping)) => {
+                    session.handle_response(NODE, Response::Pong)
+                }
+                Some(_) => {}
+                None => session.handle_tick(),
+            }
+        }
+    }
+
+    #[test]
+    fn a_join_is_not_made_on_the_strength_of_an_admission_from_before_a_broken_connection() {
+        let mut topology = Topology::default();
+        topology.nodes.insert(NODE, String::new());
+        topology.shards.extend((1..=2).map(|id| (ShardId(id), Placement::new(vec![NODE]))));
+        let mut session = Session::new(topology, 0);
+        session.join(ShardId(1), [Tag::shared(ShardId(2), 1, 0)]);
+        for answer in [Answer::Tags(Vec::new()), Answer::Admitted(Stamp(1))] {
+            let (id, _) = next_call(&mut session);
+            session.handle_response(NODE, Response::Answer(id, Ok(answer)));
+        }
+        assert!(matches!(next_call(&mut session).1, Operation::Command(Command::Join { .. })));
+        session.handle_disconnect(NODE);
+        assert!(matches!(next_call(&mut session).1, Operation::Query(Query::Describe(_))));
+    }
 }

@@ -24,6 +24,9 @@ pub(super) enum Payload<B> {
     Skip(u64),
     /// A proposal that only publishes to this space, and is large enough for a value log.
     Values(u32, Proposal<B>),
+    /// A proposal before which every replica may have been restored from a backup: see
+    /// [`cold_start`](super::cold_start).
+    ColdStart(Proposal<B>),
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -33,6 +36,7 @@ enum Prefix {
     Compare,
     Skip,
     Values(u32),
+    ColdStart,
 }
 
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.

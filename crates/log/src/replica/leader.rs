@@ -28,6 +28,8 @@ pub(super) struct Leadership {
     pub term: u64,
     /// Whether clients have been told of it.
     is_proclaimed: bool,
+    /// Whether its next proposal must be a [cold start](super::cold_start).
+    owes_cold_start: bool,
     /// Each with its [`weight`].
     queue: VecDeque<(Asker, Operation, usize)>,
     queued_bytes: usize,
@@ -54,10 +56,11 @@ struct InFlight {
 }
 
 impl Leadership {
-    fn new(term: u64) -> Self {
+    fn new(term: u64, owes_cold_start: bool) -> Self {
         Self {
             term,
             is_proclaimed: false,
+            owes_cold_start,
             queue: VecDeque::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
@@ -167,10 +170,14 @@ impl Replica {
             }
             let proposal = Proposal { floor, ceiling, clock, commands };
             let payload = match key {
+                _ if std::mem::take(&mut leadership.owes_cold_start) => {
+                    Payload::ColdStart(proposal)
+                }
                 Some(space) => Payload::Values(space, proposal),
                 None => Payload::Proposal(proposal),
             };
-            let (data, is_in_value_log) = (entry::encode(&payload, bytes), key.is_some());
+            let is_in_value_log = matches!(payload, Payload::Values(..));
+            let data = entry::encode(&payload, bytes);
             self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
             let index = self.raft.raft.raft_log.last_index();
             leadership.in_flight.push_back(InFlight {
@@ -245,7 +252,7 @@ impl Replica {
                 cx.health.note_lost_lead(cx.ticks);
             }
             self.abdicate(cx);
-            self.leadership = term.map(Leadership::new);
+            self.leadership = term.map(|term| Leadership::new(term, !self.is_warm));
         }
     }
 

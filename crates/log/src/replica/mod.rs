@@ -8,6 +8,7 @@
 mod audience;
 mod clean_stop;
 mod clock_reader;
+mod cold_start;
 mod comparison;
 mod copier;
 mod election;
@@ -85,6 +86,8 @@ pub(crate) struct Replica {
     mends: u64,
     /// The last entry with a command that it has applied since the node started.
     changed_index: u64,
+    /// Whether it has seen its shard at work since the node started: see [`cold_start`].
+    is_warm: bool,
 }
 
 impl Replica {
@@ -138,6 +141,7 @@ impl Replica {
             halted: None,
             mends: 0,
             changed_index: 0,
+            is_warm: false,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
@@ -188,6 +192,7 @@ impl Replica {
             }
             self.handle_ready(cx);
         }
+        self.note_warmth();
         self.copy(cx);
         self.proclaim(cx);
         self.serve_readers(cx);

@@ -116,6 +116,10 @@ impl Replica {
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)
             }
+            Decoded::Payload(Payload::ColdStart(proposal)) => {
+                self.state.start_cold();
+                self.apply_proposal(proposal, entry, cx)
+            }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
             Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
             Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),

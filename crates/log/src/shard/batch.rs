@@ -202,7 +202,7 @@ mod tests {
             let mut commands = Vec::from_iter((0..WRITERS).map(fence));
             for (&(id, first, _, kind), run) in steps.iter().zip(&runs) {
                 let (writer, after, run) = (WriterId(id), Stamp::ZERO, &run[..]);
-                let append = Append { writer, instance: 1, token: 1, first, after, reserved: false, run };
+                let append = Append { writer, instance: 1, token: 1, first, after, reserved: false, run, is_bound: false };
                 commands.push(Command::Append(append));
                 commands.extend((kind == 1).then(|| Command::Trim(vec![(tag(0), Stamp::MAX)])));
             }

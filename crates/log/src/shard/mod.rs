@@ -91,6 +91,8 @@ pub(crate) struct ShardState {
     pub skipped: Vec<u64>,
     /// How many digests have been taken.
     digests: u64,
+    /// Whether the last entry's term has had a proposal.
+    pub has_proposal_in_term: bool,
 }
 
 impl ShardState {
@@ -110,6 +112,7 @@ impl ShardState {
             counters: Counters::default(),
             skipped: Vec::new(),
             digests: 0,
+            has_proposal_in_term: false,
         }
     }
 
@@ -145,6 +148,12 @@ impl ShardState {
     /// Before the first entry of each term: keeps the promises of earlier leaders.
     pub fn begin_term(&mut self) {
         self.last_stamp = self.last_stamp.max(self.ceiling);
+        self.has_proposal_in_term = false;
+    }
+
+    /// Every replica has restarted, perhaps from a backup.
+    pub fn start_cold(&mut self) {
+        self.writers.interrupt_all();
     }
 
     /// Carries out a proposal, and returns each command's outcome. Its slices are handed to `take`
@@ -155,6 +164,7 @@ impl ShardState {
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
         self.clock.advance(proposal.clock);
+        self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));

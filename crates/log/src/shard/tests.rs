@@ -53,6 +53,7 @@ impl Shard {
             after,
             reserved: false,
             run: &run,
+            is_bound: false,
         }))? {
             Answer::Saved(stamp) => Ok(stamp),
             other => panic!("{other:?}"),

@@ -34,6 +34,8 @@ pub(super) struct Writer {
     last: Option<Position>,
     /// The first number and first stamp of each of the latest runs, to answer their retries.
     recent: VecDeque<(u64, Stamp)>,
+    /// Whether there has been a cold start since its fence.
+    is_interrupted: bool,
 }
 
 impl Writer {
@@ -90,8 +92,15 @@ impl Writers {
         counters.fences += 1;
         let fence = Fence { instance, position, last };
         let recent = VecDeque::new();
-        self.writers.insert(id, Writer { claim, token, fence, next_number: 1, last, recent });
+        let (next_number, is_interrupted) = (1, false);
+        let writer = Writer { claim, token, fence, next_number, last, recent, is_interrupted };
+        self.writers.insert(id, writer);
         Ok(fence)
+    }
+
+    /// Takes no new [bound](Append::is_bound) run from any instance that there is now.
+    pub fn interrupt_all(&mut self) {
+        self.writers.values_mut().for_each(|writer| writer.is_interrupted = true);
     }
 
     /// Whether a run may be saved. If it was saved before, gives the stamp that it got.
@@ -107,7 +116,7 @@ impl Writers {
             counters.zombies_refused += 1;
             return Err(Refusal::Replaced);
         };
-        if run.first == writer.next_number {
+        if run.first == writer.next_number && !(run.is_bound && writer.is_interrupted) {
             return is_here.map(|()| None);
         }
         // A run that was saved before a move is answered here, so the next home never sees it.
@@ -140,6 +149,7 @@ impl Writers {
                 next_number: 0,
                 last: None,
                 recent,
+                is_interrupted: false,
             };
         };
         Writer { recent, ..*writer }

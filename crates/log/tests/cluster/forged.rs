@@ -32,6 +32,7 @@ fn commands(number: u64) -> Vec<Command> {
             after,
             reserved: false,
             run,
+            is_bound: false,
         }),
         Command::Publish(vec![Item { time_ms: 5, ..Item::new(TAG, 1, serial, "y".into()) }]),
         Command::Admit { guest: ShardId(2), tags: vec![shared] },

@@ -31,7 +31,16 @@ fn greeted(rest: &[u8]) -> Vec<u8> {
 
 fn append(after: Stamp, run: &'static [u8]) -> Request {
     let (writer, run) = (WriterId(1), run.into());
-    let append = Append { writer, instance: 1, token: 1, first: 1, after, reserved: false, run };
+    let append = Append {
+        writer,
+        instance: 1,
+        token: 1,
+        first: 1,
+        after,
+        reserved: false,
+        run,
+        is_bound: false,
+    };
     Request::Call(RequestId(1), SHARDS[0], Command::Append(append).into())
 }
 

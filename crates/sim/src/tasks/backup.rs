@@ -1,7 +1,9 @@
 //! Backups of the log nodes' disks, and restoring some or all of them under a running job.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use tagline_control::{Catalog, Job};
 use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, Source};
 
@@ -14,6 +16,9 @@ pub struct Backup {
     disks: BTreeMap<NodeId, DiskSnapshot>,
     /// How many payments each partition had.
     payments: Vec<usize>,
+    topology_version: u64,
+    catalog: Catalog,
+    job: Arc<Job>,
 }
 
 impl Deployment {
@@ -22,6 +27,9 @@ impl Deployment {
         Backup {
             disks: world.nodes().map(|node| (node, world.disk(node).snapshot())).collect(),
             payments: world.client(self.producer).sent.iter().map(Vec::len).collect(),
+            topology_version: world.topology().version,
+            catalog: self.catalog.clone(),
+            job: self.job.clone(),
         }
     }
 
@@ -29,6 +37,10 @@ impl Deployment {
     /// whatever the log has lost by that. The workers are not told.
     pub fn restore(&mut self, world: &mut World, backup: &Backup, nodes: &[NodeId]) {
         nodes.iter().for_each(|&node| world.stop(node, Stop::Kill));
+        if world.nodes().all(|node| nodes.contains(&node)) {
+            world.retract_topologies_after(backup.topology_version);
+            (self.catalog, self.job) = (backup.catalog.clone(), backup.job.clone());
+        }
         for &node in nodes {
             world.disk(node).restore(&backup.disks[&node]);
             world.start(node).expect("a backup can be used");

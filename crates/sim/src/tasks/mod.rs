@@ -158,6 +158,18 @@ impl Deployment {
         world.client(worker).prefetches = false;
     }
 
+    /// Says whether a worker gets a new claim at once when it doubts one, as it does by default.
+    pub fn renew_claims(&self, world: &mut World, worker: WorkerId, does_renew: bool) {
+        world.client(worker).renews_claims = does_renew;
+    }
+
+    /// Makes the job's next revision, whose accounts have so much ballast. Nobody is told yet.
+    pub fn upgrade(&mut self, ballast_bytes: usize) {
+        let job = Arc::make_mut(&mut self.job);
+        job.plan.release.params.insert("ballast".into(), ballast_bytes.to_string());
+        job.revision += 1;
+    }
+
     /// Lets a worker's tasks fail, which otherwise ends the run.
     pub fn allow_failures(&self, world: &mut World, worker: WorkerId) {
         world.client(worker).may_fail = true;
@@ -177,7 +189,7 @@ impl Deployment {
 
     /// Decides that `worker` should run `task`, with a new claim. Nobody is told yet.
     pub fn assign(&mut self, task: TaskId, worker: WorkerId) {
-        self.last_claim += 1;
+        self.last_claim += worker::CLAIM_STEP;
         for duties in self.duties.values_mut() {
             duties.retain(|&other, &mut duty| other != task || duty == Duty::Standby);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_control::{Attendant, Duties, TaskId, TaskReport};
+use tagline_control::{Attendant, Duties, Duty, TaskId, TaskReport};
 use tagline_log::{Session, Topology};
 use tagline_stream::{Memory, Worker};
 
@@ -12,6 +12,10 @@ use super::cache::cramped_memory;
 use super::job::{AUTHOR, PREFETCHES, TALLY};
 use super::threads::Threads;
 use crate::{Program, World};
+
+/// The claims that are given by hand are this far apart. Those between are for renewals, which so
+/// never outrank a later assignment.
+pub(super) const CLAIM_STEP: u64 = 1 << 20;
 
 /// Runs tasks of the simulated job.
 pub struct WorkerProcess {
@@ -27,6 +31,10 @@ pub struct WorkerProcess {
     /// Duties that it has been sent and has not acted on.
     pub(super) news: Option<Duties>,
     pub(super) reports: BTreeMap<TaskId, TaskReport>,
+    /// Without an attendant: whether it stands in for the controller when a task doubts its claim.
+    pub(super) renews_claims: bool,
+    /// The duties that it last acted on.
+    duties: Duties,
 }
 
 impl WorkerProcess {
@@ -46,6 +54,8 @@ impl WorkerProcess {
             prefetches: true,
             news: None,
             reports: BTreeMap::new(),
+            renews_claims: true,
+            duties: Duties::default(),
         }
     }
 
@@ -63,6 +73,24 @@ impl WorkerProcess {
         (process.name, process.attendant) = (id.number(), Some(Attendant::new(now, member)));
         id
     }
+
+    /// Carries its renewals over to new duties, and renews the claims that its tasks doubt.
+    fn renew_claims(&mut self) {
+        let doubted = |task: &TaskId| self.reports.get(task).and_then(|it| it.doubted_claim);
+        let is_doubted =
+            |task, duty| doubted(task).is_some_and(|claim| duty == Duty::Run { claim });
+        let is_due = |task, duty| self.renews_claims && is_doubted(task, duty);
+        if self.news.is_none() && self.duties.tasks.iter().any(|(task, &duty)| is_due(task, duty)) {
+            self.news = Some(self.duties.clone());
+        }
+        for (task, duty) in self.news.iter_mut().flat_map(|news| &mut news.tasks) {
+            if let Some((task, &held @ Duty::Run { claim })) = self.duties.tasks.get_key_value(task)
+                && matches!(*duty, Duty::Run { claim: new } if new / CLAIM_STEP == claim / CLAIM_STEP)
+            {
+                *duty = Duty::Run { claim: claim + u64::from(is_due(task, held)) };
+            }
+        }
+    }
 }
 
 impl Program for WorkerProcess {
@@ -73,9 +101,13 @@ impl Program for WorkerProcess {
     fn advance(&mut self, now: Duration, _: bool) -> bool {
         AUTHOR.set(self.name);
         PREFETCHES.set(self.prefetches);
+        if self.attendant.is_none() {
+            self.renew_claims();
+        }
         if let Some(duties) = self.news.take() {
             self.worker.assign(&mut self.session, &duties);
             self.reports.retain(|task, _| duties.tasks.contains_key(task));
+            self.duties = duties;
         }
         while let Some(event) = self.session.poll_event() {
             if !self.attendant.as_mut().is_some_and(|it| it.handle_event(now, &event)) {

@@ -190,6 +190,11 @@ impl World {
         self.topologies.push(Topology { version: self.topology().version + 1, ..topology });
     }
 
+    /// Forgets the topologies that a restore of all nodes undoes.
+    pub fn retract_topologies_after(&mut self, version: u64) {
+        self.topologies.retain(|topology| topology.version <= version);
+    }
+
     /// Prints the run from here on.
     pub fn narrate(&mut self, verbosity: Verbosity) {
         self.trace.verbosity = verbosity;

@@ -3,7 +3,7 @@
 
 use tagline_control::{Phase, TaskId, TaskReport};
 use tagline_log::NodeId;
-use tagline_sim::{Backup, Deployment, Setup, Shape, WorkerId, World, ms};
+use tagline_sim::{Backup, Deployment, Setup, Shape, Stop, WorkerId, World, ms};
 
 /// Each shard has a node to itself, so restoring a node rolls back one shard.
 const SHAPE: Shape = Shape { nodes: 3, shards: 3, replicas: 1 };
@@ -16,6 +16,7 @@ const OTHER_READER: usize = 1;
 const OTHER_LEDGER: usize = 3;
 const RESTORED_LEDGER: usize = 2;
 const ACCOUNTS: u32 = 8;
+const UNDONE_BALLAST_BYTES: usize = 20_000;
 
 struct Scene {
     world: World,
@@ -27,7 +28,11 @@ struct Scene {
 impl Scene {
     /// A running job that has had one round of payments before the backup.
     fn new(deploy: fn(&mut World, Setup) -> Deployment) -> Self {
-        let mut world = World::new(SHAPE, 1);
+        Self::shaped(SHAPE, deploy)
+    }
+
+    fn shaped(shape: Shape, deploy: fn(&mut World, Setup) -> Deployment) -> Self {
+        let mut world = World::new(shape, 1);
         let mut job = deploy(&mut world, SETUP);
         let (worker, backup) = (job.hire(&mut world), job.back_up(&mut world));
         let mut scene = Self { world, job, worker, backup };
@@ -270,4 +275,113 @@ fn the_first_marker_since_a_backup_is_not_sent_to_the_restored_log() {
     scene.restore(&ALL_NODES);
     scene.pay_rounds(2);
     scene.finish();
+}
+
+#[test]
+fn nor_is_that_of_a_task_that_was_busy_until_the_backup() {
+    for busy_ms in [10, 100, 400] {
+        let mut scene = Scene::new(Deployment::with_remote_input);
+        scene.job.pay(&mut scene.world, 1, 1);
+        scene.world.run_for(ms(busy_ms));
+        scene.backup = scene.job.back_up(&mut scene.world);
+        scene.world.pause(NodeId(3));
+        scene.job.pay(&mut scene.world, 1, 0);
+        scene.world.run_for(ms(50));
+        scene.restore(&ALL_NODES);
+        scene.pay_rounds(2);
+        scene.finish();
+    }
+}
+
+#[test]
+fn tasks_keep_their_state_while_nodes_restart_in_turn_and_read_it_again_once_all_have_together() {
+    let mut scene = Scene::shaped(Shape { replicas: 3, ..SHAPE }, Deployment::new);
+    let instances = |scene: &mut Scene| [0, 1, 2, 3].map(|task| scene.report(task).instance);
+    for node in ALL_NODES.into_iter().chain(ALL_NODES) {
+        scene.world.stop(node, Stop::Kill);
+        scene.world.run_for(ms(1500));
+        scene.world.start(node).unwrap();
+        scene.world.run_for(ms(3000));
+    }
+    scene.pay_rounds(2);
+    assert_eq!(instances(&mut scene), [1; 4]);
+
+    scene.backup = scene.job.back_up(&mut scene.world);
+    scene.restore(&ALL_NODES);
+    scene.pay_rounds(5);
+    assert_eq!(instances(&mut scene), [2; 4]);
+    scene.finish();
+}
+
+/// The worker is frozen with a second revision of the job, which a restore has undone.
+fn with_an_undone_upgrade() -> Scene {
+    let mut scene = Scene::new(Deployment::new);
+    scene.job.upgrade(UNDONE_BALLAST_BYTES);
+    scene.hand_all_to(scene.worker);
+    scene.pay_rounds(4);
+    let report = scene.report(OTHER_LEDGER);
+    assert!(report.state_bytes > UNDONE_BALLAST_BYTES as u64, "{report:?}");
+    scene.world.pause(scene.worker);
+    scene.restore(&ALL_NODES);
+    scene
+}
+
+#[test]
+fn a_revision_whose_number_is_given_out_again_replaces_the_undone_one() {
+    for is_claim_new in [false, true] {
+        let mut scene = with_an_undone_upgrade();
+        scene.job.upgrade(1);
+        match is_claim_new {
+            true => scene.hand_all_to(scene.worker),
+            false => scene.job.brief(&mut scene.world, scene.worker),
+        }
+        scene.world.resume(scene.worker);
+        scene.pay_rounds(8);
+        assert!(scene.report(OTHER_LEDGER).state_bytes < UNDONE_BALLAST_BYTES as u64);
+        scene.finish();
+    }
+}
+
+#[test]
+fn a_task_commits_nothing_by_an_undone_plan_while_it_has_not_heard_from_the_controller() {
+    let mut scene = with_an_undone_upgrade();
+    scene.job.renew_claims(&mut scene.world, scene.worker, false);
+    scene.pay_rounds(2);
+    scene.world.resume(scene.worker);
+    scene.pay_rounds(10);
+    assert_eq!(scene.job.progress(&mut scene.world).0, 2 * ACCOUNTS as usize);
+    assert!((0..4).all(|task| scene.report(task).doubted_claim.is_some()));
+    scene.hand_all_to(scene.worker);
+    scene.finish();
+}
+
+#[test]
+fn a_task_that_was_moved_to_a_shard_that_a_restore_undid_goes_on_at_its_old_home() {
+    let mut scene = Scene::new(Deployment::new);
+    let Scene { world, job, .. } = &mut scene;
+    let shard = job.add_shard(world, vec![RESTORED]);
+    ALL_NODES.into_iter().for_each(|node| world.offer_topology(node));
+    let number = job.decide_move(job.movables().remove(OTHER_LEDGER), shard).unwrap();
+    job.dispatch(world, number);
+    scene.pay_rounds(5);
+    assert!(scene.world.replica(RESTORED, shard).unwrap().counters.records > 0);
+    scene.restore(&ALL_NODES);
+    scene.pay_rounds(2);
+    scene.finish();
+}
+
+#[test]
+#[should_panic(expected = "tasks have committed by an undone plan")]
+fn known_issue_nor_does_a_task_commit_by_an_undone_plan_that_it_had_not_begun_before_the_restore() {
+    let mut scene = Scene::new(Deployment::new);
+    scene.job.renew_claims(&mut scene.world, scene.worker, false);
+    scene.world.pause(scene.worker);
+    scene.job.upgrade(UNDONE_BALLAST_BYTES);
+    scene.hand_all_to(scene.worker);
+    scene.restore(&ALL_NODES);
+    scene.pay_rounds(2);
+    scene.world.resume(scene.worker);
+    scene.pay_rounds(10);
+    let entries = scene.job.progress(&mut scene.world).0;
+    assert_eq!(entries, 2 * ACCOUNTS as usize, "tasks have committed by an undone plan");
 }

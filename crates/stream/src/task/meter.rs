@@ -16,7 +16,6 @@ const LANE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Meter {
-    slices: u64,
     records: u64,
     markers: u64,
     latencies: Latencies,
@@ -27,9 +26,7 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn note_slice(&mut self) {
-        self.slices += 1;
-    }
+    pub fn note_slice(&mut self) {}
 
     pub fn note_records(&mut self, records: u64) {
         self.records += records;
@@ -52,11 +49,6 @@ impl Meter {
 }
 
 impl Task {
-    /// How many slices it has taken anything from.
-    pub fn slices_consumed(&self) -> u64 {
-        self.meter.slices
-    }
-
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> u64 {
         (self.changelog.memory_bytes() + self.lanes.len() * LANE_BYTES) as u64

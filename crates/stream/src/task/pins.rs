@@ -101,6 +101,11 @@ impl Task {
         self.pinning.watermarks.clear();
     }
 
+    /// Whether the last marker that [`Task::confirm_with_marker`] asked for is saved.
+    pub fn is_confirmed(&self) -> bool {
+        self.markers.is_saved_to(self.pinning.withheld_until)
+    }
+
     /// Called when all that the task has done is in markers.
     pub(super) fn note_commit(&mut self) {
         if std::mem::take(&mut self.pinning.is_wanted) {

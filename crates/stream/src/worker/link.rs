@@ -50,7 +50,7 @@ impl Link<'_> {
     }
 
     pub fn open_writer(&mut self, spec: WriterSpec) -> WriterKey {
-        let writer = self.session.open_writer(spec);
+        let writer = self.session.open_bound_writer(spec);
         self.owners.0.insert(Handle::Writer(writer), self.task);
         writer
     }

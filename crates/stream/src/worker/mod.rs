@@ -63,6 +63,8 @@ pub struct Worker {
     next_sweep: Duration,
     /// [`Session::connections_lost`], when it was last looked at.
     connections_lost: u64,
+    /// The same for [`Session::shards_lost`].
+    shards_lost: u64,
     /// The last report that was queued for each task.
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
@@ -86,6 +88,7 @@ impl Worker {
             janitor: Janitor::default(),
             next_sweep: Duration::ZERO,
             connections_lost: 0,
+            shards_lost: 0,
             reported: BTreeMap::new(),
             reports: BTreeMap::new(),
             unpacker: Unpacker::new(),
@@ -133,7 +136,8 @@ impl Worker {
                     let code = &job.plan.release.code;
                     let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
                     let revision = found.map_or(0, |_| job.revision);
-                    let runner = Runner::new(recipe, revision, duty, self.memory.clone());
+                    let runner =
+                        Runner::new(recipe, job.clone(), revision, duty, self.memory.clone());
                     self.runners.insert(task, runner);
                 }
             }
@@ -208,13 +212,23 @@ impl Worker {
 
     /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
     /// taken to be in the log once a connection has broken.
-    fn notice_lost_connections(&mut self, session: &Session) {
+    fn notice_lost_connections(&mut self, session: &mut Session) {
         let lost = session.connections_lost();
         if std::mem::replace(&mut self.connections_lost, lost) != lost {
             self.janitor.clear();
             for task in Vec::from_iter(self.runners.keys().copied()) {
                 self.runners.get_mut(&task).expect("just listed").handle_lost_connection();
                 self.wake(task);
+            }
+        }
+        let lost = session.shards_lost();
+        if std::mem::replace(&mut self.shards_lost, lost) != lost {
+            self.janitor.clear();
+            for task in Vec::from_iter(self.runners.keys().copied()) {
+                let link = &mut Link { session, owners: &mut self.owners, task };
+                self.runners.get_mut(&task).expect("just listed").handle_lost_shard(link);
+                self.wake(task);
+                self.review(task);
             }
         }
     }

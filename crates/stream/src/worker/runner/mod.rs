@@ -35,7 +35,6 @@ use crate::plan::Wiring;
 use crate::state::Unavailable;
 use crate::task::{Fault, Origin, Task};
 use crate::{Definition, Memory};
-use rollback::UnsavedWork;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -64,7 +63,7 @@ enum State {
     Indexing,
     Running(Live, Duration),
     /// Its input is not the one that it read. Only another restore can mend that, so it tries again
-    /// only once a connection has broken, and not before this time.
+    /// only once a connection has broken, and not before this time. Or else it waits for a new claim.
     Stopped(Duration),
 }
 
@@ -77,6 +76,8 @@ enum Goal {
 
 pub(super) struct Runner {
     recipe: Recipe,
+    /// What the recipe was made from.
+    job: Arc<Job>,
     duty: Duty,
     state: State,
     task: Option<Task>,
@@ -94,7 +95,8 @@ pub(super) struct Runner {
     started_at: Duration,
     /// Whether a connection has broken since then.
     has_lost_connection: bool,
-    unsaved: UnsavedWork,
+    /// Whether a connection has broken since the log last showed that it knows the task's claim.
+    is_claim_in_doubt: bool,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -105,9 +107,10 @@ pub(super) struct Runner {
 }
 
 impl Runner {
-    pub fn new(recipe: Recipe, revision: u32, duty: Duty, memory: Memory) -> Self {
+    pub fn new(recipe: Recipe, job: Arc<Job>, revision: u32, duty: Duty, memory: Memory) -> Self {
         Self {
             recipe,
+            job,
             duty,
             state: State::Waiting(Duration::ZERO),
             task: None,
@@ -120,7 +123,7 @@ impl Runner {
             has_met_gap: false,
             started_at: Duration::ZERO,
             has_lost_connection: false,
-            unsaved: UnsavedWork::default(),
+            is_claim_in_doubt: false,
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -152,8 +155,15 @@ impl Runner {
     }
 
     /// Whether it is of use for `duty`. A running task keeps its revision until it is replaced.
-    pub fn suits(&self, duty: Duty, job: &Job) -> bool {
-        self.report.revision == job.revision || self.duty == duty && duty != Duty::Standby
+    /// Revisions are given out again after a restore, so their numbers are not enough to go by.
+    pub fn suits(&mut self, duty: Duty, job: &Arc<Job>) -> bool {
+        let is_same = Arc::ptr_eq(&self.job, job) || self.job.has_tasks_of(job);
+        if is_same {
+            self.job = job.clone();
+        }
+        let is_older = self.job.revision < job.revision && self.job.spaces() == job.spaces();
+        is_same && self.report.revision == job.revision
+            || (is_same || is_older) && self.duty == duty && duty != Duty::Standby
     }
 
     /// A standby that is told to run keeps its state. Any other change starts afresh.
@@ -164,13 +174,14 @@ impl Runner {
                     link.cancel(call);
                 }
                 (self.duty, self.report.phase) = (duty, Phase::Restoring);
+                self.is_claim_in_doubt = false;
                 self.fence(link, claim, replay);
             }
             (state, _) => {
                 self.state = state;
                 self.stop(link);
                 let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
-                let fresh = Self::new(recipe, self.report.revision, duty, memory);
+                let fresh = Self::new(recipe, self.job.clone(), self.report.revision, duty, memory);
                 *self = Self { is_queued: self.is_queued, ..fresh };
             }
         }
@@ -207,7 +218,7 @@ impl Runner {
                 let task = self.task.as_mut().expect("a running task is in memory");
                 let stamps = (0..numbers.end - numbers.start).map(|it| first.stamp.plus(it));
                 stamps.for_each(|stamp| task.saved(Position { stamp, ..*first }));
-                self.unsaved.note_saved(now);
+                self.is_claim_in_doubt &= !task.is_confirmed();
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
                     task.count(now, &mut self.report);
@@ -239,6 +250,7 @@ impl Runner {
                 self.report.higher_claim = *higher_claim;
             }
             (Event::Ended { refusal: Refusal::OutOfOrder, .. }, _) => {
+                self.is_claim_in_doubt = false;
                 self.handle_rollback(now, link);
             }
             (Event::Ended { refusal, .. }, _) => {
@@ -325,7 +337,11 @@ impl Runner {
     ) -> Result<(), Fault> {
         let Some(task) = &mut self.task else {
             let is_due = matches!(self.state, State::Waiting(until) if until <= now);
-            return if is_due { self.start(now, link) } else { Ok(()) };
+            return if is_due && !self.waits_for_claim(link) {
+                self.start(now, link)
+            } else {
+                Ok(())
+            };
         };
         match &mut self.state {
             State::Following(replay, goal) => {
@@ -368,17 +384,13 @@ impl Runner {
                 if self.report.instance > 1 || task.is_pioneer() {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }
-                (self.state, self.unsaved) = (State::Running(live, now), UnsavedWork::new(now));
+                self.state = State::Running(live, now);
                 self.report.phase = Phase::Running;
             }
             State::Running(live, _) => {
                 self.fetcher.receive(link, task)?;
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
                 self.fetcher.send(link, task, true);
-                if self.unsaved.note_turn(now, task.slices_consumed()) {
-                    tracing::info!(task = ?link.task, "reading unsaved input again");
-                    self.restart(now, link);
-                }
             }
             State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }

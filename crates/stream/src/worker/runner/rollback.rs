@@ -2,65 +2,45 @@
 //!
 //! A restore breaks connections, but so does any failover, and that must not cost a task its state.
 //! So after a broken connection a task only saves one more marker before it lets anything be
-//! trimmed. The log takes that marker only if it has all the earlier ones.
+//! trimmed. The log takes that marker only if it has all the earlier ones, and has had no cold start
+//! since the task's fence.
+//!
+//! A restore may also undo the task's claim, and the plan that came with it. The log's answer to that
+//! marker shows whether it has the task's fence, and so the claim. A task that has to start again
+//! without knowing that gets a new claim from the controller first.
 
 use std::time::Duration;
 
-use tagline_control::Phase;
+use tagline_control::{Duty, Phase};
 
 use super::{Runner, State};
 use crate::task::Fault;
 use crate::worker::link::Link;
 
-/// A task that has saved no marker for this long may have saved none since the last backup.
-const QUIET: Duration = Duration::from_secs(2);
-
-/// Tells whether a task's unsaved work may be the first since a backup.
-///
-/// A restored log would accept that marker, as it has all the earlier ones, although it may have
-/// lost the input that the marker was made from.
-#[derive(Default)]
-pub(super) struct UnsavedWork {
-    /// When the task last saved a marker, or began to run.
-    saved_at: Duration,
-    /// How many slices it had consumed at its last turn.
-    slices: u64,
-    /// When it first consumed one after `saved_at`.
-    since: Option<Duration>,
-    /// Whether a connection has broken since its last turn.
-    is_in_doubt: bool,
-}
-
-impl UnsavedWork {
-    pub fn new(now: Duration) -> Self {
-        Self { saved_at: now, ..Self::default() }
-    }
-
-    pub fn note_saved(&mut self, now: Duration) {
-        (self.saved_at, self.since) = (now, None);
-    }
-
-    /// Notes the end of a turn, and says whether the work must be done again from the log.
-    pub fn note_turn(&mut self, now: Duration, slices: u64) -> bool {
-        if std::mem::replace(&mut self.slices, slices) != slices {
-            self.since.get_or_insert(now);
-        }
-        std::mem::take(&mut self.is_in_doubt) && self.since >= Some(self.saved_at + QUIET)
-    }
-}
-
 impl Runner {
     /// Notes that a connection has broken. The task needs a turn after this.
     pub fn handle_lost_connection(&mut self) {
-        self.has_lost_connection = true;
+        (self.has_lost_connection, self.is_claim_in_doubt) = (true, true);
         match (&self.state, &mut self.task) {
             (&State::Stopped(until), _) => self.state = State::Waiting(until),
-            (State::Running(..), Some(task)) => {
-                task.confirm_with_marker();
-                self.unsaved.is_in_doubt = true;
-            }
+            (State::Running(..), Some(task)) => task.confirm_with_marker(),
             _ => {}
         }
+    }
+
+    /// Notes that a restore has undone a shard. The task may be waiting for it, and no answer will
+    /// ever tell it so. The task needs a turn after this.
+    pub fn handle_lost_shard(&mut self, link: &mut Link<'_>) {
+        self.is_claim_in_doubt = true;
+        self.handle_rollback(Duration::ZERO, link);
+    }
+
+    /// Says whether the task must not start, and has the controller asked for a new claim if so.
+    pub(super) fn waits_for_claim(&mut self, link: &mut Link<'_>) -> bool {
+        let (Duty::Run { claim }, true) = (self.duty, self.is_claim_in_doubt) else { return false };
+        self.stop(link);
+        (self.state, self.report.doubted_claim) = (State::Stopped(Duration::ZERO), Some(claim));
+        true
     }
 
     /// The log lacks something that the task has had. If the log may have been restored since the
@@ -77,7 +57,7 @@ impl Runner {
     }
 
     pub(super) fn handle_rollback(&mut self, now: Duration, link: &mut Link<'_>) {
-        tracing::warn!(task = ?link.task, "the log has been rolled back; restoring state again");
+        tracing::warn!(task = ?link.task, "the log may have been rolled back; restoring state again");
         self.restart(now, link);
     }
 
