@@ -10,7 +10,7 @@ from pathlib import Path
 from .cluster import LocalCluster, wait_for
 from .test_commands import PROGRAM
 
-STORED, NOT_LEADER, NOT_ENOUGH_REPLICAS, OUT_OF_ORDER = 0, 6, 19, 45
+STORED, NOT_LEADER, NOT_ENOUGH_REPLICAS, OUT_OF_ORDER, INVALID_EPOCH = 0, 6, 19, 45, 47
 AS_LIBRDKAFKA = struct.pack(">hhih", 18, 3, 0, -1) + b"\0\x0blibrdkafka\x062.0.0\0"  # ApiVersions, with a name and a version
 
 
@@ -53,7 +53,7 @@ class Gaps(unittest.TestCase):
         self.assertEqual([produce(leader, 1), produce(leader, 2)], [STORED, STORED])
         answers = [produce(leader, 9) for _ in range(101)]
         self.assertEqual(answers[:5], [NOT_ENOUGH_REPLICAS] * 5, "as many as can be in flight")
-        self.assertIn(OUT_OF_ORDER, answers)
+        self.assertEqual(set(answers), {NOT_ENOUGH_REPLICAS, INVALID_EPOCH}, "it fails for good, but OUT_OF_ORDER would end librdkafka")
 
         stranger = self.enterContext(socket.create_connection(leader.getpeername()))
         self.assertEqual(produce(stranger, 3), STORED)
