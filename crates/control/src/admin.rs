@@ -1,5 +1,6 @@
 //! The client for reading and changing the catalog, from anywhere.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -30,6 +31,12 @@ pub enum AdminError {
     /// It may have happened, or may yet.
     #[error("the controller does not answer; `tagline status` shows whether shard 0 has a leader")]
     Unavailable,
+    /// It may have happened, but the shard may still act as if it had not.
+    #[error(
+        "the change cannot be confirmed until shard {0} has taken it, which that does as soon as it \
+         has a leader; see `tagline status`, and ask again"
+    )]
+    Unconfirmed(ShardId),
 }
 
 /// A job whose tasks were not all running in time. It stays started.
@@ -56,7 +63,7 @@ impl Admin {
     }
 
     /// Has an edit made, at most once however often it must be sent, and returns a version of the
-    /// catalog that has it.
+    /// catalog that has it. By then the shards that it concerns go by it.
     pub async fn edit(&self, edit: Edit) -> Result<u64, AdminError> {
         self.submit(Request::Edit { token: rand::random(), edit }).await
     }
@@ -70,15 +77,18 @@ impl Admin {
         if encode(&request).len() > MAX_REQUEST_BYTES {
             return Err(Rejection::TooLarge.into());
         }
-        persist(|| async {
+        let awaited = OnceLock::new();
+        let verdict = persist(|| async {
             let controller = self.client.leader(ShardId::CONTROL).await.ok()?;
             match self.ask(controller, &request).await? {
-                Reply::Edited(verdict) => Some(verdict),
-                _ => None,
+                Reply::Edited(verdict) => return Some(verdict),
+                Reply::Unconfirmed(shard) => _ = awaited.set(shard),
+                _ => {}
             }
-        })
-        .await?
-        .map_err(AdminError::Rejected)
+            None
+        });
+        let explain = |error| awaited.get().map_or(error, |&shard| AdminError::Unconfirmed(shard));
+        verdict.await.map_err(explain)?.map_err(AdminError::Rejected)
     }
 
     /// The controller's catalog or, while there is no controller, the newest that a node has.

@@ -17,6 +17,7 @@ pub mod lag;
 pub mod protocol;
 mod report;
 mod restart;
+pub mod retention;
 pub mod startup;
 pub mod status;
 

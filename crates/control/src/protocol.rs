@@ -6,8 +6,9 @@ use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, ShardId, Symptom};
+use tagline_log::{Failure, NodeId, Policy, ShardId, Symptom};
 
+use crate::retention::SizeReport;
 use crate::{Account, Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
 
 /// A node reads no larger request.
@@ -44,6 +45,12 @@ pub enum Request {
         /// The wish.
         edit: Edit,
     },
+    /// For any node. Gives [`Reply::Catalog`] if its version is above this, or else [`Reply::Noted`].
+    CatalogAfter(u64),
+    /// For any node. Gives [`Reply::Budgets`].
+    Sizes(SizeReport),
+    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Enforced`].
+    Enforce(ShardId, Policy),
 }
 
 /// A node's answer to a [`Request`].
@@ -75,6 +82,13 @@ pub enum Reply {
     Sightings(Sightings),
     /// The worker that is leaving runs nothing that another could take over.
     Dismissed,
+    /// The edit, or an earlier one of the same stream or job, is in the catalog and has yet to reach
+    /// this shard. Ask again with the same token.
+    Unconfirmed(ShardId),
+    /// How many bytes the shard may keep of each stream in its report, in order.
+    Budgets(Vec<u64>),
+    /// What the shard said to the policy.
+    Enforced(Result<(), Failure>),
 }
 
 /// A worker's sign of life.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Position, Seek, ShardId, Slice,
-    Spaces, Stamp, Tag, Violation,
+    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Policy, Position, Seek, ShardId,
+    Slice, Spaces, Stamp, Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -92,6 +92,16 @@ pub enum Command<B = Bytes> {
     /// An operator's word that the nodes' clocks are right to show this
     /// [time](ClockSkew::wall_ms). It has no effect once they show another. Gives [`Answer::Done`].
     AcceptClocks(u64),
+    /// Replaces the shard's policy, unless that has a higher version. Gives [`Answer::Done`].
+    Enforce(Box<Policy>),
+    /// A [trim](Command::Trim) for the sake of retention. Gives [`Answer::Done`].
+    Expire {
+        /// The version of the catalog whose limits call for it. It is refused if the shard's
+        /// [`Policy`] has a higher one.
+        version: u64,
+        /// Each tag, and the last stamp that is to go.
+        trims: Vec<(Tag, Stamp)>,
+    },
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -422,6 +432,13 @@ pub enum Refusal {
     /// a job would reject valid events for good if it is the shard's. It may be sent again later.
     #[error("{}", ClockNotice::ProducerAhead(*.0))]
     AheadOfLog(ClockSkew),
+    /// The command follows from a lower version of the catalog than this one, which the shard's
+    /// [`Policy`] has.
+    #[error("the shard goes by version {0} of the catalog, which is newer")]
+    StalePolicy(u64),
+    /// The item's space is [closed](Policy::closed).
+    #[error("the stream is the output of a job, and only that writes it")]
+    Closed,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -14,6 +14,7 @@ mod net;
 mod node;
 mod packed_slices;
 mod peer_processes;
+mod policy;
 mod position;
 pub mod protocol;
 mod record;
@@ -39,6 +40,7 @@ pub use health::ClientContact;
 pub use net::*;
 pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
 pub use peer_processes::{AddressCheck, PeerProcesses, ProcessId, Sighting};
+pub use policy::Policy;
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
 pub use shard::{ClockNotice, ClockSkew, Handover, ProducerLimits};
@@ -47,7 +49,7 @@ pub use spaces::Spaces;
 pub use status::*;
 pub use tag::*;
 pub use topology::*;
-pub use vetting::{MAX_OPERATION_BYTES, Violation};
+pub use vetting::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 
 /// The version of all that is stored or sent, by the log and by whatever is built on it.
 ///

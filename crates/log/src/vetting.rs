@@ -10,7 +10,7 @@ use crate::record::PackedRun;
 use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
 
 /// The most tags that one operation may name.
-pub(crate) const MAX_OPERATION_TAGS: usize = 100_000;
+pub const MAX_OPERATION_TAGS: usize = 100_000;
 /// The most that one operation may take on the wire. Its frame may hold small ones besides.
 pub const MAX_OPERATION_BYTES: usize = 2 * MAX_RECORD_BYTES - (256 << 10);
 /// Nothing can drag a shard's stamps beyond this, so it never runs out of them.
@@ -104,7 +104,12 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Join { tags, above } => (tags.len(), *above),
             Self::Hold(holds) => (holds.len(), Stamp::ZERO),
             Self::Release(holds) => (holds.len(), Stamp::ZERO),
-            Self::Trim(trims) => (trims.len(), Stamp::ZERO),
+            Self::Trim(trims) | Self::Expire { trims, .. } => (trims.len(), Stamp::ZERO),
+            Self::Enforce(policy) => {
+                let is_sound = !policy.retired_writers.contains(0);
+                require(is_sound, Violation::Malformed)?;
+                (policy.ranges(), Stamp::ZERO)
+            }
             Self::Advance(stamp) => (0, *stamp),
             Self::Expect(it) | Self::Seal(it) => {
                 exists(it.from.max(it.to))?;

@@ -12,9 +12,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::office::Office;
-use super::{Leading, offer};
+use super::{Leading, offer, policies};
 use crate::controller::{Asker, TICK};
 use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
+use crate::retention::Sizes;
 use crate::{Catalog, Reply, Request, WorkerBeat};
 
 /// How long a beat shows that its worker is up.
@@ -38,6 +39,7 @@ pub(super) struct Desk {
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
+    sizes: Sizes,
 }
 
 impl Desk {
@@ -53,6 +55,7 @@ impl Desk {
             lines: BTreeMap::new(),
             askers: 0,
             sightings: BTreeMap::new(),
+            sizes: Sizes::default(),
         }
     }
 
@@ -118,21 +121,34 @@ impl Desk {
         if self.office.is_some() {
             self.lines.insert(connection, (asker, presence));
         }
-        match self.answer(asker, &body) {
+        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
+        if let Some(Request::Enforce(shard, policy)) = request {
+            let client = self.client.clone();
+            return drop(tokio::spawn(async move {
+                let outcome = policies::enforce(&client, shard, policy).await;
+                drop(reply.send(encode(&Reply::Enforced(outcome))));
+            }));
+        }
+        match self.answer(asker, request) {
             Some(answer) => drop(reply.send(encode(&answer))),
             None => drop(self.open.insert(asker, reply)),
         }
     }
 
     /// The answer, unless the controller will give it later.
-    fn answer(&mut self, asker: Asker, body: &[u8]) -> Option<Reply> {
+    fn answer(&mut self, asker: Asker, request: Option<Request>) -> Option<Reply> {
         let now = self.epoch.elapsed();
-        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(body) };
         let controller = self.office.as_mut().map(|office| &mut office.controller);
         let is_controller = controller.is_some();
         match (request, controller) {
-            (None, _) => return Some(Reply::Unreadable),
-            (Some(Request::Catalog), _) => {
+            (None | Some(Request::Enforce(..)), _) => return Some(Reply::Unreadable),
+            (Some(Request::CatalogAfter(known)), _) if self.catalog.borrow().version <= known => {
+                return Some(Reply::Noted);
+            }
+            (Some(Request::Sizes(report)), _) => {
+                return Some(Reply::Budgets(self.sizes.handle_report(now, report)));
+            }
+            (Some(Request::Catalog | Request::CatalogAfter(_)), _) => {
                 let catalog = Box::new(self.catalog.borrow().clone());
                 return Some(Reply::Catalog { catalog, controller: is_controller });
             }

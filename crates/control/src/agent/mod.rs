@@ -5,20 +5,21 @@
 //! node leads the control shard. With that shard down, it goes on with the catalog that it has.
 
 mod desk;
+mod following;
 mod mover;
 mod office;
+mod policies;
 mod retention;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_log::{Client, NodeId, ReadSpec, Role, Server, ShardId};
+use tagline_log::{Client, NodeId, Role, Server, ShardId};
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::protocol::decode;
-use crate::{Admin, CATALOG_TAG, Catalog, Node, NodeBeat, Reply, Request};
+use crate::{Admin, Catalog, Node, NodeBeat, Reply, Request};
 
 const BEAT: Duration = NodeBeat::LEAST_INTERVAL;
 /// The pause before something that needs the control shard is tried again.
@@ -46,8 +47,10 @@ impl Agent {
         let desk = desk::Desk::new(client.clone(), cluster, publisher.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(desk.serve(questions, leading.clone()));
-        tasks.spawn(follow_catalog(client.clone(), publisher.clone()));
-        tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, publisher));
+        let (in_touch, is_in_touch) = watch::channel(true);
+        tasks.spawn(following::follow_log(client.clone(), publisher.clone()));
+        tasks.spawn(following::follow_peers(client.clone(), server.id(), is_in_touch, publisher));
+        tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, catalog.clone(), in_touch));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
         Self { catalog, tasks }
@@ -75,25 +78,6 @@ fn offer(publisher: &watch::Sender<Catalog>, catalog: &Catalog) {
     }
 }
 
-async fn follow_catalog(client: Client, publisher: watch::Sender<Catalog>) {
-    // A read that a trim overtakes starts again, and picks up at the next snapshot.
-    loop {
-        let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
-        while let Ok(Some(batch)) = reader.next().await {
-            for slice in batch.slices {
-                match decode(&slice.data) {
-                    Some(entry) => drop(publisher.send_if_modified(|it| it.follow(entry))),
-                    None => tracing::error!(
-                        offset = slice.mark.offset,
-                        "a record of the catalog cannot be decoded; this node keeps the catalog \
-                         that it has until the next snapshot"
-                    ),
-                }
-            }
-        }
-    }
-}
-
 async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<Catalog>) {
     let mut version = 0;
     while let Ok(newer) = catalog.wait_for(|it| it.topology_version() > version).await {
@@ -104,27 +88,27 @@ async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<
     }
 }
 
-/// Beats for ever. While the controller cannot be reached, the other nodes are asked for their
-/// catalog in turn, since this one may have restarted with none.
-async fn beat(admin: Admin, id: NodeId, node: Node, publisher: watch::Sender<Catalog>) {
+/// Beats for ever, and tells whether the controller has answered the last beat.
+async fn beat(
+    admin: Admin,
+    id: NodeId,
+    node: Node,
+    catalog: watch::Receiver<Catalog>,
+    is_in_touch: watch::Sender<bool>,
+) {
     let (mut controller, mut last) = (None, None);
-    for turn in 0.. {
-        let interval = NodeBeat::interval(publisher.borrow().nodes.len());
+    loop {
+        let interval = NodeBeat::interval(catalog.borrow().nodes.len());
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
         let delivered =
             timeout(BEAT, send_beat(&admin, &mut controller, &mut last, id, &node)).await;
-        if delivered == Ok(Some(Reply::Noted)) {
+        let is_noted = delivered == Ok(Some(Reply::Noted));
+        is_in_touch.send_replace(is_noted);
+        if is_noted {
             sleep(BEAT).await;
             continue;
         }
         (controller, last) = (None, None);
-        if publisher.borrow().version == 0 {
-            let nodes = admin.client().topology().await.nodes;
-            let peer = nodes.keys().nth(turn % nodes.len().max(1)).copied();
-            if let Some(catalog) = admin.newest_catalog(Vec::from_iter(peer)).await {
-                offer(&publisher, &catalog);
-            }
-        }
         sleep(RETRY_PAUSE).await;
     }
 }

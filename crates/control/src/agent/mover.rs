@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use tagline_log::{Client, Failure, Move};
+use tagline_log::{Client, Failure, Move, Policy};
 use tokio::task::JoinSet;
 
+use super::policies;
 use crate::Catalog;
 
 #[derive(Default)]
@@ -22,7 +23,8 @@ impl Mover {
     pub fn follow(&mut self, client: &Client, catalog: &Catalog) {
         for (number, what) in catalog.moves().filter(|(number, _)| !self.begun.contains(number)) {
             let (client, what) = (client.clone(), what.clone());
-            self.running.spawn(async move { (number, see_through(&client, what).await) });
+            let policy = catalog.policy(what.to);
+            self.running.spawn(async move { (number, see_through(&client, what, policy).await) });
         }
         self.begun = catalog.moves().map(|(number, _)| number).collect();
     }
@@ -37,8 +39,12 @@ impl Mover {
 }
 
 /// The log refuses a move only if it has sealed nothing of it, and never will.
-async fn see_through(client: &Client, what: Move) -> bool {
+async fn see_through(client: &Client, what: Move, policy: Policy) -> bool {
     let (from, to) = (what.from, what.to);
+    // The new home must know first who may write what comes. If it refuses, it has a later policy.
+    while policies::enforce(client, to, policy.clone()).await == Err(Failure::Unknown) {
+        tracing::warn!(%from, %to, "a move waits for a shard");
+    }
     loop {
         match client.relocate(what.clone()).await {
             Ok(()) => {

@@ -11,10 +11,11 @@ use tagline_log::{
     Appended, Client, Command, Failure, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
     WriterSpec,
 };
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::RETRY_PAUSE;
 use super::mover::Mover;
+use super::{RETRY_PAUSE, policies};
 use crate::controller::Controller;
 use crate::protocol::decode;
 use crate::{CATALOG_TAG, Catalog, Entry, Settings};
@@ -30,6 +31,8 @@ pub(super) struct Office {
     unsaved: VecDeque<(Appended, bool)>,
     last_snapshot: Stamp,
     mover: Mover,
+    /// The policies that shards have yet to answer.
+    policies: JoinSet<(ShardId, Result<(), Failure>)>,
     epoch: Instant,
 }
 
@@ -56,6 +59,7 @@ impl Office {
                     unsaved: VecDeque::new(),
                     last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
+                    policies: JoinSet::new(),
                     epoch,
                 };
             }
@@ -63,9 +67,16 @@ impl Office {
         }
     }
 
-    /// Appends all that the controller has drafted, and begins the moves that it has saved.
+    /// Appends all that the controller has drafted, and sets about the moves and the policies
+    /// that it has saved.
     pub async fn flush(&mut self) {
         self.mover.follow(&self.client, self.controller.catalog());
+        while let Some((shard, policy)) = self.controller.poll_policy() {
+            let placement = self.controller.catalog().shards.get(&shard);
+            let replicas = placement.into_iter().flat_map(|it| it.holders()).collect();
+            let outcome = policies::deliver(self.client.clone(), shard, policy, replicas);
+            self.policies.spawn(async move { (shard, outcome.await) });
+        }
         while let Some(draft) = self.controller.poll_draft() {
             let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
             let appended = appended.expect("the controller keeps its catalog within a record");
@@ -73,12 +84,17 @@ impl Office {
         }
     }
 
-    /// Waits until the next draft is saved or a move has ended, and tells the controller. After a
-    /// failure the office is over. Cancel-safe.
+    /// Waits until the next draft is saved, a move has ended or a policy is answered, and tells
+    /// the controller. After a failure the office is over. Cancel-safe.
     pub async fn save(&mut self) -> Result<(), Failure> {
         let oldest = OptionFuture::from(self.unsaved.front_mut().map(|(appended, _)| appended));
         let stamp = tokio::select! {
             Some(saved) = oldest => saved?.stamp,
+            Some(answered) = self.policies.join_next() => {
+                let (shard, outcome) = answered.expect("a call does not panic");
+                self.controller.handle_enforced(shard, outcome);
+                return Ok(());
+            }
             (number, is_made) = self.mover.next() => {
                 self.controller.handle_moved(self.epoch.elapsed(), number, is_made);
                 return Ok(());

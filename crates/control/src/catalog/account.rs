@@ -151,8 +151,8 @@ impl Catalog {
         let accounts = self.accounts.values().filter(|it| is_administrator || it.name == name);
         let hidden = |it: &Arc<Account>| Arc::new(Account { secret: None, ..Account::clone(it) });
         let accounts = accounts.map(|it| (it.name.clone(), hidden(it))).collect();
-        let mut seen =
-            Self { accounts, served: Default::default(), decoy_key: None, ..self.clone() };
+        let (served, unenforced) = Default::default();
+        let mut seen = Self { accounts, served, unenforced, decoy_key: None, ..self.clone() };
         for stream in self.streams.values().filter(|it| !sees(&it.name)) {
             seen.streams.remove(&stream.name);
             // The space stays listed, so that it is not taken for dead.

@@ -64,6 +64,8 @@ pub enum Change {
     Hangs(TaskId, u32),
     /// Sets [`Catalog::decoy_key`].
     DecoyKey([u8; 32]),
+    /// Notes that a shard has taken the [policy](Catalog::policy) of this version.
+    Enforced(ShardId, u64),
 }
 
 impl Catalog {
@@ -106,12 +108,14 @@ impl Catalog {
                 self.draining.remove(&id.0);
             }
             Change::Stream(stream) => {
+                self.note_stream_change(&stream);
                 self.use_spaces_below(stream.space + 1);
                 self.stream_spaces.insert(stream.space, stream.name.clone());
                 self.streams.insert(stream.name.clone(), stream);
             }
             Change::StreamGone(name) => {
                 if let Some(stream) = self.streams.remove(&name) {
+                    self.note_unenforced_stream(&stream);
                     self.stream_spaces.remove(&stream.space);
                     self.forget_dead_trails();
                 }
@@ -120,6 +124,9 @@ impl Catalog {
                 self.tags.insert(name, tag);
             }
             Change::Job(job) => {
+                if !self.jobs.contains_key(&job.id) {
+                    self.note_new_job(&job);
+                }
                 self.jobs_used = self.jobs_used.max(job.id.0);
                 self.use_spaces_below(job.spaces().end);
                 if !job.running {
@@ -129,6 +136,7 @@ impl Catalog {
             }
             Change::JobGone(id) => {
                 if let Some(job) = self.jobs.remove(&id) {
+                    self.note_removed_job(&job);
                     self.unassign(&job);
                     self.forget_dead_trails();
                 }
@@ -155,6 +163,7 @@ impl Catalog {
             Change::AccountGone(name) => drop(self.accounts.remove(&name)),
             Change::Draining(id, true) => _ = self.draining.insert(id),
             Change::Draining(id, false) => _ = self.draining.remove(&id),
+            Change::Enforced(shard, version) => self.note_enforced(shard, version),
             Change::Served(token) => {
                 self.served.push_back(token);
                 if self.served.len() > SERVED_TOKENS {

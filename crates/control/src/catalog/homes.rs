@@ -4,6 +4,7 @@
 //! plans never change when something moves, and no worker needs to be told. A task is wherever its
 //! changelog is. The log itself leads from a first home to the present one; this is a shortcut.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -39,6 +40,19 @@ impl Catalog {
     /// Whether `shard` is or was the tag's home.
     pub fn has_been_on(&self, tag: Tag, shard: ShardId) -> bool {
         tag.anchor() == shard || self.trail(tag).iter().any(|&(home, _)| home == shard)
+    }
+
+    /// The shards that these tags have been on or are being moved to, with repeats.
+    pub(super) fn shards_of(
+        &self,
+        tags: impl Iterator<Item = Tag>,
+    ) -> impl Iterator<Item = ShardId> {
+        let moving = self.moves().flat_map(|(_, what)| what.tags.iter().map(|&tag| (tag, what.to)));
+        let moving = BTreeMap::from_iter(moving);
+        tags.flat_map(move |tag| {
+            let later = self.trail(tag).iter().map(|&(home, _)| home);
+            later.chain([tag.anchor()]).chain(moving.get(&tag).copied())
+        })
     }
 
     /// Whether any of a stream's partitions has been moved, or is being.

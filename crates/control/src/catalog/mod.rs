@@ -8,6 +8,7 @@ mod change;
 mod homes;
 mod job;
 mod member;
+mod policy;
 mod release;
 mod settings;
 mod stream;
@@ -22,6 +23,7 @@ pub use account::*;
 pub use change::Change;
 pub use job::*;
 pub use member::*;
+pub(crate) use policy::Subject;
 pub use release::*;
 pub use settings::*;
 pub use stream::*;
@@ -74,6 +76,7 @@ pub struct Catalog {
     /// A secret of the cluster, from which the salts of names without an account are made. It is
     /// set before the first account is.
     pub decoy_key: Option<[u8; 32]>,
+    unenforced: OrdMap<Subject, policy::Unenforced>,
 }
 
 impl Catalog {

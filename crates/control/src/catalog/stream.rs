@@ -92,4 +92,12 @@ impl Retention {
         Self { ms: Some(7 * 24 * 3_600_000), partition_bytes: None, stream_bytes: None };
     /// For an input that a job creates: what the job has read is only kept for the curious.
     pub const JOB_INPUT: Self = Self { stream_bytes: Some(1 << 30), ..Self::DEFAULT };
+
+    /// Whether any of its limits is higher than that of `other`.
+    pub(crate) fn exceeds(self, other: Self) -> bool {
+        let limits = |it: Self| {
+            [it.ms, it.partition_bytes, it.stream_bytes].map(|limit| limit.unwrap_or(u64::MAX))
+        };
+        limits(self).into_iter().zip(limits(other)).any(|(mine, theirs)| mine > theirs)
+    }
 }

@@ -5,6 +5,7 @@
 //! an unsaved change, so one that has been replaced without knowing it can only be out of date.
 
 mod duties;
+mod enforcement;
 mod hangs;
 mod healing;
 mod liveness;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use duties::DutyRoll;
+use enforcement::Enforcement;
 use hangs::Hangs;
 use healing::Healer;
 use liveness::{Liveness, Standing};
@@ -31,6 +33,7 @@ use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use sick_hosts::SickHosts;
+use tagline_log::{Failure, Policy, ShardId};
 use weights::Weights;
 use word::Word;
 
@@ -83,6 +86,7 @@ pub struct Controller {
     placer: Placer,
     healer: Healer,
     hangs: Hangs,
+    enforcement: Enforcement,
     weights: Weights,
     sick_hosts: SickHosts,
     names: BTreeMap<String, WorkerId>,
@@ -109,6 +113,7 @@ impl Controller {
             liveness: Liveness::new(now, catalog.workers.keys().copied()),
             names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
             hangs: Hangs::new(now, &catalog),
+            enforcement: Enforcement::new(&catalog),
             roll: DutyRoll::new(catalog.clone()),
             scribe: Scribe::new(catalog),
             placer: Placer::default(),
@@ -201,6 +206,7 @@ impl Controller {
         if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
             self.drop_worker(WorkerId(id));
         }
+        self.enforcement.handle_edit(now, asker, edit.subjects());
         let version = self.scribe.ahead().version;
         self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
     }
@@ -287,6 +293,7 @@ impl Controller {
             self.stir(now);
         }
         self.prompt(now);
+        self.replies.extend(self.enforcement.handle_tick(now, self.roll.saved()));
         if self.scribe.is_backlogged() {
             return;
         }
@@ -313,7 +320,7 @@ impl Controller {
     /// Notes that the oldest unsaved [`Draft`] has been saved.
     pub fn handle_saved(&mut self) {
         let (catalog, replies) = self.scribe.saved();
-        self.replies.extend(replies);
+        self.replies.extend(self.enforcement.handle_saved(&catalog, replies));
         for id in self.roll.advance(catalog) {
             self.send_news(id);
         }
@@ -322,6 +329,17 @@ impl Controller {
     /// The next slice to append to the catalog's tag.
     pub fn poll_draft(&mut self) -> Option<Draft> {
         self.scribe.poll_draft()
+    }
+
+    /// The next policy that a shard is to [enforce](tagline_log::Command::Enforce).
+    pub fn poll_policy(&mut self) -> Option<(ShardId, Policy)> {
+        self.enforcement.poll_policy(self.roll.saved())
+    }
+
+    /// Takes what came of the last policy for `shard`.
+    pub fn handle_enforced(&mut self, shard: ShardId, outcome: Result<(), Failure>) {
+        let change = self.enforcement.handle_outcome(self.scribe.ahead(), shard, outcome);
+        self.scribe.stage(change);
     }
 
     /// The next reply to send.

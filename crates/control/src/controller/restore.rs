@@ -11,7 +11,7 @@
 use crate::{Catalog, Change, WorkerBeat};
 
 /// No catalog gets this far, so a beat that names more is ignored.
-const MAX_VERSION: u64 = 1 << 62;
+pub(super) const MAX_VERSION: u64 = 1 << 62;
 
 /// The changes that take `catalog` past every version and claim that the beat tells of.
 pub(super) fn catch_up(catalog: &Catalog, beat: &WorkerBeat) -> Vec<Change> {

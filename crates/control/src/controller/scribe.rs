@@ -115,9 +115,13 @@ impl Scribe {
     fn growth(&self, change: &Change) -> Growth {
         let (most_bytes, is_exact) = match change {
             Change::Served(_) => (0, true),
-            Change::StreamGone(_) | Change::AccountGone(_) => (0, false),
+            Change::StreamGone(_) | Change::AccountGone(_) | Change::Enforced(..) => (0, false),
             Change::Stream(new) if let Some(old) = self.ahead.stream_in(new.space) => {
-                (encoded_len(new) as isize - encoded_len(old) as isize, true)
+                let mut after = self.ahead.clone();
+                after.apply(change);
+                let listed = |it: &Catalog| it.unenforced_bytes(&new.name) as isize;
+                let grown = encoded_len(new) as isize - encoded_len(old) as isize;
+                (grown + listed(&after) - listed(&self.ahead), true)
             }
             _ => ((MAX_GROWTH * encoded_len(change)) as isize, false),
         };

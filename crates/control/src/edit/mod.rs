@@ -16,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId};
 
+use crate::catalog::Subject;
 use crate::{
     Catalog, Change, Job, JobId, Limit, MAX_PARTITIONS, Movable, Node, Plan, Release, Setting,
     Stream, UserEdit,
@@ -35,7 +36,8 @@ pub enum Edit {
         /// Those of its limits that are not to be the usual ones.
         limits: Vec<Limit>,
     },
-    /// Deletes the stream of this name, unless a job uses it. Its records are trimmed soon after.
+    /// Deletes the stream of this name, unless a job uses it. It can no longer be written once
+    /// that is confirmed.
     DeleteStream(String),
     /// Adds partitions to a stream.
     GrowStream {
@@ -102,6 +104,18 @@ impl Edit {
             Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
             Self::DeleteStream(name) | Self::LimitStream(name, _) => Some(name),
             _ => None,
+        }
+    }
+
+    /// The streams and jobs whose changes the shards must know of before it is answered.
+    pub(crate) fn subjects(&self) -> Vec<Subject> {
+        match self {
+            Self::StartJob { plan, .. } => {
+                let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
+                streams.chain([Subject::Job(plan.name.clone())]).collect()
+            }
+            Self::RemoveJob(name) => vec![Subject::Job(name.clone())],
+            _ => Vec::from_iter(self.stream().map(|name| Subject::Stream(name.into()))),
         }
     }
 

@@ -4,6 +4,7 @@ mod attending;
 mod edits;
 mod hangs;
 mod large;
+mod policies;
 mod restores;
 mod rollouts;
 mod shards;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tagline_control::controller::{Asker, Controller, Draft, TICK};
 use tagline_control::protocol::{NodeBeat, Reply, WorkerBeat, decode};
 use tagline_control::*;
-use tagline_log::{NodeId, ShardId, Symptom};
+use tagline_log::{Failure, NodeId, Policy, Refusal, ShardId, Symptom};
 
 /// The thousandths of a core and the bytes that a task takes, by its index and the time.
 pub type Usage = fn(u32, Duration) -> (u32, u64);
@@ -50,6 +50,9 @@ pub struct World {
     /// Whether replicas are still being copied, so that no move ends.
     pub is_copying: bool,
     pub log: Vec<Draft>,
+    /// The policy that each shard has.
+    pub policies: BTreeMap<ShardId, Policy>,
+    pub dead_shard: Option<ShardId>,
     pub beats: u64,
     pub usage: Option<Usage>,
     askers: BTreeMap<Asker, usize>,
@@ -120,6 +123,8 @@ impl World {
             is_idle: false,
             is_copying: false,
             log: Vec::new(),
+            policies: BTreeMap::new(),
+            dead_shard: None,
             beats: 0,
             usage: None,
             askers: BTreeMap::new(),
@@ -306,13 +311,31 @@ impl World {
         }
     }
 
+    /// Has the shards take the policies that the controller has for them.
+    fn enforce(&mut self) {
+        while let Some((shard, policy)) = self.controller.poll_policy() {
+            let known = self.policies.entry(shard).or_default();
+            let outcome = if self.dead_shard == Some(shard) {
+                Err(Failure::Unknown)
+            } else if known.version > policy.version {
+                Err(Refusal::StalePolicy(known.version).into())
+            } else {
+                *known = policy;
+                Ok(())
+            };
+            self.controller.handle_enforced(shard, outcome);
+        }
+    }
+
     fn flush(&mut self) {
+        self.enforce();
         while self.log_is_up
             && let Some(draft) = self.controller.poll_draft()
         {
             self.catalog.follow(decode(&draft.data).unwrap());
             self.log.push(draft);
             self.controller.handle_saved();
+            self.enforce();
         }
         while let Some((asker, reply)) = self.controller.poll_reply() {
             let process = self.askers.remove(&asker).map(|at| &mut self.workers[at]);

@@ -216,6 +216,8 @@ impl Pipeline {
             | Refusal::ClockSkew(_)
             | Refusal::AheadOfLog(_)
             | Refusal::StaleClaim(_)
+            | Refusal::StalePolicy(_)
+            | Refusal::Closed
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

@@ -9,6 +9,7 @@ mod clock;
 mod digest;
 mod members;
 mod moves;
+mod policy;
 mod producers;
 mod publish;
 mod tags;
@@ -26,6 +27,7 @@ pub use clock::{ClockNotice, ClockSkew};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
+use policy::Enforced;
 pub use producers::ProducerLimits;
 use producers::Producers;
 pub(crate) use tags::Tags;
@@ -93,6 +95,7 @@ pub(crate) struct ShardState {
     digests: u64,
     /// Whether the last entry's term has had a proposal.
     pub has_proposal_in_term: bool,
+    enforced: Enforced,
 }
 
 impl ShardState {
@@ -113,6 +116,7 @@ impl ShardState {
             skipped: Vec::new(),
             digests: 0,
             has_proposal_in_term: false,
+            enforced: Enforced::default(),
         }
     }
 
@@ -235,22 +239,17 @@ impl ShardState {
             Command::Release(holds) => {
                 holds.into_iter().for_each(|(holder, tag)| self.tags.release(tag, holder));
             }
-            Command::Trim(trims) => {
-                for (tag, through) in trims {
-                    if let Some(through) = self.tags.trim(tag, through) {
-                        effects.others.push(Effect::Trimmed(tag, through));
-                    }
-                }
+            Command::Trim(trims) => self.trim(trims, effects),
+            Command::Expire { version, trims } => {
+                self.enforced.check_version(version)?;
+                self.trim(trims, effects);
             }
+            Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
             Command::Expect(what) => self.expect(what)?,
             Command::Seal(what) => return Ok(Answer::Sealed(self.seal(what, effects)?.into())),
             Command::Adopt(handover) => self.adopt(*handover),
-            Command::Retire(spaces) => {
-                let stamp = self.next_stamp();
-                self.tags.retire(&spaces, stamp)?;
-                effects.others.push(Effect::Retired(spaces));
-            }
+            Command::Retire(spaces) => self.retire(spaces, effects)?,
             Command::AcceptClocks(wall_ms) => {
                 self.clock.accept(wall_ms);
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;

@@ -81,6 +81,7 @@ impl ShardState {
         self.tags.check_write(item.tag, self.shard)?;
         match (item.is_repeat, self.clock.skew()) {
             (true, _) => Err(Refusal::Forbidden),
+            _ if self.enforced.closed.has(item.tag) => Err(Refusal::Closed),
             (false, Some(skew)) => Err(Refusal::ClockSkew(skew)),
             (false, None) if item.is_input => {
                 self.clock.check_producer(item.time_ms).map_err(Refusal::AheadOfLog)

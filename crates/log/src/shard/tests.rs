@@ -364,3 +364,25 @@ fn an_input_whose_producers_clock_is_far_ahead_is_refused_until_the_log_has_caug
     assert_eq!(publish(at(NOW_MS, 0), 4, 1000 * NOW_MS, true).0, Ok(2), "no clock shows that");
     assert_eq!(publish(at(NOW_MS + HOUR_MS, HOUR_MS), 1, NOW_MS + HOUR_MS, true), (Ok(3), None));
 }
+
+#[test]
+fn a_policy_refuses_older_expiries_and_policies_and_closes_a_space_to_all_but_writers() {
+    let mut shard = Shard::new();
+    let enforce = |version, closed: &[Tag]| {
+        let closed = Vec::from_iter(closed.iter().map(|it| it.space()..it.space() + 1)).into();
+        Command::Enforce(crate::Policy { version, closed, ..Default::default() }.into())
+    };
+    let expire = |version| Command::Expire { version, trims: vec![(LOCAL, Stamp::MAX)] };
+    shard.publish(0, 0, 1).unwrap();
+    shard.run(enforce(5, &[LOCAL])).unwrap();
+    assert_eq!(shard.run(expire(4)), Err(Refusal::StalePolicy(5)));
+    assert_eq!(shard.run(enforce(4, &[])), Err(Refusal::StalePolicy(5)));
+    assert_eq!(shard.state.tags.trimmed(LOCAL), Stamp::ZERO);
+    assert_eq!([shard.publish(0, 0, 1), shard.publish(0, 1, 1)], [Ok(0), Err(Refusal::Closed)]);
+    shard.fence(0, 1).unwrap();
+    let last = shard.append(1, 1, &[LOCAL]).unwrap();
+    shard.run(expire(5)).unwrap();
+    assert_eq!(shard.state.tags.trimmed(LOCAL), last);
+    shard.run(enforce(6, &[])).unwrap();
+    assert_eq!(shard.publish(0, 1, 1), Ok(2));
+}

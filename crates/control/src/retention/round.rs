@@ -1,0 +1,229 @@
+//! One look at one shard: what each of its partitions has too much of, by age or by size.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tagline_log::{
+    Answer, Command, Failure, HolderId, MAX_OPERATION_TAGS, Mark, Query, Seek, ShardId, Stamp, Tag,
+    TagInfo,
+};
+
+use super::sizes::{Usage, level};
+use super::{Cluster, ROUND, StreamSize};
+use crate::{Access, Catalog, JobId, Retention, Stream};
+
+/// On a shard that does not change, records may outlive their limit by one part in this many. The
+/// log knows their ages no better.
+const AGE_PRECISION: u32 = 32;
+/// How often such a shard is looked at while it has slices of tags that have left.
+const REMNANT_PAUSE: Duration = Duration::from_secs(5);
+/// How many searches one shard is given at once.
+const SEEKS_AT_ONCE: usize = 128;
+/// A partition that is kept for no more than this many rounds is trimmed by its
+/// [`Partition::ends`].
+const REMEMBERED_ROUNDS: u32 = 64;
+
+/// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
+/// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
+pub(super) type Floors = BTreeMap<Tag, (Retention, Mark, VecDeque<Mark>)>;
+
+pub(super) struct Round<'a, C> {
+    pub cluster: &'a C,
+    pub catalog: &'a Catalog,
+    pub shard: ShardId,
+    /// For each limit on age, in milliseconds, the stamp through which records have reached it.
+    pub expired: BTreeMap<u64, Stamp>,
+}
+
+/// A partition that has slices.
+struct Partition<'a> {
+    stream: &'a Stream,
+    info: &'a TagInfo,
+    last: Mark,
+    floor: Mark,
+    /// Its last slice in each recent round, oldest first. One of them soon marks what has grown too
+    /// old, to within a round, which spares a search on disk for every partition in every round.
+    ends: VecDeque<Mark>,
+}
+
+impl Partition<'_> {
+    /// Notes where it ends now, and gives the last end that is at or below `expired`.
+    fn last_expired_end(&mut self, expired: Stamp) -> Option<Mark> {
+        let kept = Duration::from_millis(self.stream.retention.ms?);
+        if kept <= REMEMBERED_ROUNDS * ROUND && self.ends.back() != Some(&self.last) {
+            self.ends.push_back(self.last);
+        }
+        let too_old = self.ends.partition_point(|end| end.stamp <= expired);
+        let surplus = self.ends.len().saturating_sub(2 * REMEMBERED_ROUNDS as usize);
+        self.ends.drain(..surplus.max(too_old.saturating_sub(1)));
+        self.ends.front().copied().filter(|end| end.stamp <= expired)
+    }
+}
+
+impl<C: Cluster> Round<'_, C> {
+    pub async fn run(
+        &self,
+        tags: &[TagInfo],
+        floors: &mut Floors,
+        usage: &mut Usage,
+    ) -> Result<(), Failure> {
+        let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
+        for some in releases.chunks(MAX_OPERATION_TAGS) {
+            self.cluster.call(self.shard, Command::Release(some.to_vec()).into()).await?;
+        }
+        let mut trims = self.remnants(tags).await;
+
+        let mut partitions = Vec::new();
+        for some in tags.chunks(SEEKS_AT_ONCE) {
+            let found = try_join_all(some.iter().map(|info| self.partition(info, floors))).await?;
+            partitions.extend(found.into_iter().flatten());
+        }
+        // Tags are ordered by space first, so this brings each stream's partitions together.
+        partitions.sort_by_key(|it| it.info.tag);
+        // The budgets are asked for after the listing, so that they are no older than what they cut.
+        usage.report(self.cluster, self.catalog, self.shard, self.sizes(&partitions)).await;
+        for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
+            let cap = self.size_cap(stream, usage);
+            for some in stream.chunks_mut(SEEKS_AT_ONCE) {
+                let ends =
+                    try_join_all(some.iter_mut().map(|it| self.raise_floor(it, cap))).await?;
+                trims.extend(some.iter().zip(ends).filter_map(|(it, end)| self.trim(it, end)));
+            }
+        }
+        usage.note_trimmed(self.sizes(&partitions));
+        *floors = partitions
+            .into_iter()
+            .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
+            .collect();
+        for some in trims.chunks(MAX_OPERATION_TAGS) {
+            let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
+            self.cluster.call(self.shard, expire.into()).await?;
+        }
+        Ok(())
+    }
+
+    async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<Mark>, Failure> {
+        match self.cluster.call(self.shard, Query::Seek(tag, seek).into()).await? {
+            Answer::Found(mark) => Ok(mark),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
+    /// How soon to look at a tag again although this shard has not changed, if that can matter.
+    pub fn pause(&self, info: &TagInfo) -> Option<Duration> {
+        let last = info.last.filter(|last| last.stamp > info.trimmed)?;
+        let limit = self.catalog.stream_in(info.tag.space()).and_then(|it| it.retention.ms);
+        let limit = limit.filter(|ms| last.stamp > self.expired[ms]).map(Duration::from_millis);
+        let by_age = limit.map(|limit| limit / AGE_PRECISION);
+        by_age.into_iter().chain(info.moved_to.map(|_| REMNANT_PAUSE)).min()
+    }
+
+    /// The trims for tags that have left, and have been trimmed since on their later homes.
+    async fn remnants(&self, tags: &[TagInfo]) -> Vec<(Tag, Stamp)> {
+        let left = Vec::from_iter(tags.iter().filter(|it| it.moved_to.is_some()).map(|it| it.tag));
+        // Another shard's trouble must not keep this one from trimming the rest.
+        let wholes = self.cluster.survey(&left).await.unwrap_or_default();
+        let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
+        let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
+        overtaken.map(|it| (it.tag, it.trimmed)).collect()
+    }
+
+    fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
+        let needless = |holder| self.catalog.is_removed(JobId::of_holder(holder));
+        info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
+    }
+
+    async fn partition<'a>(
+        &'a self,
+        info: &'a TagInfo,
+        floors: &Floors,
+    ) -> Result<Option<Partition<'a>>, Failure> {
+        let (Some(stream), Some(last)) = (self.catalog.stream_in(info.tag.space()), info.last)
+        else {
+            return Ok(None);
+        };
+        // This shard may not have been told of changes that were made before the partition came.
+        let tag = info.tag;
+        if stream.tag(tag.index()) != Some(tag) || !self.catalog.has_been_on(tag, self.shard) {
+            return Ok(None);
+        }
+        let (floor, ends) = match floors.get(&info.tag) {
+            Some((policy, floor, ends)) if *policy == stream.retention => {
+                (Some(*floor), ends.clone())
+            }
+            _ => (self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?, VecDeque::new()),
+        };
+        Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
+    }
+
+    /// The most that any of these partitions, all of one stream, may keep.
+    fn size_cap(&self, partitions: &[Partition], usage: &Usage) -> u64 {
+        let Stream { retention, space, .. } = partitions[0].stream;
+        let share = retention.stream_bytes.map(|limit| {
+            let sizes = self.resident_sizes(partitions).map(|bytes| (bytes, 1));
+            level(sizes.collect(), usage.budget(*space).unwrap_or(limit))
+        });
+        share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    /// What this shard keeps of each stream whose limit it shares with other shards.
+    fn sizes(&self, partitions: &[Partition]) -> Vec<StreamSize> {
+        let size = |partitions: &[Partition]| {
+            let stream = partitions[0].stream;
+            let (space, limit) = (stream.space, stream.retention.stream_bytes?);
+            let sizes = Vec::from_iter(self.resident_sizes(partitions));
+            let (bytes, partitions) = (sizes.iter().sum(), sizes.len() as u32);
+            let is_shared = stream.tags().any(|tag| self.catalog.home(tag) != self.shard);
+            is_shared.then_some(StreamSize { space, limit, bytes, partitions })
+        };
+        partitions.chunk_by(|a, b| a.stream.space == b.stream.space).filter_map(size).collect()
+    }
+
+    fn resident_sizes(&self, partitions: &[Partition]) -> impl Iterator<Item = u64> {
+        let residents = partitions.iter().filter(|it| self.is_resident(it.info));
+        // If another leader has trimmed meanwhile, a floor can lie beyond the listing.
+        residents.map(|it| it.info.total_bytes.saturating_sub(it.floor.bytes_before))
+    }
+
+    /// Whether the shard and the catalog agree that a partition lives here.
+    fn is_resident(&self, info: &TagInfo) -> bool {
+        info.moved_to.is_none() && self.catalog.home(info.tag) == self.shard
+    }
+
+    /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
+    /// Size alone never takes a partition's last slice.
+    async fn raise_floor(&self, partition: &mut Partition<'_>, cap: u64) -> Result<Stamp, Failure> {
+        let expired = partition.stream.retention.ms.map_or(Stamp::ZERO, |ms| self.expired[&ms]);
+        let aged = partition.last_expired_end(expired);
+        let Partition { info, last, floor, .. } = partition;
+        if last.stamp <= expired {
+            *floor = *last;
+            return Ok(last.stamp);
+        }
+        let cap = if self.is_resident(info) { cap } else { u64::MAX };
+        let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
+        *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
+        let by_age = aged.is_none().then_some(Seek::Stamp(expired.plus(1)));
+        for limit in by_age.into_iter().chain([Seek::BytesBefore(surplus)]) {
+            if !limit.is_met_by(floor)
+                && let Some(found) = self.seek(info.tag, limit).await?
+            {
+                // What came after the listing is left to the next round.
+                *floor = if found.stamp < last.stamp { found } else { *last };
+            }
+        }
+        // A trim to just before the first slice here would end what earlier homes have.
+        let end =
+            if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
+        Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
+    }
+
+    /// The trim to ask for, if it would change anything.
+    fn trim(&self, Partition { stream, info, .. }: &Partition, end: Stamp) -> Option<(Tag, Stamp)> {
+        let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
+        let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
+        let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
+        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some((info.tag, end))
+    }
+}

@@ -1,0 +1,47 @@
+//! The commands that delete, and the [`Policy`] that says who may still give them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Effect, Effects, ShardState};
+use crate::{Policy, Refusal, Spaces, Stamp, Tag};
+
+/// What a shard keeps of its latest policy, apart from what that retired.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Enforced {
+    version: u64,
+    pub closed: Spaces,
+}
+
+impl Enforced {
+    pub fn check_version(&self, version: u64) -> Result<(), Refusal> {
+        (version >= self.version).then_some(()).ok_or(Refusal::StalePolicy(self.version))
+    }
+}
+
+impl ShardState {
+    pub(super) fn enforce(&mut self, policy: Policy, effects: &mut Effects) -> Result<(), Refusal> {
+        let Policy { version, retired, retired_writers, closed } = policy;
+        self.enforced.check_version(version)?;
+        self.writers.retire(&retired_writers)?;
+        if !retired.ranges().is_empty() {
+            self.retire(retired, effects)?;
+        }
+        self.enforced = Enforced { version, closed };
+        Ok(())
+    }
+
+    pub(super) fn retire(&mut self, spaces: Spaces, effects: &mut Effects) -> Result<(), Refusal> {
+        let stamp = self.next_stamp();
+        self.tags.retire(&spaces, stamp)?;
+        effects.others.push(Effect::Retired(spaces));
+        Ok(())
+    }
+
+    pub(super) fn trim(&mut self, trims: Vec<(Tag, Stamp)>, effects: &mut Effects) {
+        for (tag, through) in trims {
+            if let Some(through) = self.tags.trim(tag, through) {
+                effects.others.push(Effect::Trimmed(tag, through));
+            }
+        }
+    }
+}
