@@ -13,7 +13,7 @@ use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, NotCoordina
 use parking_lot::Mutex;
 use tagline_control::{Catalog, Stream};
 use tagline_log::ShardId;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,6 +27,8 @@ const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(100);
 /// How often offsets are looked over for their age. Asking for the uptime wakes an idle shard.
 const AGEING_INTERVAL: Duration = Duration::from_secs(10 * 60);
+
+type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 
 /// This node's coordinators.
 #[derive(Clone)]
@@ -76,9 +78,7 @@ impl Seats {
         }
         let mut terms: BTreeMap<(ShardId, u64), JoinHandle<()>> = BTreeMap::new();
         loop {
-            let mut leading = self.host.leading.borrow_and_update().clone();
-            let data_shards = self.host.catalog.borrow().data_shards();
-            leading.retain(|shard, _| data_shards.contains(shard));
+            let leading = led_data_shards(&mut self.host.leading, &mut self.host.catalog);
             let is_over = |&(shard, term): &_, _: &mut _| leading.get(&shard) != Some(&term);
             for ((shard, _), task) in terms.extract_if(.., is_over).collect::<Vec<_>>() {
                 task.abort();
@@ -89,7 +89,7 @@ impl Seats {
                 let start = || tokio::spawn(self.clone().serve_term(shard, term));
                 terms.entry((shard, term)).or_insert_with(start);
             }
-            if self.host.leading.changed().await.is_err() {
+            if !either_changes(&mut self.host.leading, &mut self.host.catalog).await {
                 return terms.values().for_each(JoinHandle::abort);
             }
         }
@@ -177,6 +177,25 @@ fn resized<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = 
     streams.filter(differs).map(|it| it.name.as_str())
 }
 
+/// The data shards that this node leads, with their terms.
+fn led_data_shards(
+    leading: &mut Leading,
+    catalog: &mut watch::Receiver<Catalog>,
+) -> BTreeMap<ShardId, u64> {
+    let mut led = leading.borrow_and_update().clone();
+    let data_shards = catalog.borrow_and_update().data_shards();
+    led.retain(|shard, _| data_shards.contains(shard));
+    led
+}
+
+/// Waits until [`led_data_shards`] may have changed. False if the node is stopping.
+async fn either_changes(leading: &mut Leading, catalog: &mut watch::Receiver<Catalog>) -> bool {
+    tokio::select! {
+        news = leading.changed() => news.is_ok(),
+        news = catalog.changed() => news.is_ok(),
+    }
+}
+
 impl Seat {
     /// Consults the coordinator, whose answer may be neither durable nor current.
     pub fn hastily<T>(
@@ -213,5 +232,25 @@ impl Seat {
         self.desk.lock().as_mut().ok_or(NotCoordinator)?.waiters.push(waiter);
         self.has_waiters.notify_one();
         saved.await.map_err(|_| NotCoordinator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tagline_log::{NodeId, Placement};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_that_is_led_before_the_catalog_has_it_gets_a_coordinator() {
+        let led = BTreeMap::from([(ShardId(2), 1)]);
+        let (_leads, mut leading) = watch::channel(led.clone());
+        let (publisher, mut catalog) = watch::channel(Catalog::default());
+        assert!(led_data_shards(&mut leading, &mut catalog).is_empty());
+        publisher
+            .send_modify(|it| _ = it.shards.insert(ShardId(2), Placement::new(vec![NodeId(1)])));
+        assert_eq!(either_changes(&mut leading, &mut catalog).now_or_never(), Some(true));
+        assert_eq!(led_data_shards(&mut leading, &mut catalog), led);
     }
 }
