@@ -21,6 +21,7 @@ mod nemesis;
 mod operator;
 mod porter;
 mod reaper;
+mod retention;
 mod sabotage;
 mod tasks;
 mod trace;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tagline_log::protocol::{Delivery, Request, Response};
 use tagline_log::store::{Disk, DiskSnapshot, FileName, MemoryDisk};
 use tagline_log::{
-    Answer, Command, NodeId, Operation, Refusal, ShardId, Slice, Spaces, Stamp, Tag,
+    Answer, Command, NodeId, Operation, Policy, Refusal, ShardId, Slice, Spaces, Stamp, Tag,
 };
 
 use crate::RecordId;
@@ -58,6 +58,10 @@ pub enum Bug {
     IgnoresRetirement,
     /// The space after each retired range is retired too, before its time.
     RetiresEarly,
+    /// A trim is carried out whichever catalog it follows from.
+    TrimsByAnyCatalog,
+    /// A policy is acknowledged, and leaves every space and writer open.
+    IgnoresPolicy,
 }
 
 pub(crate) struct Saboteur {
@@ -121,6 +125,10 @@ impl Saboteur {
             (Bug::IgnoresCause, Command::Append(append)) => append.after = Stamp::ZERO,
             (Bug::IgnoresHolds, Command::Hold(holds)) => holds.clear(),
             (Bug::IgnoresRetirement, Command::Retire(spaces)) => *spaces = Spaces::default(),
+            (Bug::TrimsByAnyCatalog, Command::Expire { version, .. }) => *version = u64::MAX,
+            (Bug::IgnoresPolicy, Command::Enforce(policy)) => {
+                **policy = Policy { version: policy.version, ..Policy::default() };
+            }
             (Bug::RetiresEarly, Command::Retire(spaces)) => {
                 *spaces =
                     Vec::from_iter(spaces.ranges().iter().map(|it| it.start..it.end + 1)).into();

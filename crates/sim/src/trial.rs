@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    forgetting, judge, ms, tasks,
+    forgetting, judge, ms, retention, tasks,
 };
 
 /// What a trial puts under load.
@@ -35,6 +35,8 @@ pub enum Subject {
     State,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
+    /// The real controller and retention, while streams and a job are changed and deleted.
+    Retention,
 }
 
 /// A run that has yet to be made.
@@ -74,7 +76,10 @@ impl Trial {
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
         // Only a cluster with a data shard of its own can grow.
         let shards = shards
-            + u16::from(matches!(self.subject, Subject::Growth | Subject::Bulk | Subject::State));
+            + u16::from(matches!(
+                self.subject,
+                Subject::Growth | Subject::Bulk | Subject::State | Subject::Retention
+            ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
             Subject::Producers => World::forgetful(shape, seed, self.bug),
@@ -87,6 +92,7 @@ impl Trial {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Producers => forgetting::play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Retention => retention::play(&mut world),
             Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
                 tasks::play(&mut world, self.subject)
             }

@@ -63,6 +63,10 @@ pub enum Promise {
     InputOrder,
     /// P4: nothing that a replaced instance of a task made becomes visible.
     NoZombies,
+    /// A record is kept for as long as the limits that were confirmed for its stream say.
+    Retention,
+    /// Nothing is written to what has been confirmed as deleted, removed, or a job's output.
+    Deletion,
     /// Everything gets done once faults stop.
     Progress,
     /// No assertion in the product fails.

@@ -11,6 +11,7 @@ mod packets;
 mod planted;
 mod quiescence;
 mod restores;
+mod retention;
 mod returning;
 mod ruined;
 mod sample;
