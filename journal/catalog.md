@@ -49,6 +49,19 @@ afresh if that has passed. Comparing the whole catalog's version would have been
 The test for running jobs found one thing more. An upgrade that another overtook waited for its own revision, which no task would ever
 run, until its time was up. It now follows the later one, if that keeps what it asked for.
 
+## The shards refuse an old catalog
+
+A node's copy of the catalog can be of any age, and no check of its own helps, because it can be paused between the check and the act. Leases would rest on clocks,
+and would stop clients whenever the control shard is down. So the shard decides, as it applies each command, by a small *policy*: a version of the catalog, the deleted streams, the removed jobs, and the
+streams that only a job may write. Retention's trims name the version that they follow from, and are refused if the policy is newer.
+
+A change that makes an older catalog harmful is listed in the catalog, under the name of its stream or job, with the shards that it concerns. The controller sends them the policy, through another node if its
+own link to a leader is down, and strikes each from the list when it answers. No edit of that name is answered while it is listed, not even with a refusal: "no such stream" would confirm a deletion too.
+The list is saved, so a new controller goes on from it, and a dead shard holds up only the streams and jobs that it has. Each leader also sends its shard the policy of its own catalog, which is how the other
+shards come to forget what was deleted.
+
+After a restore from backups of different ages, a shard may have seen a higher version than the catalog has. A new controller therefore sends every shard a policy, and skips past any version that is named in a refusal.
+
 ## Placement moves as little as it can
 
 A lost task goes to its standby at once. Everything else waits for two calm seconds, so that new standbys' restores do not compete
@@ -60,6 +73,6 @@ worker on the other racks.
 
 At about 100 MB/s of input and three copies, Kafka's seven days fill 70 GB in four minutes. Kafka's other limit is for each partition,
 which suits `charges` badly: one advertiser has 15% of it, so an even share of a budget over 400 partitions would cut the most
-important one first. So a stream can also have one budget, divided among its shards, and on each shard the largest partitions give way first.
+important one first. So a stream can also have one budget, [divided among its shards by what they keep](bugs/stream-limit-deletes-far-below-it.md), and on each shard the largest partitions give way first.
 An input that a job creates gets 1 GiB, and no limit overtakes a job. Outputs got 4 GiB at first, but nothing holds them for their consumers:
 at full rate, an invoicing service that was down for ten minutes would have lost charges. They keep Kafka's defaults, like other streams.

@@ -1,0 +1,23 @@
+# A node with an old catalog trimmed records by a retention that had been raised
+
+**How it showed.** A stream's retention was raised and confirmed, and records were written. A node that had been paused, or had one link down,
+then trimmed them by the old retention, through the shard's new leader. The cases are `raised-retention-is-ignored`,
+`a-paused-node-keeps-to-a-longer-retention` and `paused-node-trims-by-old-retention`.
+
+**Cause.** Each node worked out trims from its own copy of the catalog, which could be of any age, and a shard carried out any trim.
+
+**Fix.** A shard keeps the version of the last *policy* that it was given, and refuses retention's trims if they follow from an older catalog.
+The controller confirms a higher limit only once the stream's shards have taken a policy that includes it. A new job's inputs go the same way, since a
+node that does not know of the job would not spare them. A node leaves a partition alone unless its catalog puts that on the shard.
+[The design](../catalog.md#the-shards-refuse-an-old-catalog) has the rest.
+
+**Tests.** `simulate retention` runs the real controller and the real trimmers under all faults, and its checker finds a planted shard that trims by any
+catalog (`sim/tests/simulator/retention.rs`). `control/tests/controller/policies.rs` and `log/src/shard/tests.rs` have the rules one by one.
+
+**Cost.** Such an edit takes three commits in place of one, and cannot be confirmed while one of the stream's shards has no leader. A leader whose catalog is older
+than its shard's policy trims nothing until it has caught up. The shard's state, the catalog and both protocols have new fields or messages.
+
+**What remains.** An edit that ends as "cannot be confirmed" shows in `stream describe` at once, but the old limit may apply until the shard has taken the policy.
+
+`paused-node-trims-by-old-retention` now gets to its fifth pause of one node, after which that node is kept from the lead for 32 s ([flapping](../flapping.md)).
+The script waited only 20 s for the cluster to come to rest, so it now waits for 60.

@@ -1,0 +1,20 @@
+# A limit on a whole stream deleted records while the stream was far below it
+
+**How it showed.** In `stream-limit-deletes-far-below-it`, a stream on 12 shards could keep 24 MiB. It was given 8 MiB under one key, and kept 1,133 of 8,000 records.
+Adding partitions deleted records in the same way.
+
+**Cause.** Each shard had a fixed share of the limit, by its number of partitions, and nothing looked at the total.
+
+**Fix.** Every second, each leader reports what its shard keeps of such streams to one node, and is told its budgets (`control/src/retention/sizes.rs`). Nothing is cut
+until the total is over the limit. Then the shards with the largest partitions give way first. A shard that has not reported for 5 s counts as empty, so failures err towards keeping.
+
+Two other ways were rejected. If each leader asked the other shards itself, their Raft entries would grow with the square of their number. If sizes went through the controller,
+streams would outgrow their limits whenever the control shard was down.
+
+**Tests.** The checker of `simulate retention` demands that no record goes before its stream has been sent more than the limit, and that every stream ends within it.
+`sizes.rs` tests the division.
+
+**Cost.** One small message a second for each shard that has records of such a stream, even when idle. Leaders that report to different nodes, as across a cut link,
+may each keep up to the whole limit.
+
+**What remains.** The total is added up from reports that can be a few seconds apart.
