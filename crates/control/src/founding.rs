@@ -119,6 +119,7 @@ pub fn genesis(
     };
     Ok(Topology {
         version: 1,
+        lineage: Vec::new(),
         shards: (0..=shards).map(&mut place).collect(),
         nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
     })

@@ -81,6 +81,10 @@ pub struct ReplicaStatus {
     pub lagging: Vec<NodeId>,
     /// What else an operator should know of the shard's time.
     pub clock_notice: Option<ClockNotice>,
+    /// The running peers whose logs are of another history than its own. It treats them as dead.
+    pub conflicts_with: Vec<NodeId>,
+    /// Whether it is empty, and only a peer that it waits for can have the shard. Vouching is no help.
+    pub awaits_only_copy: bool,
 }
 
 /// What a replica is doing.

@@ -18,6 +18,33 @@ pub struct Topology {
     pub nodes: BTreeMap<NodeId, String>,
     /// Each shard's place.
     pub shards: BTreeMap<ShardId, Placement>,
+    /// The latest branches that led here, oldest first.
+    pub lineage: Vec<Branch>,
+}
+
+/// A run of versions of the topology. Its owner begins one whenever it may have been restored from a
+/// backup, because it then uses versions again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The first version.
+    pub since: u64,
+    /// Drawn at random.
+    pub id: u64,
+}
+
+impl Topology {
+    /// How many branches a lineage keeps.
+    pub const KEPT_BRANCHES: usize = 256;
+
+    /// Whether neither can have come from the other, so that a restore has undone one of them.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let (older, newer) =
+            if self.version <= other.version { (self, other) } else { (other, self) };
+        match newer.lineage.iter().rfind(|branch| branch.since <= older.version) {
+            None if newer.lineage.len() >= Self::KEPT_BRANCHES => false,
+            branch => branch != older.lineage.last(),
+        }
+    }
 }
 
 /// Where one shard lives.

@@ -21,6 +21,7 @@ mod nemesis;
 mod operator;
 mod porter;
 mod reaper;
+mod restore;
 mod retention;
 mod sabotage;
 mod tasks;

@@ -142,12 +142,22 @@ impl Nemesis {
 
     /// Ends the faults, and waits until the cluster has the shape that it should.
     pub fn calm_down(&mut self, world: &mut World) -> Result<(), Breach> {
+        self.calm_down_with(world, |_, _| {})
+    }
+
+    /// The same, with more for the operator to do on each tick.
+    pub fn calm_down_with(
+        &mut self,
+        world: &mut World,
+        mut tend: impl FnMut(&mut Self, &mut World),
+    ) -> Result<(), Breach> {
         let (vouch_from, mut content_from) = (world.now() + VOUCH_AFTER, world.now());
         // One bad clock must never need an operator.
         if self.bad_clock.is_none() {
             world.accept_clocks_from_now_on();
         }
         expect(world, "the cluster to recover", |world| {
+            tend(self, world);
             self.relent(world);
             if world.now() >= vouch_from {
                 self.operator.vouch_where_needed(world);
@@ -158,6 +168,13 @@ impl Nemesis {
             }
             world.now() >= content_from + ms(50)
         })
+    }
+
+    /// Forgets all that it has planned and copied, and goes on from `operator`, as after a restore.
+    pub fn start_over(&mut self, operator: Operator) {
+        self.operator = operator;
+        self.sequels.clear();
+        self.backups.clear();
     }
 
     /// Ends every fault that can end. Bad clocks stay bad.
@@ -224,7 +241,7 @@ impl Nemesis {
     }
 
     /// Notes the harm that is about to be done, unless it would be more than the promises cover.
-    fn may_harm(&mut self, world: &World, node: NodeId, harm: Harm) -> bool {
+    pub fn may_harm(&mut self, world: &World, node: NodeId, harm: Harm) -> bool {
         let is_allowed = self.operator.can_spare(world, node);
         if is_allowed {
             let worst = self.operator.harmed.entry(node).or_insert(harm);
@@ -392,7 +409,7 @@ impl Nemesis {
         }
     }
 
-    fn wipe(&mut self, world: &mut World, node: NodeId) {
+    pub fn wipe(&mut self, world: &mut World, node: NodeId) {
         if self.operator.can_spare(world, node) {
             self.operator.harmed.insert(node, Harm::Forgetful);
             self.crash(world, node);

@@ -24,7 +24,7 @@ pub(crate) enum Harm {
 }
 
 /// Carries moves through, and knows how much more harm the promises allow for.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Operator {
     pub(crate) harmed: BTreeMap<NodeId, Harm>,
     destroyed: BTreeSet<NodeId>,

@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    forgetting, judge, ms, retention, tasks,
+    forgetting, judge, ms, restore, retention, tasks,
 };
 
 /// What a trial puts under load.
@@ -37,6 +37,8 @@ pub enum Subject {
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
     Retention,
+    /// The log, restored from a backup. A disk of the history that this undid then comes back.
+    Restore,
 }
 
 /// A run that has yet to be made.
@@ -93,6 +95,7 @@ impl Trial {
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Producers => forgetting::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Retention => retention::play(&mut world),
+            Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
                 tasks::play(&mut world, self.subject)
             }
@@ -146,7 +149,7 @@ fn play(world: &mut World, history: &SharedHistory, is_deleting: bool) -> Result
 }
 
 /// Whether every bounded read has ended, and every other has all that there is.
-fn has_read_all(client: &Workload, history: &History) -> bool {
+pub(crate) fn has_read_all(client: &Workload, history: &History) -> bool {
     let tags = &history.audit.as_ref().expect("the audit is over").tags;
     let mut open = client.user.reads().map(|read| &history[read]);
     open.all(|read| read.spec.through.is_none() && read.has_reached(tags))

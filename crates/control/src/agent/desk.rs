@@ -29,6 +29,8 @@ pub(super) struct Desk {
     cluster: String,
     catalog: watch::Sender<Catalog>,
     epoch: Instant,
+    /// Drawn at random.
+    process_id: u64,
     office: Option<Office>,
     /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
@@ -49,6 +51,7 @@ impl Desk {
             cluster: cluster.into(),
             catalog,
             epoch: Instant::now(),
+            process_id: rand::random(),
             office: None,
             open: BTreeMap::new(),
             parked: VecDeque::new(),
@@ -108,6 +111,7 @@ impl Desk {
     }
 
     fn take_office(&mut self, mut office: Office) {
+        office.controller.branch(self.process_id);
         self.notice_hangups();
         for (_, asker, beat) in self.parked.drain(..).filter(|it| self.open.contains_key(&it.1)) {
             office.controller.handle_worker(self.epoch.elapsed(), asker, &beat);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{Move, NodeId, Placement, ShardId, Tag};
+use tagline_log::{Branch, Move, NodeId, Placement, ShardId, Tag, Topology};
 
 use super::FIRST_SPACE;
 use crate::{
@@ -66,6 +66,8 @@ pub enum Change {
     DecoyKey([u8; 32]),
     /// Notes that a shard has taken the [policy](Catalog::policy) of this version.
     Enforced(ShardId, u64),
+    /// Begins a [`Branch`] of the topology, with this id.
+    Branch(u64),
 }
 
 impl Catalog {
@@ -94,6 +96,13 @@ impl Catalog {
                 self.note_added(id);
                 self.shards.insert(id, placement);
                 self.topology_version += 1;
+            }
+            Change::Branch(id) => {
+                self.topology_version += 1;
+                self.lineage.push_back(Branch { since: self.topology_version, id });
+                if self.lineage.len() > Topology::KEPT_BRANCHES {
+                    self.lineage.pop_front();
+                }
             }
             Change::MoveBegun(what) => self.begin_move(what),
             Change::MoveEnded(number, is_made) => self.end_move(number, is_made),

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, Placement, ShardId, Spaces, Tag, Topology};
+use tagline_log::{Branch, NodeId, Placement, ShardId, Spaces, Tag, Topology};
 
 pub use account::*;
 pub use change::Change;
@@ -77,6 +77,8 @@ pub struct Catalog {
     /// set before the first account is.
     pub decoy_key: Option<[u8; 32]>,
     unenforced: OrdMap<Subject, policy::Unenforced>,
+    /// See [`Topology::lineage`].
+    lineage: Vector<Branch>,
 }
 
 impl Catalog {
@@ -90,6 +92,7 @@ impl Catalog {
             nodes: topology.nodes.iter().map(node).collect(),
             shards: topology.shards.clone().into_iter().collect(),
             topology_version: topology.version,
+            lineage: topology.lineage.iter().copied().collect(),
             ..Self::default()
         }
     }
@@ -100,7 +103,13 @@ impl Catalog {
             version: self.topology_version,
             nodes: self.nodes.iter().map(|(&id, node)| (id, node.address.clone())).collect(),
             shards: self.shards.clone().into_iter().collect(),
+            lineage: self.lineage.iter().copied().collect(),
         }
+    }
+
+    /// Whether the topology has a branch with this id.
+    pub fn has_branch(&self, id: u64) -> bool {
+        self.lineage.iter().any(|branch| branch.id == id)
     }
 
     /// The version of [`Catalog::topology`], without building it.

@@ -139,6 +139,14 @@ impl Controller {
         controller
     }
 
+    /// Begins a branch of the topology, unless this process has before. A restore restarts every
+    /// node, so whatever follows one is on another branch than what it undid.
+    pub fn branch(&mut self, process_id: u64) {
+        if !self.scribe.ahead().has_branch(process_id) {
+            self.scribe.stage([Change::Branch(process_id)]);
+        }
+    }
+
     /// The latest catalog that is known to be saved.
     pub fn catalog(&self) -> &Catalog {
         self.roll.saved()

@@ -1,4 +1,4 @@
-//! What `status` says about replicas that have halted, or whose states differ.
+//! What `status` says about replicas that have halted, or whose states or histories differ.
 
 use tagline_log::{Halt, NodeId, Placement, ReplicaStatus, ShardId};
 
@@ -10,6 +10,24 @@ pub(super) fn warnings(
 ) -> Vec<String> {
     let mut warnings = Vec::new();
     for (node, replica) in replicas {
+        let silent =
+            replica.waiting_for.iter().find(|&peer| replicas.iter().all(|it| it.0 != *peer));
+        warnings.extend(silent.filter(|_| replica.awaits_only_copy).map(|peer| {
+            format!(
+                "node {node} has no copy of shard {shard} yet, and waits for node {peer}, which has. \
+                 Bring that node back. If its disk is lost, so are the shard's records: to go on \
+                 without them, start it on an empty folder"
+            )
+        }));
+        if !replica.conflicts_with.is_empty() && replica.leader.is_none() {
+            let peers = Vec::from_iter(replica.conflicts_with.iter().map(NodeId::to_string));
+            warnings.push(format!(
+                "node {node} takes no part in shard {shard}: its log is of another history than that \
+                 of node {}, as after a restore from a backup. Decide which is right. Move the other \
+                 folders aside, and start their nodes on empty ones",
+                peers.join(" and ")
+            ));
+        }
         warnings.extend(replica.differs_from.iter().map(|peer| {
             format!(
                 "nodes {node} and {peer} differ in their state of shard {shard}, and no majority \

@@ -316,7 +316,8 @@ impl Survey {
             ));
         }
         for (id, node) in &self.nodes {
-            let returning = node.replicas.iter().filter(|it| it.leader.is_none());
+            let returning =
+                node.replicas.iter().filter(|it| it.leader.is_none() && !it.awaits_only_copy);
             let mut absent: Vec<_> = returning.flat_map(|it| &it.waiting_for).collect();
             absent.retain(|peer| !self.nodes.contains_key(peer));
             absent.sort_unstable();

@@ -327,7 +327,9 @@ impl Driver {
 
     fn inform_owner(&self) {
         let Wiring { topology, leading, .. } = &self.wiring;
-        if topology.borrow().version != self.node.topology().version {
+        // After a restore, a topology can give way to another of the same version.
+        let name = |it: &Topology| (it.version, it.lineage.last().copied());
+        if name(&topology.borrow()) != name(self.node.topology()) {
             topology.send_replace(self.node.topology().clone());
         }
         if !self.node.leading().eq(leading.borrow().iter().map(|(&shard, &term)| (shard, term))) {

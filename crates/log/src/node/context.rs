@@ -18,6 +18,8 @@ use crate::{Answer, Failure, NodeId, Placement, ShardId, Topology};
 
 /// A peer counts as there for this long after its last message.
 const HEARD_TICKS: u64 = 15;
+/// After so long a silence, a peer is no longer expected to tell of a newer topology.
+const GONE_TICKS: u64 = 500;
 /// This node's clock is used while it is within this of its peers' median.
 const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
 /// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
@@ -120,6 +122,18 @@ impl Context {
 
     pub fn is_heard(&self, node: NodeId) -> bool {
         self.silence_ticks(node) <= HEARD_TICKS
+    }
+
+    /// Whether to act on what `peer` says. A node outside the topology may have been added in a
+    /// history that a restore has just undone, and until the owner has begun its next branch nothing
+    /// shows that. So once there are branches, such a node is heeded only if nobody else is left who
+    /// could tell of a newer topology.
+    pub(super) fn heeds(&self, peer: NodeId) -> bool {
+        let Topology { nodes, lineage, .. } = &self.topology;
+        let is_gone = |&node| node == self.me || self.silence_ticks(node) > GONE_TICKS;
+        nodes.contains_key(&peer)
+            || lineage.is_empty()
+            || self.ticks > GONE_TICKS && nodes.keys().all(is_gone)
     }
 
     /// How fit `node` is to lead, as it last said.

@@ -97,6 +97,8 @@ impl Node {
         }
 
         match envelope.contents {
+            _ if !cx.heeds(from) => {}
+            Contents::Topology(topology) if topology.conflicts_with(&cx.topology) => {}
             Contents::Topology(topology) => self.set_topology(topology),
             Contents::Receipt | Contents::Sightings(_) => {}
             Contents::Letter(shard, letter) => {

@@ -125,7 +125,8 @@ impl Node {
         // To go on with an older one would delete the replicas that only the stored one names.
         let stored = recovered.topology.map(|bytes| postcard::from_bytes(&bytes)).transpose();
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
-        let known = config.topology.into_iter().chain(stored);
+        let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
+        let known = config.topology.filter(is_related).into_iter().chain(stored);
         let topology =
             known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
         let mut context = Context {
@@ -164,12 +165,34 @@ impl Node {
         &self.context.topology
     }
 
-    /// Takes `topology` if it is newer, and works towards it.
+    /// Takes its owner's `topology` if it is newer, and works towards it.
+    ///
+    /// If the two conflict, the node's own is one that a restore has undone, and gives way whatever
+    /// its version. But the node fails rather than delete a replica for that, since it may be the
+    /// owner that was rolled back, and the replica the last one.
     pub fn set_topology(&mut self, topology: Topology) {
-        if topology.version > self.context.topology.version {
-            self.context.topology = topology;
-            self.follow_topology();
+        let cx = &mut self.context;
+        if topology.conflicts_with(&cx.topology) {
+            let is_kept = |shard| {
+                topology.shards.get(shard).is_some_and(|it| it.holders().any(|it| it == cx.me))
+            };
+            if let Some((shard, _)) =
+                self.replicas.iter().find(|it| !is_kept(it.0) && !it.1.is_empty())
+            {
+                return cx.outputs.push_back(Output::Failed(format!(
+                    "this node's folder is of another history than the cluster's catalog, which gives \
+                     it no replica of shard {shard}. If the cluster was restored from a backup, move \
+                     the folder aside and start the node on an empty one. Nothing has been deleted"
+                )));
+            }
+            tracing::warn!("this node's topology is one that a restore has undone");
+            let unknown = self.replicas.extract_if(.., |it, _| !topology.shards.contains_key(it));
+            unknown.for_each(|(shard, mut replica)| delete(shard, &mut replica, cx));
+        } else if topology.version <= cx.topology.version {
+            return;
         }
+        cx.topology = topology;
+        self.follow_topology();
     }
 
     fn follow_topology(&mut self) {
@@ -200,6 +223,9 @@ impl Node {
         let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
         cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
+        if cx.store.is_about_to_cut() {
+            self.replicas.values_mut().for_each(|replica| replica.remember_applied(cx));
+        }
         cx.store.handle_tick(cx.now.monotonic);
         if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
             cx.judge_health();

@@ -42,6 +42,7 @@ impl Replica {
         if self.comparison.is_due
             && cx.ticks >= self.comparison.next_tick
             && is_staying
+            && self.is_confirmed()
             && self.raft.propose(Vec::new(), entry::encode(&Payload::Compare, 0)).is_ok()
         {
             self.comparison.is_due = false;

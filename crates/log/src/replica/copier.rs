@@ -182,6 +182,10 @@ impl Replica {
             copier.shard_bytes += growth;
             cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
         }
+        let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
+        self.remember_applied(cx);
+        offered.into_iter().for_each(|entry| self.remember(entry, cx));
+        let copier = &mut self.copier;
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
 

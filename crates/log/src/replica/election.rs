@@ -106,6 +106,7 @@ impl Replica {
         if is_allowed {
             // An error means that the sender is not a member, which is no concern of ours.
             drop(self.raft.step(message));
+            self.name_term();
         }
     }
 
@@ -185,6 +186,7 @@ impl Replica {
                 // Raft would wait for a change of members to be applied that follows the entry.
                 Some(_) => self.raft.raft.campaign(raft::CAMPAIGN_PRE_ELECTION),
             }
+            self.name_term();
         }
     }
 
@@ -192,6 +194,7 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
+        self.witness.note_closed(peer, cx.time());
         if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
             && self.state.members.voters.contains(&peer)
         {
@@ -253,7 +256,7 @@ impl Replica {
     pub(super) fn send_polls(&self, cx: &mut Context) {
         let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
         for peer in self.standing.addressees(&self.state.members, cx.placement(self.shard)) {
-            self.send(peer, Message::Poll { round, least_term }, cx);
+            self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
         }
     }
 
@@ -288,14 +291,16 @@ impl Replica {
                 members,
                 topology_version,
                 stop,
+                outline: self.outline(),
             };
-            self.send(to, Message::Report { round, report }, cx);
+            self.send(to, Message::Report { round, report: report.into() }, cx);
         }
     }
 
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
         let placement = cx.placement(self.shard);
-        let Some(term) = self.standing.conclude(&self.state.members, placement) else { return };
+        let concluded = self.standing.conclude(self.log_end(), &self.state.members, placement);
+        let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
         self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
@@ -307,8 +312,13 @@ impl Replica {
 
     /// Ends the wait for peers, on an operator's word.
     pub fn vouch(&mut self, cx: &mut Context) {
-        if !self.is_sound() && self.stopping.is_none() {
+        if self.peers_in_conflict(cx).len() > self.standing.poll().answers() {
+            tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but most of the peers that answer have another history");
+        } else if !self.is_sound() && self.stopping.is_none() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
+            if self.lost().is_some() {
+                self.forget_past(cx);
+            }
             self.standing.vouch();
             self.conclude_poll(cx);
             cx.store.forget_loss(self.shard);

@@ -13,7 +13,7 @@ use raft::eraftpb::{ConfChange, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::Appender;
-use crate::shard::Proposal;
+use crate::shard::{Proposal, TermStart};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Payload<B> {
@@ -27,6 +27,8 @@ pub(super) enum Payload<B> {
     /// A proposal before which every replica may have been restored from a backup: see
     /// [`cold_start`](super::cold_start).
     ColdStart(Proposal<B>),
+    /// The first entry of a term, with its leader's id: see [`history`](super::history).
+    Begin(u32),
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -37,6 +39,7 @@ enum Prefix {
     Skip,
     Values(u32),
     ColdStart,
+    Begin,
 }
 
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.
@@ -49,8 +52,6 @@ pub(super) fn value_log_key(entry: &Entry) -> Option<u32> {
 
 /// A decoded entry.
 pub(super) enum Decoded<'a> {
-    /// The entry with which a leader begins its term. Anywhere else it has lost its data.
-    Empty,
     Change(ConfChange),
     Payload(Payload<&'a [u8]>),
 }
@@ -68,8 +69,6 @@ pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u
 pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     if entry.entry_type == EntryType::EntryConfChange {
         return decode_change(entry).map(Decoded::Change);
-    } else if entry.data.is_empty() {
-        return Some(Decoded::Empty);
     }
     let (body, checksum) = entry.data.split_last_chunk()?;
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
@@ -100,4 +99,13 @@ pub(super) fn skips(entry: &Entry, index: u64) -> bool {
     const LONGEST_SKIP_BYTES: usize = 16;
     entry.data.len() <= LONGEST_SKIP_BYTES
         && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
+}
+
+/// Describes an entry that is the first of its term.
+pub(super) fn start(entry: &Entry) -> TermStart {
+    let id = match decode(entry) {
+        Some(Decoded::Payload(Payload::Begin(id))) => Some(id),
+        _ => None,
+    };
+    TermStart { term: entry.term, index: entry.index, id }
 }

@@ -22,7 +22,7 @@ use super::message::Message;
 use super::{Replica, tail};
 use crate::node::Context;
 use crate::shard::{Members, ShardState};
-use crate::store::{Checkpoint, LogEnd, RecoveredShard};
+use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard};
 use crate::{Halt, NodeId};
 
 /// How often a halted replica asks its peers for their state.
@@ -122,7 +122,8 @@ impl Replica {
             return;
         } else if !self.may_lead(cx) {
             self.step_down();
-        } else if let (Some(index), StateRole::Leader) = (self.undecodable(), self.raft.raft.state)
+        } else if let Some(index) = self.undecodable()
+            && self.is_confirmed()
             && !self.has_skip_in_log()
         {
             let data = entry::encode(&Payload::Skip(index), 0);
@@ -193,6 +194,9 @@ impl Replica {
 
     /// Whether a peer's state can take the place of this replica's, with the slices that are here.
     pub(super) fn may_adopt(&mut self, state: &ShardState, end: LogEnd, cx: &mut Context) -> bool {
+        if let Some(past) = self.past.filter(|&past| state.lineage.rules_out(end, past)) {
+            self.halt(Halt::Diverged { index: past.end.index }, cx);
+        }
         let is_news = |index: &&u64| !self.state.skipped.contains(index);
         let has_imported = self.halted.as_ref().is_some_and(|halted| halted.has_imported);
         // A restart goes back to a checkpoint, so it may have applied all that is in its log.
@@ -267,7 +271,8 @@ impl Replica {
     /// Its successor, once the store has forgotten the shard. That one knows how much it has lost.
     pub fn rebuild(self, cx: &mut Context) -> Self {
         tracing::warn!(shard = %self.shard, "deleting this replica, to copy it anew from its peers");
-        let (ballot, lost_through) = (self.ballot.0, self.lost().max(Some(self.log_end())));
+        let ballot = Ballot { committed: None, ..self.ballot.0 };
+        let lost_through = self.lost().max(Some(self.log_end()));
         cx.store.set_ballot(self.shard, ballot);
         let disk = RecoveredShard { ballot, lost_through, ..RecoveredShard::default() };
         let founders = cx.placement(self.shard).founders.clone();

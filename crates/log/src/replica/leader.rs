@@ -133,7 +133,8 @@ impl Replica {
 
     pub(super) fn propose(&mut self, cx: &mut Context) {
         self.follow_role(cx);
-        let Some(leadership) = &mut self.leadership else { return };
+        let is_confirmed = self.is_confirmed();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_confirmed) else { return };
         while leadership.has_work()
             && leadership.has_room(&cx.tuning)
             && leadership.steering.heir.is_none()

@@ -11,7 +11,7 @@ impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
-            self.witness.note_life(from, letter.from);
+            self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;
         }
@@ -19,17 +19,37 @@ impl Replica {
             _ if !letter.message.is_in_range() => {}
             _ if self.stopping.is_some() && letter.to != Some(self.life) => {}
             _ if self.stopping.is_some() => self.handle_while_stopping(from, &letter.message, cx),
-            Message::Poll { round, least_term } => self.answer_poll(from, round, least_term, cx),
+            Message::Poll { outline, .. }
+                if self.is_in_conflict(from) || self.conflicts_with(&outline) =>
+            {
+                self.note_conflict(from);
+                self.send(from, Message::Conflict, cx);
+            }
+            Message::Poll { round, least_term, .. } => {
+                self.answer_poll(from, round, least_term, cx)
+            }
             Message::Introduce => {}
             _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),
+            _ if self.is_in_conflict(from) => {}
+            Message::Conflict => self.note_conflict(from),
+            Message::Report { report, .. } if self.conflicts_with(&report.outline) => {
+                self.note_conflict(from);
+                self.send(from, Message::Conflict, cx);
+            }
             // A newer topology may name other holders. It is on its way, and so is the next poll.
             Message::Report { report, .. } if report.topology_version > cx.topology.version => {}
-            Message::Report { round, report } => {
-                self.standing.handle_report(from, round, report);
+            Message::Report { round, mut report } => {
+                // The disk may have been exchanged for one that the witness is too far behind to tell.
+                report.stop.take_if(|stop| self.conflicts_with(&stop.outline));
+                self.standing.handle_report(from, round, *report);
                 self.conclude_poll(cx);
             }
             Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
+            Message::WhichLife(node) => {
+                self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
+            }
+            Message::LifeOf(node, life) => self.witness.note_third(node, life, cx.time()),
             Message::WantTrims => self.serve_trims(from, cx),
             Message::Trims { applied, trims, retired } => {
                 self.handle_trims(applied, trims, &retired, cx)

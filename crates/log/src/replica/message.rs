@@ -3,7 +3,7 @@
 use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::shard::Members;
+use crate::shard::{Members, Outline};
 use crate::store::{Checkpoint, Entry, LogEnd};
 use crate::vetting::MAX_COUNT;
 use crate::{NodeId, Slice, Spaces, Stamp, Tag};
@@ -34,10 +34,11 @@ pub(crate) enum Message {
     Poll {
         round: u64,
         least_term: u64,
+        outline: Outline,
     },
     Report {
         round: u64,
-        report: Report,
+        report: Box<Report>,
     },
     /// Asks for each tag's slices after its stamp.
     Copy {
@@ -92,6 +93,12 @@ pub(crate) enum Message {
     /// The token that the witness wants the record sent again with.
     StopToken(u64),
     StopRecorded,
+    /// In place of a report, to a replica whose log is of another [history](super::history).
+    Conflict,
+    /// From the witness of this node's clean stop, to the third replica.
+    WhichLife(NodeId),
+    /// The life in which the third replica last heard that node.
+    LifeOf(NodeId, Option<Life>),
 }
 
 impl Letter {
@@ -101,7 +108,10 @@ impl Letter {
             Message::Raft(raft) => {
                 KINDS.get(usize::from(raft.kind)) == Some(&MessageType::MsgHeartbeatResponse)
             }
-            other => matches!(other, Message::Wake | Message::Digest { .. }),
+            other => matches!(
+                other,
+                Message::Wake | Message::Digest { .. } | Message::Conflict | Message::LifeOf(..)
+            ),
         }
     }
 }
@@ -141,6 +151,7 @@ pub(crate) struct Report {
     pub topology_version: u64,
     /// Set if the sender witnessed the clean stop of the asker's last life.
     pub stop: Option<StopRecord>,
+    pub outline: Outline,
 }
 
 /// Bounds all that a replica had voted for and acknowledged when it stopped.
@@ -150,6 +161,7 @@ pub(crate) struct StopRecord {
     pub end: LogEnd,
     /// The [`Members::changes`] of its group.
     pub changes: u64,
+    pub outline: Outline,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

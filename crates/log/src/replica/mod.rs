@@ -2,8 +2,8 @@
 //!
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
-//! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`] and [`halt`]
-//! deal with things going wrong, and [`quiescence`] with nothing going on.
+//! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`], [`history`] and
+//! [`halt`] deal with things going wrong, and [`quiescence`] with nothing going on.
 
 mod audience;
 mod clean_stop;
@@ -16,6 +16,7 @@ mod entry;
 mod feed;
 mod follower_lag;
 mod halt;
+mod history;
 mod leader;
 mod mail;
 mod message;
@@ -53,7 +54,7 @@ use thrift::Thrift;
 
 use crate::node::Context;
 use crate::shard::ShardState;
-use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard, WriteMark};
+use crate::store::{Ballot, Checkpoint, Committed, LogEnd, RecoveredShard, WriteMark};
 use crate::{Halt, NodeId, ReplicaStatus, Role, ShardId};
 
 pub(crate) struct Replica {
@@ -61,6 +62,10 @@ pub(crate) struct Replica {
     life: Life,
     /// The life in which each peer was last heard.
     lives: BTreeMap<NodeId, Life>,
+    /// The last life of each peer that was found to be of another history.
+    conflicts: BTreeMap<NodeId, Life>,
+    /// What an earlier life knew to have committed, until this one has come as far.
+    past: Option<Committed>,
     standing: Standing,
     stopping: Option<Stopping>,
     witness: Witness,
@@ -121,6 +126,8 @@ impl Replica {
             shard,
             life,
             lives: BTreeMap::new(),
+            conflicts: BTreeMap::new(),
+            past: ballot.committed,
             standing: Standing::new(cx.me, lost),
             stopping: None,
             witness: Witness::default(),
@@ -148,7 +155,8 @@ impl Replica {
         }
         replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
-        replica.copier.trusted_from = replica.log_end();
+        let committed = ballot.committed.map_or(LogEnd::default(), |it| it.end);
+        replica.copier.trusted_from = replica.log_end().max(committed);
         replica.flush(cx);
         replica.send_polls(cx);
         replica.conclude_poll(cx);
@@ -159,6 +167,7 @@ impl Replica {
         self.release_held(|_| true, cx);
         self.fit_windows();
         self.tick_stopping(cx);
+        self.tick_witness(cx);
         self.tick_standing(cx);
         if self.standing.is_cleared() {
             self.tick_quiescence(cx);
@@ -193,6 +202,7 @@ impl Replica {
             self.handle_ready(cx);
         }
         self.note_warmth();
+        self.check_past(cx);
         self.copy(cx);
         self.proclaim(cx);
         self.serve_readers(cx);
@@ -232,6 +242,11 @@ impl Replica {
         self.standing.lost
     }
 
+    /// Whether it has never had an entry.
+    pub fn is_empty(&self) -> bool {
+        self.log_end().index == 0
+    }
+
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
@@ -265,6 +280,10 @@ impl Replica {
             clock_skew: self.state.clock.skew(),
             lagging: self.lagging(cx),
             clock_notice: self.state.clock.notice(),
+            conflicts_with: self.peers_in_conflict(cx),
+            awaits_only_copy: self
+                .standing
+                .awaits_only_copy(self.log_end(), cx.placement(self.shard)),
         }
     }
 

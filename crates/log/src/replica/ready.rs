@@ -28,7 +28,8 @@ impl Replica {
         let mut ready = self.raft.ready();
         let mut mark = self.unsynced.back().map_or(WriteMark::default(), |last| last.mark);
 
-        let ballot = Ballot { term: self.raft.raft.term, vote: self.raft.raft.vote };
+        let ballot =
+            Ballot { term: self.raft.raft.term, vote: self.raft.raft.vote, ..self.ballot.0 };
         if ballot != self.ballot.0 {
             cx.store.set_ballot(self.shard, ballot);
             self.ballot = (ballot, cx.store.written());
@@ -98,6 +99,11 @@ impl Replica {
         let log = &self.raft.raft.raft_log;
         if (log.applied + 1..=log.persisted).contains(&self.applied.index) {
             self.raft.advance_apply_to(self.applied.index);
+            // A new member gets a snapshot. Midway through the log it might believe in a group of the
+            // past, in which it was a voter and that no longer has a say.
+            if self.state.members.changes > 0 {
+                self.raft.mut_store().shrink(1, 0);
+            }
         }
     }
 
@@ -105,13 +111,13 @@ impl Replica {
     pub(super) fn apply(&mut self, entry: &Entry, cx: &mut Context) -> bool {
         let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
-            Decoded::Empty if entry.term == self.applied.term => return false,
+            Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
             // Raft refuses a change that would leave no voter.
             Decoded::Change(step) if self.raft.apply_conf_change(step).is_err() => return false,
             _ => self.advance_to(entry),
         }
         match decoded {
-            Decoded::Empty => {}
+            Decoded::Payload(Payload::Begin(_)) => {}
             Decoded::Change(step) => self.apply_change(&step),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)
@@ -131,6 +137,7 @@ impl Replica {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         if entry.term != self.applied.term {
             self.state.begin_term();
+            self.state.lineage.push(entry::start(entry));
         }
         self.applied = LogEnd { term: entry.term, index: entry.index };
     }

@@ -50,6 +50,12 @@ pub(super) struct Poll {
     is_open: bool,
 }
 
+impl Poll {
+    pub fn answers(&self) -> usize {
+        self.reports.len()
+    }
+}
+
 impl Standing {
     pub fn new(me: NodeId, lost: Option<LogEnd>) -> Self {
         let poll = Poll { is_open: true, ..Poll::default() };
@@ -100,6 +106,10 @@ impl Standing {
         }
     }
 
+    pub fn forget_report(&mut self, from: NodeId) {
+        self.poll.reports.remove(&from);
+    }
+
     pub fn handle_tick(&mut self, own: LogEnd) {
         self.poll.age_ticks = self.poll.age_ticks.saturating_add(1);
         if self.is_cleared
@@ -112,7 +122,12 @@ impl Standing {
     }
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
-    pub fn conclude(&mut self, members: &Members, placement: &Placement) -> Option<u64> {
+    pub fn conclude(
+        &mut self,
+        own: LogEnd,
+        members: &Members,
+        placement: &Placement,
+    ) -> Option<u64> {
         if !self.poll.is_open {
             return None;
         }
@@ -121,7 +136,7 @@ impl Standing {
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
         let is_over = self.is_vouched && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
-        if !is_over {
+        if !is_over || self.awaits_only_copy(own, placement) {
             let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
             if is_hasty {
@@ -182,6 +197,16 @@ impl Standing {
     /// forgotten. Those that do answer still count: this may be a new replica, with an empty log.
     pub fn vouch(&mut self) {
         (self.is_vouched, self.lost) = (true, None);
+    }
+
+    /// Whether its log is empty, and only a silent peer can have the shard. No operator's word makes
+    /// up for that: an empty replica takes the founders for the voters, and would found it again.
+    pub fn awaits_only_copy(&self, own: LogEnd, placement: &Placement) -> bool {
+        let is_silent_heir = |node| self.is_missing(node) && !placement.founders.contains(&node);
+        self.poll.is_open
+            && own.index == 0
+            && self.poll.reports.values().all(|report| report.end.index == 0)
+            && (self.reported.index > 0 || placement.holders().any(is_silent_heir))
     }
 
     /// The voters that it knows of may be long out of date: an empty disk knows only the founders,

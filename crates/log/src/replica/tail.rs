@@ -61,7 +61,14 @@ impl Tail {
         self.entries.iter().skip(index.saturating_sub(self.base.index) as usize)
     }
 
-    fn end(&self) -> LogEnd {
+    /// The first entry here of each term after `term`.
+    pub fn term_starts_after(&self, term: u64) -> impl Iterator<Item = &Entry> {
+        let first_after =
+            |term| self.entries.get(self.entries.partition_point(|it| it.term <= term));
+        std::iter::successors(first_after(term), move |start| first_after(start.term))
+    }
+
+    pub fn end(&self) -> LogEnd {
         self.entries.back().map_or(self.base, |last| LogEnd { term: last.term, index: last.index })
     }
 }

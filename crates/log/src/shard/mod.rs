@@ -7,6 +7,7 @@ mod ages;
 mod batch;
 mod clock;
 mod digest;
+mod lineage;
 mod members;
 mod moves;
 mod policy;
@@ -24,6 +25,7 @@ use ages::Ages;
 use batch::Batch;
 pub(crate) use clock::{Clock, ClockReading};
 pub use clock::{ClockNotice, ClockSkew};
+pub(crate) use lineage::{Lineage, Outline, TermStart};
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
@@ -96,6 +98,7 @@ pub(crate) struct ShardState {
     /// Whether the last entry's term has had a proposal.
     pub has_proposal_in_term: bool,
     enforced: Enforced,
+    pub lineage: Lineage,
 }
 
 impl ShardState {
@@ -117,6 +120,7 @@ impl ShardState {
             digests: 0,
             has_proposal_in_term: false,
             enforced: Enforced::default(),
+            lineage: Lineage::default(),
         }
     }
 

@@ -143,6 +143,11 @@ impl Store {
         self.cuts.saved_progress.is_some_and(is_behind).then_some(cutting.mark)
     }
 
+    /// Whether the next tick begins a cut, which keeps all slices that are indexed by then.
+    pub fn is_about_to_cut(&self) -> bool {
+        self.cuts.cutting.is_none() && matches!(self.cuts.cut_need, CutNeed::NextTick)
+    }
+
     pub(super) fn tick_cuts(&mut self) {
         let (now, is_short) = (self.now, self.space() > Space::Plenty);
         if self.cuts.cutting.is_some() {

@@ -30,13 +30,24 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// What a replica has promised in elections.
+/// What a replica has promised in elections, and what else it must remember before it acts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     /// The highest term that it has seen.
     pub term: u64,
     /// Whom it voted for in that term, or zero.
     pub vote: u64,
+    /// The newest entry whose slices may be here although no checkpoint covers it.
+    pub committed: Option<Committed>,
+}
+
+/// Names a committed entry in a way that no other history of its shard shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The entry.
+    pub end: LogEnd,
+    /// The random id of its term, if that is known.
+    pub term_id: Option<u32>,
 }
 
 /// The last entry of a Raft log. The greater of two is the newer log.

@@ -57,7 +57,12 @@ impl Trio {
     pub fn try_to_start(&mut self, node: NodeId) -> Result<(), StartError> {
         let (nodes, shards) =
             (NODES.map(|id| (id, String::new())), [(SHARD, Placement::new(NODES.into()))]);
-        let topology = Some(Topology { version: 1, nodes: nodes.into(), shards: shards.into() });
+        let topology = Some(Topology {
+            version: 1,
+            nodes: nodes.into(),
+            shards: shards.into(),
+            lineage: Vec::new(),
+        });
         let (store, tuning) = (StoreConfig::tiny(), Tuning::tiny());
         let config = NodeConfig { identity: identity(node), topology, store, tuning };
         self.last_id += 1;

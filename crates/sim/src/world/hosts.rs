@@ -188,7 +188,7 @@ impl World {
     pub fn offer_topology(&mut self, id: NodeId) {
         let newest = self.topologies.last().expect("there is always the first");
         if let Some(process) = &mut self.hosts.get_mut(&id).expect("the node exists").process
-            && process.node.topology().version < newest.version
+            && process.node.topology() != newest
         {
             process.node.set_topology(newest.clone());
             self.trace.collect(self.now, id.into());
@@ -295,7 +295,11 @@ impl World {
                     }
                 }
                 Output::Failed(why) => {
-                    self.mark(Party::Node(id), "exited because its disk failed", why);
+                    let reason = match why.contains("another history") {
+                        true => "exited because its folder is of another history",
+                        false => "exited because its disk failed",
+                    };
+                    self.mark(Party::Node(id), reason, why);
                     self.stop(id, Stop::Kill);
                 }
             }

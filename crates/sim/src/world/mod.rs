@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{
-    ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
+    Branch, ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
 };
 
 pub(crate) use census::Flows;
@@ -195,6 +195,14 @@ impl World {
         self.topologies.retain(|topology| topology.version <= version);
     }
 
+    /// The same, and begins a new branch there, as the next controller would.
+    pub fn undo_topologies_after(&mut self, version: u64) {
+        self.retract_topologies_after(version);
+        let mut topology = self.topology().clone();
+        topology.lineage.push(Branch { since: version + 1, id: self.rng.random() });
+        self.announce(topology);
+    }
+
     /// Prints the run from here on.
     pub fn narrate(&mut self, verbosity: Verbosity) {
         self.trace.verbosity = verbosity;
@@ -335,7 +343,12 @@ impl Shape {
             (ShardId(shard), Placement::new(nodes.map(NodeId).collect()))
         };
         let nodes = (1..=self.nodes).map(|node| (NodeId(node), String::new())).collect();
-        Topology { version: 1, nodes, shards: (0..self.shards).map(place).collect() }
+        Topology {
+            version: 1,
+            nodes,
+            shards: (0..self.shards).map(place).collect(),
+            lineage: Vec::new(),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod clean_stops;
 mod clocks;
 mod crowd;
+mod histories;
 mod holes;
 mod lagging;
 mod moves;

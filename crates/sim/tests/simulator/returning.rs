@@ -179,3 +179,28 @@ fn founders_that_get_their_shard_back_do_not_found_it_again() {
     assert_eq!(founders.map(|node| stage.role(node)), [Role::Returning; 3]);
     stage.finish();
 }
+
+#[test]
+fn a_founder_that_is_getting_its_shard_back_does_not_lead_on_an_operators_word() {
+    // The only copy is lost to it at each moment of the move in turn.
+    for (moment_ms, is_restarted) in (0..400).step_by(8).flat_map(|it| [(it, false), (it, true)]) {
+        let mut stage = Stage::new(Shape { nodes: 2, shards: 1, replicas: 1 }, None);
+        let ([founder, heir, ..], writer) = (NODES, stage.writer(HOME));
+        (0..20).for_each(|_| _ = stage.save(writer, ORDERS));
+        stage.move_to(&[heir]);
+        stage.save(writer, ORDERS);
+
+        stage.begin_move(&[founder]);
+        stage.nodes().for_each(|node| stage.offer_topology(node));
+        stage.run_for(ms(moment_ms));
+        stage.stop(heir, Stop::Kill);
+        if is_restarted {
+            stage.restart(founder, |_| {});
+        }
+        stage.run_for(ms(1000));
+        stage.vouch(founder);
+        stage.run_for(ms(2000));
+        stage.start(heir).unwrap();
+        stage.finish();
+    }
+}

@@ -67,6 +67,12 @@ fn producers_that_are_forgotten_have_nothing_lost_doubled_or_reordered() {
 }
 
 #[test]
+fn the_log_keeps_every_promise_when_a_disk_comes_back_from_a_history_that_a_restore_undid() {
+    let branches = ["undone history is back", "log is of another history"];
+    passes_and_reaches(Subject::Restore, 30, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }

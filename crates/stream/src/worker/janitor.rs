@@ -181,7 +181,12 @@ mod tests {
     fn visits_follow_the_work_done_and_not_the_number_of_shards() {
         let (node, all) = (NodeId(1), || (0..320).map(ShardId));
         let shards = all().map(|shard| (shard, Placement::new(vec![node]))).collect();
-        let topology = Topology { version: 1, nodes: [(node, String::new())].into(), shards };
+        let topology = Topology {
+            version: 1,
+            nodes: [(node, String::new())].into(),
+            shards,
+            lineage: Vec::new(),
+        };
         let visits = [100, 10_000, 1_000_000].map(|records| {
             let mut janitor = Janitor::default();
             let trims = all().map(|shard| (shard, Tag::shared(ShardId(1), 1, 0), Stamp(1)));
@@ -197,7 +202,12 @@ mod tests {
     fn a_shuffles_shards_take_turns_and_a_changelogs_does_not_wait() {
         let (node, home, all) = (NodeId(1), ShardId(63), || (0..64).map(ShardId));
         let shards = all().map(|shard| (shard, Placement::new(vec![node]))).collect();
-        let topology = Topology { version: 1, nodes: [(node, String::new())].into(), shards };
+        let topology = Topology {
+            version: 1,
+            nodes: [(node, String::new())].into(),
+            shards,
+            lineage: Vec::new(),
+        };
         let (mut session, mut janitor) = (Session::new(topology, 0), Janitor::default());
         let mut visited = BTreeSet::new();
         for _ in 0..MAX_SWEEPS_WAITED {

@@ -18,7 +18,12 @@ fn join(job: &mut Job) {
 
 fn cluster(shards: u16, streams: &[(&str, u32)]) -> Catalog {
     let shards = (0..=shards).map(|it| (ShardId(it), Placement::new(vec![NodeId(1)]))).collect();
-    let topology = Topology { shards, nodes: [(NodeId(1), String::new())].into(), version: 1 };
+    let topology = Topology {
+        shards,
+        nodes: [(NodeId(1), String::new())].into(),
+        version: 1,
+        lineage: Vec::new(),
+    };
     let mut catalog = Catalog::founded("test", &topology, Settings::default());
     for &(name, partitions) in streams {
         let (name, partitions) = (name.into(), Some(partitions));

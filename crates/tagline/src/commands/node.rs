@@ -16,7 +16,8 @@ use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
-    ClusterId, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
+    ClusterId, Foreign, Membership, NodeConfig, NodeId, Role, Server, ServerConfig, Topology,
+    Tuning,
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
@@ -119,7 +120,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let admin = cluster.connect().await?;
             let reply = admin.client().inquire(NodeId(id), Inquiry::Vouch).await;
             let reply = reply.ok().with_context(|| format!("node {id} does not answer"))?;
-            ensure!(matches!(reply, Reply::Status(_)), "you have no right to vouch for a node");
+            let Reply::Status(status) = reply else {
+                bail!("you have no right to vouch for a node")
+            };
+            for it in status.replicas.iter().filter(|it| it.leader.is_none()) {
+                ensure!(
+                    !it.awaits_only_copy
+                        && (it.conflicts_with.is_empty() || it.role != Role::Returning),
+                    "node {id} still waits for its peers on shard {}, because its copy is empty or of \
+                     another history than theirs. `tagline status` says what to do",
+                    it.shard
+                );
+            }
             Ok(line(format_args!("node {id} no longer waits for its peers"))?)
         }
         (None, None) => bail!("a node needs --id and --dir"),

@@ -1,0 +1,117 @@
+//! Keeping replicas of different histories apart, such as one whose disk a restore has undone.
+//!
+//! Every life of a replica begins with a [poll](super::standing), in which both sides check the
+//! other's log against their own [`Lineage`]. If the two conflict, each treats the other as dead for
+//! the rest of that life. Neither copies from the other, because it may be the majority that was
+//! rolled back, and the minority that has the only copy of acknowledged records.
+//!
+//! A disk can also hold slices that its log does not account for, as in the middle of a copy. So the
+//! ballot names the last entry behind those, and the next life serves nothing until it has applied
+//! that very entry. If the shard turns out to have another, the replica has diverged.
+
+use raft::StateRole;
+
+use super::Replica;
+use super::entry::{self, Payload};
+use crate::node::Context;
+use crate::shard::{Lineage, Outline};
+use crate::store::Committed;
+use crate::{Halt, NodeId};
+
+/// A peer of another history is taken to have been stopped after so long a silence.
+const PRESENCE_TICKS: u64 = 100;
+
+impl Replica {
+    /// Puts an id in the empty entry with which Raft has just begun this replica's term, if it has.
+    pub(super) fn name_term(&mut self) {
+        let raft = &mut self.raft.raft;
+        let (term, is_leader) = (raft.term, raft.state == StateRole::Leader);
+        let unstable = &mut raft.raft_log.unstable;
+        let last = unstable.entries.last_mut().filter(|last| is_leader && last.term == term);
+        let Some(first) = last.filter(|last| last.data.is_empty()) else { return };
+        first.data = entry::encode(&Payload::Begin(self.life.0 as u32), 0).into();
+        unstable.entries_size += first.data.len();
+        let first = first.clone();
+        let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
+        sent.filter(|copy| copy.term == term).for_each(|copy| *copy = first.clone());
+    }
+
+    /// Whether it leads, and the first entry of its term has committed. No other may precede that.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader && self.raft.raft.commit_to_current_term()
+    }
+
+    /// The terms of its whole log, and its outline. A state that has diverged proves nothing.
+    fn lineage(&self) -> (Lineage, Outline) {
+        if self.has_diverged() {
+            return Default::default();
+        }
+        let (mut lineage, tail) = (self.state.lineage.clone(), self.raft.store());
+        tail.term_starts_after(self.applied.term).for_each(|it| lineage.push(entry::start(it)));
+        let outline = lineage.outline(self.applied, tail.end());
+        (lineage, outline)
+    }
+
+    pub(super) fn outline(&self) -> Outline {
+        self.lineage().1
+    }
+
+    pub(super) fn conflicts_with(&self, other: &Outline) -> bool {
+        let (lineage, own) = self.lineage();
+        lineage.conflicts_with(&own, other)
+    }
+
+    /// Notes on disk that slices up to `entry` are about to be kept. The store keeps writes in order.
+    pub(super) fn remember(&mut self, entry: Committed, cx: &mut Context) {
+        if self.ballot.0.committed.map_or(0, |known| known.end.index) < entry.end.index
+            && !self.has_diverged()
+        {
+            self.ballot.0.committed = Some(entry);
+            cx.store.set_ballot(self.shard, self.ballot.0);
+        }
+    }
+
+    pub fn remember_applied(&mut self, cx: &mut Context) {
+        if self.past.is_none() {
+            self.remember(self.state.lineage.name(self.applied), cx);
+        }
+    }
+
+    /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
+    pub(super) fn check_past(&mut self, cx: &mut Context) {
+        let Some(past) = self.past else { return };
+        if self.state.lineage.rules_out(self.applied, past) {
+            self.halt(Halt::Diverged { index: past.end.index }, cx);
+        } else if self.applied >= past.end {
+            self.past = None;
+        }
+    }
+
+    /// Gives up entries that damage has taken from too many replicas.
+    pub(super) fn forget_past(&mut self, cx: &mut Context) {
+        (self.past, self.ballot.0.committed) = (None, None);
+        cx.store.set_ballot(self.shard, self.ballot.0);
+    }
+
+    pub(super) fn note_conflict(&mut self, peer: NodeId) {
+        if self.conflicts.insert(peer, self.lives[&peer]) != Some(self.lives[&peer]) {
+            tracing::error!(shard = %self.shard, %peer, "the peer's log is of another history than this one, so neither heeds the other");
+        }
+        self.standing.forget_report(peer);
+    }
+
+    /// Whether the present life of `peer` is of another history.
+    pub(super) fn is_in_conflict(&self, peer: NodeId) -> bool {
+        self.conflicts.get(&peer).is_some_and(|life| self.lives.get(&peer) == Some(life))
+    }
+
+    /// The peers of another history that are still running.
+    pub(super) fn peers_in_conflict(&self, cx: &Context) -> Vec<NodeId> {
+        let is_there = |&peer: &NodeId| cx.silence_ticks(peer) <= PRESENCE_TICKS;
+        self.conflicts
+            .keys()
+            .copied()
+            .filter(|&it| self.is_in_conflict(it) && is_there(&it))
+            .collect()
+    }
+}

@@ -1,0 +1,103 @@
+//! After all nodes are restored from a backup, a disk of the history that this undid is kept out.
+
+use tagline_log::store::{DiskSnapshot, MemoryDisk};
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Shape, Stop, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+const OLD: NodeId = NODES[1];
+
+/// Backs all nodes up, lets `undone` happen, and restores them. Gives the disk that `node` had then.
+fn restore_after(stage: &mut Stage, node: NodeId, undone: impl FnOnce(&mut Stage)) -> DiskSnapshot {
+    let backup = Vec::from_iter(stage.nodes().map(|node| (node, stage.disk(node).snapshot())));
+    let (history, version) = (std::mem::take(&mut stage.history), stage.topology().version);
+    undone(stage);
+    let disk = stage.disk(node).snapshot();
+    stage.history = history;
+    stage.undo_topologies_after(version);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::Kill));
+    for (node, disk) in backup {
+        stage.disk(node).restore(&disk);
+        stage.start(node).unwrap();
+        stage.offer_topology(node);
+    }
+    disk
+}
+
+fn write_in_several_terms(stage: &mut Stage, terms: u32) {
+    let writer = stage.writer(HOME);
+    for _ in 0..terms {
+        let leader = stage.leader(HOME).unwrap();
+        stage.restart(leader, |_| {});
+        stage.save(writer, ORDERS);
+    }
+    stage.run_for(ms(1000));
+    stage.kill(writer.user);
+}
+
+#[test]
+fn an_undone_log_is_refused_and_kept_whether_its_terms_are_later_or_earlier() {
+    for (undone_terms, kept_terms) in [(1, 0), (5, 0), (1, 5)] {
+        let mut stage = Stage::group(3);
+        let disk = restore_after(&mut stage, OLD, |it| write_in_several_terms(it, undone_terms));
+        write_in_several_terms(&mut stage, kept_terms);
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+
+        stage.restart(OLD, |it| it.restore(&disk));
+        for _ in 0..2 {
+            stage.run_for(ms(2000));
+            stage.vouch(OLD);
+            stage.run_for(ms(2000));
+            let replica = stage.replica(OLD, HOME).unwrap();
+            assert_eq!(replica.role, Role::Returning);
+            assert_eq!(replica.conflicts_with, [NODES[0], NODES[2]]);
+            stage.save(writer, ORDERS);
+            stage.restart(OLD, |_| {});
+        }
+        stage.restart(OLD, MemoryDisk::wipe);
+        stage.finish();
+    }
+}
+
+#[test]
+fn an_undone_topology_does_not_spread_and_its_node_stops_rather_than_delete_a_replica() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let added = NODES[3];
+    let disk = restore_after(&mut stage, added, |it| it.move_to(&[NODES[0], NODES[1], added]));
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+
+    stage.restart(added, |it| it.restore(&disk));
+    stage.run_for(ms(2000));
+    assert!(NODES[..3].iter().all(|&it| stage.node(it).unwrap().topology() == stage.topology()));
+    stage.offer_topology(added);
+    stage.run_for(ms(100));
+    assert!(stage.node(added).is_none());
+    stage.restart(added, MemoryDisk::wipe);
+    stage.finish();
+}
+
+#[test]
+fn slices_that_were_being_copied_in_the_undone_history_are_never_served() {
+    let mut stage = Stage::group(3);
+    let disk = restore_after(&mut stage, OLD, |stage| {
+        let writer = stage.writer(HOME);
+        (0..400).for_each(|_| _ = stage.save(writer, ORDERS));
+        stage.kill(writer.user);
+        stage.restart(OLD, MemoryDisk::wipe);
+        stage.step_until(|it| it.node(OLD).unwrap().status().written_bytes > 20_000);
+        stage.run_for(ms(3));
+        assert_eq!(stage.replica(OLD, HOME).unwrap().applied, 0);
+    });
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+
+    stage.restart(OLD, |it| it.restore(&disk));
+    stage.wait_for("it to be copied anew", |it| it.replica(OLD, HOME).unwrap().mends == 1);
+    // The audit takes a replica that has been mended for a sign of a bug.
+    stage.wait_for("it to catch up", |it| it.role(OLD) == Role::Follower);
+    stage.restart(OLD, |_| {});
+    stage.finish();
+}
