@@ -6,13 +6,15 @@ again (`replaced-node-comes-back`) or woke from a freeze (`replaced-node-wakes-u
 
 **Cause.** A node took any connection that claimed a peer's id. The controller also let any beat change the address of the node that it named.
 
-**Fix.** Each process draws a random id, and a node believes one process for each peer: the last that answered at the peer's listed address
+**Fix.** Each process draws an id, and a node believes one process for each peer: the last that answered at the peer's listed address
 (`log/src/peer_processes.rs`). A caller that it does not know yet is called back there (`net/caller_check.rs`). Source addresses play no part, so proxies and
 listeners on 0.0.0.0 work as before.
 
 - A process that another has followed at the address is never believed again, and its connections end at their next message. When it dials again it is told so, and exits with an error.
 - A new process must hear from enough peers to cover every majority before it takes part, and each of those has dropped the old one by then. They tell the other
   peers, ahead of any further message, and those check the address again. Nodes that restart learn of replaced processes in the same way.
+- Peers that all restart together forget the old process, but not its successor. So an id begins with the time of its start, and a process that has taken part exits when it hears of a later one with its node's id.
+  What it hears before it takes part is excused, so a clock that was set back keeps no node out.
 - A node does not start if a running process answers under its id at its own address, or if its folder lists it at another address. It exits if its id is listed at another address later.
 - The controller ignores a beat from another address.
 
@@ -23,9 +25,9 @@ real disk, mounted late. The danger is an old *process*, which has polled alread
 `a_second_process_with_a_nodes_id_does_not_take_its_place_in_the_catalog`. The simulator's random faults start backups beside their nodes, and replace machines that run on.
 
 **Cost.** The greeting between nodes has changed, and there is a new kind of envelope. The first connection from each process costs one more, in the other direction. So two nodes
-of which only one can dial the other get a link only when that one dials. A start waits up to a second longer if the node's own address drops its packets.
+of which only one can dial the other get a link only when that one dials. A start waits up to a second longer if the node's own address drops its packets. A node whose clock was set back exits once, needlessly,
+if a peer that was out of reach at its start is the only one to have met its predecessor.
 
-**What remains.** Replaced processes are remembered only in memory, 64 for each peer. Suppose that a frozen machine is replaced, that all of its peers are then down at the same time, and that it
-later wakes up *and takes its address back*. It is believed, although it lacks what its successor acknowledged, and one more failure can lose those records
-(`known_issue_peers_that_all_restart_believe_a_replaced_process_that_takes_the_address_back`). The same holds if the peers that its successor reached had all restarted since it froze.
-A fix would keep the list on disk, synced before a poll is answered. That has not been tried.
+**What remains.** Replaced processes are remembered only in memory, 64 for each peer, and once they are forgotten only the clocks tell which process is the later. So records can still be lost if all of this happens: a frozen machine is replaced
+by one whose clock is behind the old process's start; all its peers are down at the same time; it wakes up *and takes its address back*; and one more node fails. The test is
+`known_issue_a_forgotten_process_whose_clock_was_ahead_is_believed_if_it_takes_the_address_back`. A fix would keep the list on disk, synced before a poll is answered. That has not been tried.

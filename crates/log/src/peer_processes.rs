@@ -8,6 +8,9 @@
 //! A new process can rejoin without every peer's answer. So nodes tell each other which processes
 //! they have found, and one that hears of a process that it does not know checks the address again.
 //! That is also how a node that has restarted learns which processes were replaced.
+//!
+//! All peers may have forgotten a replaced process, by restarting together. They still know its
+//! successor, so a process that has taken part stops when it hears of a later one with its own id.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,9 +21,16 @@ use crate::NodeId;
 /// How many of a peer's other processes are remembered.
 const MAX_PROCESSES: usize = 64;
 
-/// One run of a node, from its start to its end. Drawn at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessId(pub u64);
+/// One run of a node, from its start to its end. A later one is greater, if the clocks are right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId(pub u128);
+
+impl ProcessId {
+    /// The id of a process that starts at this time.
+    pub fn new(wall_ns: u64, random: u64) -> Self {
+        Self(u128::from(wall_ns) << 64 | u128::from(random))
+    }
+}
 
 /// A process that has been found at a node's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,8 +42,11 @@ pub struct Sighting {
 }
 
 /// What one node knows of its peers' processes.
-#[derive(Default)]
 pub struct PeerProcesses {
+    me: NodeId,
+    /// The greatest of this process and those known to have come before it. Clocks can go back.
+    latest_own: ProcessId,
+    has_taken_part: bool,
     peers: BTreeMap<NodeId, Succession>,
     version: u64,
 }
@@ -55,6 +68,17 @@ pub struct AddressCheck {
 }
 
 impl PeerProcesses {
+    /// What a node knows when `process` starts.
+    pub fn new(me: NodeId, process: ProcessId) -> Self {
+        Self { me, latest_own: process, has_taken_part: false, peers: BTreeMap::new(), version: 0 }
+    }
+
+    /// Notes that peers have answered one of this node's polls. Until then, whichever process of
+    /// this node they name counts as an earlier one, since the poll makes up for what that did.
+    pub fn note_taking_part(&mut self) {
+        self.has_taken_part = true;
+    }
+
     /// Whether messages from `process` count as `peer`'s, without a further check of its address.
     pub fn believes(&self, peer: NodeId, process: ProcessId) -> bool {
         let is_it = |it: &Succession| it.current == Some(process) && it.reported.is_empty();
@@ -104,8 +128,15 @@ impl PeerProcesses {
     }
 
     /// Takes in a peer's sightings. Those of nodes that this one has never called do not matter.
-    pub fn hear(&mut self, sightings: &[Sighting]) {
+    /// True if they show that this process has been replaced, and must stop.
+    pub fn hear(&mut self, sightings: &[Sighting]) -> bool {
         for &Sighting { node, process, is_replaced } in sightings {
+            if node == self.me && process > self.latest_own {
+                if self.has_taken_part {
+                    return true;
+                }
+                self.latest_own = process;
+            }
             let Some(peer) = self.peers.get_mut(&node) else { continue };
             let is_open = peer.current == Some(process) || peer.reported.contains(&process);
             match (is_replaced, is_open) {
@@ -127,6 +158,7 @@ impl PeerProcesses {
                 _ => {}
             }
         }
+        false
     }
 }
 
@@ -155,15 +187,24 @@ mod tests {
     }
 
     #[test]
+    fn a_process_stops_for_a_later_one_but_not_for_a_predecessor_whose_clock_was_ahead() {
+        let mut processes = PeerProcesses::new(PEER, OLD);
+        assert!(!processes.hear(&[found(NEW)]));
+        processes.note_taking_part();
+        assert!(!processes.hear(&[found(NEW)]));
+        assert!(processes.hear(&[found(ProcessId(3))]));
+    }
+
+    #[test]
     fn a_process_that_was_replaced_is_not_believed_when_the_address_leads_back_to_it() {
-        let mut processes = PeerProcesses::default();
+        let mut processes = PeerProcesses::new(NodeId(1), OLD);
         [OLD, NEW, OLD].into_iter().for_each(|process| find(&mut processes, process));
         assert!(processes.believes(PEER, NEW) && processes.is_replaced(PEER, OLD));
     }
 
     #[test]
     fn the_late_answer_of_a_dead_process_does_not_replace_its_successor() {
-        let mut processes = PeerProcesses::default();
+        let mut processes = PeerProcesses::new(NodeId(1), OLD);
         let slow = processes.begin_check(PEER);
         find(&mut processes, NEW);
         processes.finish_check(slow, OLD);
@@ -172,7 +213,7 @@ mod tests {
 
     #[test]
     fn word_of_another_process_is_settled_only_by_a_check_that_began_after_it() {
-        let mut processes = PeerProcesses::default();
+        let mut processes = PeerProcesses::new(NodeId(1), OLD);
         find(&mut processes, OLD);
         let slow = processes.begin_check(PEER);
         processes.hear(&[found(NEW)]);
@@ -184,7 +225,7 @@ mod tests {
 
     #[test]
     fn word_of_a_dead_process_costs_one_check_and_is_not_passed_on_after_it() {
-        let mut processes = PeerProcesses::default();
+        let mut processes = PeerProcesses::new(NodeId(1), OLD);
         for _ in 0..2 {
             find(&mut processes, NEW);
             processes.hear(&[found(OLD)]);

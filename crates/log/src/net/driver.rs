@@ -23,8 +23,8 @@ use super::tcp_info::Endpoints;
 use crate::protocol::{Reply, Request, RequestId, Response};
 use crate::store::{Done, Identity};
 use crate::{
-    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, Presence,
-    ProcessId, Question, Route, ShardId, TICK, Topology,
+    ConnectionId, Credentials, Envelope, Foreign, Node, NodeId, Now, Output, Pass, PeerProcesses,
+    Presence, ProcessId, Question, Route, ShardId, TICK, Topology,
 };
 
 /// Frames that may wait for the loop.
@@ -110,12 +110,13 @@ impl Driver {
     ) -> std::io::Result<Self> {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
+        let process = ProcessId::new(now(wiring.started).wall_ns, rand::random());
         let callers = Arc::new(CallerCheck {
             identity: wiring.identity.clone(),
-            process: ProcessId(rand::random()),
+            process,
             credentials: wiring.credentials.clone(),
             topology: wiring.topology.subscribe(),
-            processes: Default::default(),
+            processes: PeerProcesses::new(wiring.identity.node, process).into(),
         });
         let door = Arc::new(Door {
             callers: Arc::clone(&callers),
@@ -237,6 +238,9 @@ impl Driver {
         assert!(!self.lanes.is_broken(), "a disk thread has died");
         self.link_monitor.handle_tick(&mut self.node);
         self.node.handle_tick();
+        if self.node.takes_part_with_peers() {
+            self.door.callers.processes.lock().note_taking_part();
+        }
         self.peers.handle_tick(self.node.patience_ticks());
     }
 

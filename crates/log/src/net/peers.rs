@@ -193,8 +193,14 @@ async fn converse(
         loop {
             match input.frame(max_bytes).await {
                 Ok(envelopes) => {
-                    for sightings in envelopes.iter().filter_map(Envelope::sightings) {
-                        callers.processes.lock().hear(sightings);
+                    let mut sightings = envelopes.iter().filter_map(Envelope::sightings);
+                    if sightings.any(|it| callers.processes.lock().hear(it)) {
+                        let reason = format!(
+                            "node {peer} has met a later process with this node's id. Two processes \
+                             must not act as one node, so this one stops"
+                        );
+                        drop(arrivals.send(Arrival::Displaced(reason)).await);
+                        return WireError::OtherProcess;
                     }
                     if callers.judge(peer, process).await.is_err() {
                         return WireError::OtherProcess;

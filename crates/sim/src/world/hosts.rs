@@ -102,7 +102,8 @@ impl World {
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
         let node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
-        let (process, peers, jumped) = (ProcessId(seed), PeerProcesses::default(), Duration::ZERO);
+        let (process, jumped) = (ProcessId::new(now.wall_ns, seed), Duration::ZERO);
+        let peers = PeerProcesses::new(node_on(id), process);
         host.process = Some(Process { id: process, peers, node, started, jumped, inbox, jobs });
         (host.life, host.is_powered) = (host.life + 1, true);
         self.mark(id, "started", "");
@@ -249,7 +250,9 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
-        let Some(Process { node, started, jumped, inbox, .. }) = &mut host.process else { return };
+        let Some(Process { node, peers, started, jumped, inbox, .. }) = &mut host.process else {
+            return;
+        };
         node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
         let mut is_tick = false;
         for input in inbox.drain(..) {
@@ -268,6 +271,9 @@ impl World {
         }
         if is_tick {
             node.handle_tick();
+            if node.takes_part_with_peers() {
+                peers.note_taking_part();
+            }
             if let Some(accepted) = &mut self.accepted_clocks {
                 accepted.extend(accept_clocks(node, self.now));
             }

@@ -4,9 +4,9 @@
 //! that has no connection yet. Each process judges who its peers are as the real driver does.
 
 use rand::RngExt;
-use tagline_log::{NodeId, ProcessId, Sighting};
+use tagline_log::{NodeId, PeerProcesses, ProcessId, Sighting};
 
-use super::hosts::Host;
+use super::hosts::{Host, Process};
 use super::{Party, Stop, World};
 
 /// The machine without the address is named by this plus its node's id.
@@ -97,11 +97,16 @@ impl World {
         let has_twin = self.has_twin(node);
         let is_cut = has_twin && (self.is_cut(to, node) || self.is_cut(node, to));
         let mut found = self.process_on(node).filter(|_| !is_cut && from.is_some());
-        let peers = &mut self.hosts.get_mut(&to)?.process.as_mut()?.peers;
-        peers.hear(&sender.sightings);
+        let believes_anyone = self.saboteur.believes_any_caller();
+        let Process { id, peers, .. } = self.process(to)?;
+        if !believes_anyone && peers.hear(&sender.sightings) {
+            self.mark(to, "exited on hearing of its successor", "");
+            self.stop(to, Stop::Kill);
+            return None;
+        }
         if !peers.believes(node, process) {
-            if self.saboteur.believes_any_caller() {
-                (*peers, found) = (Default::default(), Some(process));
+            if believes_anyone {
+                (*peers, found) = (PeerProcesses::new(node_on(to), *id), Some(process));
             }
             let check = peers.begin_check(node);
             if let Some(found) = found {

@@ -9,6 +9,7 @@ const REPLACED: NodeId = NODES[2];
 
 /// Freezes a node's machine, and starts the node on an empty one. Gives the old machine's name.
 fn replace_frozen_node(stage: &mut Stage) -> NodeId {
+    stage.run_for(ms(100));
     stage.pause(REPLACED);
     stage.move_address(REPLACED);
     stage.start(REPLACED).unwrap();
@@ -80,8 +81,8 @@ fn a_peer_that_never_met_the_new_process_learns_of_it_from_the_others() {
 
 /// The new process acknowledges a record, and dies with the only other node that has it. Then the
 /// old one wakes up and takes the address back. Gives whether the shard goes on without the record.
-fn loses_a_record_after_restarting(restarted: &[NodeId]) -> bool {
-    let (mut stage, [first, laggard, ..]) = (Stage::group(3), NODES);
+fn loses_a_record_after_restarting(mut stage: Stage, restarted: &[NodeId]) -> bool {
+    let [first, laggard, ..] = NODES;
     let old = replace_frozen_node(&mut stage);
     restarted.iter().for_each(|&node| stage.restart(node, |_| {}));
     stage.wait_for("the first node to lead", |it| it.leader(HOME) == Some(first));
@@ -101,14 +102,24 @@ fn loses_a_record_after_restarting(restarted: &[NodeId]) -> bool {
 
 #[test]
 fn a_peer_that_restarts_is_told_which_process_was_replaced() {
-    assert!(!loses_a_record_after_restarting(&NODES[1..2]));
+    assert!(!loses_a_record_after_restarting(Stage::group(3), &NODES[1..2]));
 }
 
-/// Which processes were replaced is known only in memory.
+#[test]
+fn a_replaced_process_that_all_peers_have_forgotten_stops_when_it_hears_of_its_successor() {
+    assert!(!loses_a_record_after_restarting(Stage::group(3), &NODES[..2]));
+}
+
+/// Peers keep what they know of processes only in memory, and then only the clocks tell which is later.
 #[test]
 #[should_panic(expected = "a record that the new process acknowledged is lost")]
-fn known_issue_peers_that_all_restart_believe_a_replaced_process_that_takes_the_address_back() {
-    let is_lost = loses_a_record_after_restarting(&NODES[..2]);
+fn known_issue_a_forgotten_process_whose_clock_was_ahead_is_believed_if_it_takes_the_address_back()
+{
+    let mut stage = Stage::group(3);
+    stage.set_clock(REPLACED, 3_600_000);
+    stage.restart(REPLACED, |_| {});
+    stage.wait_for("it to be back", |it| it.role(REPLACED) == Role::Follower);
+    let is_lost = loses_a_record_after_restarting(stage, &NODES[..2]);
     assert!(!is_lost, "a record that the new process acknowledged is lost");
 }
 
