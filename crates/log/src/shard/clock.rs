@@ -188,8 +188,13 @@ impl Clock {
             let slowest =
                 |from_ns: u64| from_ns.saturating_add(elapsed_ns - elapsed_ns / SLEW_DIVISOR);
             let jump_ns = if self.has_gap { MAX_STEADY_GAP_NS } else { MAX_JUMP_NS };
+            // The idle time before a leap was seen is not time spent catching up with it.
+            let (from_ns, doubled_ns) = match self.wall_lead_ns {
+                0 if self.steady_ns > 0 => (self.steady_ns.saturating_add(elapsed_ns), 0),
+                _ => (self.steady_ns, elapsed_ns),
+            };
             self.steady_ns =
-                approach(self.steady_ns, wall_ns, elapsed_ns, jump_ns).max(slowest(self.steady_ns));
+                approach(from_ns, wall_ns, doubled_ns, jump_ns).max(slowest(self.steady_ns));
             self.wall_lead_ns = wall_ns.saturating_sub(self.steady_ns);
             self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns)));
         } else {

@@ -93,6 +93,13 @@ fn the_steady_time_makes_no_leap_whether_or_not_there_was_an_election() {
 }
 
 #[test]
+fn a_step_after_an_idle_minute_does_not_move_the_steady_time() {
+    let mut clock = started();
+    read(&mut clock, START + 1 + 25, Some(1));
+    assert_eq!(clock.steady_ns, (START + 1) * MINUTE_NS);
+}
+
+#[test]
 fn after_an_outage_the_steady_time_catches_up_at_double_speed_or_when_an_operator_says_so() {
     let mut clock = started();
     read(&mut clock, START + 2, None);
