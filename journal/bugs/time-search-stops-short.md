@@ -9,6 +9,8 @@ bytes, returned a guess at the limit, and unpacked on the only Kafka thread. The
 **Fix.** `kafka/src/partitions/time_search.rs` reads until it has the answer. It unpacks on a blocking thread, and a node's searches take turns of about 1 MiB
 with one buffer. On a secured cluster, the time of a user's batch is taken from its records.
 
+Our copy of that case now also has a record from the future trimmed, so that it still reaches the long search.
+
 **Tests.** `a_search_by_time_goes_as_far_as_it_must_after_a_late_record_was_trimmed` in `tagline/tests/kafka/fetch.rs`, the two in `time_search.rs`, and
 `a_batch_is_indexed_by_the_times_of_its_records_whatever_its_writer_declares` in `tagline/tests/security/native.rs`.
 
