@@ -14,5 +14,5 @@ the idlest first and down to 60%, or when a move is too large with them.
 `forgetting_some_producers_lets_no_other_begin_a_partition_with_its_second_batch`, `simulate producers`, whose tables hold twelve producers, and the
 scene `idle` of the case `three-clients-outlive-their-numbering`, with 200,000 producers and all three client libraries.
 
-**Cost.** A shard with many short-lived producers now stays 60% to 75% full, so its checkpoints are larger: up to about 35 MiB. The table's encoding changed.
+**Cost.** A shard with many short-lived producers now stays 60% to 75% full, so its checkpoints are larger, by estimate up to 35 MiB. The table's encoding changed.
 A forgotten producer needs one more round trip, and with librdkafka it may have one batch fail.
