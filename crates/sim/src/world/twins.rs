@@ -102,6 +102,10 @@ impl World {
         if !believes_anyone && peers.hear(&sender.sightings) {
             self.mark(to, "exited on hearing of its successor", "");
             self.stop(to, Stop::Kill);
+            // A clock that went back can cause this long after the last fault.
+            if to == node_on(to) {
+                drop(self.start(to));
+            }
             return None;
         }
         if !peers.believes(node, process) {
