@@ -22,6 +22,11 @@ pub struct Backup {
 }
 
 impl Deployment {
+    /// Whether all payments so far have been saved.
+    pub fn is_input_saved(&self, world: &mut World) -> bool {
+        world.client(self.producer).has_saved_all()
+    }
+
     /// Copies every disk. All payments so far must have been saved.
     pub fn back_up(&self, world: &mut World) -> Backup {
         Backup {

@@ -81,6 +81,10 @@ impl Producer {
         self.partitions[partition].saved = kept;
     }
 
+    pub fn has_saved_all(&self) -> bool {
+        self.partitions.iter().all(|it| it.saved >= self.sent[it.tag.index() as usize].len())
+    }
+
     pub fn close(&mut self) {
         self.is_closed = true;
     }

@@ -11,6 +11,7 @@ mod overload;
 mod packets;
 mod planted;
 mod quiescence;
+mod random_restores;
 mod restores;
 mod retention;
 mod returning;
