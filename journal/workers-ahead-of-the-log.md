@@ -36,6 +36,6 @@ A wrong guess: the token seemed to be all that was needed. The trims were found 
 
 ## What is left
 
-- A task that was given a plan after the backup, and whose fence had not been answered when the nodes stopped, [runs that plan](bugs/worker-keeps-lost-plan.md)
-  until its worker hears from the controller.
+- A worker whose clock stands still through the restore, and that had not yet fenced for a task, may [run its undone plan](bugs/worker-keeps-lost-plan.md)
+  until it hears from the controller.
 - A worker finds the restored cluster only through [a node that its last topology lists](bugs/workers-keep-shards-that-a-restore-undid.md).

@@ -12,7 +12,8 @@ shard refuses new markers from the instances that it had. Those tasks drop all t
 covers input that a task had received and not yet processed. Other writers are not affected. The rule of two seconds is gone.
 
 **Tests.** `nor_is_that_of_a_task_that_was_busy_until_the_backup` and
-`tasks_keep_their_state_while_nodes_restart_in_turn_and_read_it_again_once_all_have_together`, in `crates/sim/tests/simulator/restores.rs`.
+`tasks_keep_their_state_while_nodes_restart_in_turn_and_read_it_again_once_all_have_together`, in `crates/sim/tests/simulator/restores.rs`. `random_restores.rs` beside it
+restores all nodes at random moments, with frozen workers, standbys, takeovers and moves to new shards.
 
 **Cost.** After all of a shard's replicas have restarted together, as after a power cut or any restart of an unreplicated shard, its tasks read their state again.
 So do they, now and then, if a replica is elected just after its own start. An append takes one more byte, and entries and checkpoints have a new format.

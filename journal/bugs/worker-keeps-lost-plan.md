@@ -10,13 +10,14 @@ have made its tasks afresh if it had. A task that the restored log refused also 
 until the log has shown that it knows the task's fence. If the task has to start again before then, it waits, and its worker asks the controller for a new claim,
 which comes with the present plan (`stream/src/worker/runner/rollback.rs`, `control/src/controller/restore.rs`).
 
-**Tests.** `a_revision_whose_number_is_given_out_again_replaces_the_undone_one` and
+A task may also have been given its plan just before the restore, and fence only after it. So the answer to a fence says how long ago the shard had its last
+[cold start](marker-outlives-restore.md). If the worker asked for the task's claim before then, the task waits for a new one too.
+
+**Tests.** `a_revision_whose_number_is_given_out_again_replaces_the_undone_one`, `nor_by_one_that_it_had_not_begun_before_the_restore` and
 `a_task_commits_nothing_by_an_undone_plan_while_it_has_not_heard_from_the_controller`, in `crates/sim/tests/simulator/restores.rs`. The controller's side is in
 `crates/control/tests/controller/restores.rs`.
 
-**Cost.** A task that fails or is replaced between a broken connection and its next saved marker starts again only once the control shard answers. Beats have a new format.
+**Cost.** A task that fails or is replaced between a broken connection and its next saved marker starts again only once the control shard answers. After a power cut,
+a task that was assigned before its shard had a leader waits for one more beat and fences twice. Beats and fences have a new format.
 
-**What remains.** A task that was given its plan after the backup, and whose fence had not been answered when the nodes stopped, fences on the restored log and runs
-the undone plan until its worker hears from the controller. A data shard cannot tell when a claim was given, and to ask the controller after every fence that met a
-broken connection would delay most takeovers that follow the loss of a machine. The test
-`known_issue_nor_does_a_task_commit_by_an_undone_plan_that_it_had_not_begun_before_the_restore` shows it.
+**What remains.** The second check trusts that a worker's monotonic clock runs while the nodes are down, which it may not in a virtual machine that is suspended.

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -46,6 +47,8 @@ pub struct Attendant {
     duties: Duties,
     /// Those of the jobs in `duties`.
     fingerprints: BTreeMap<JobId, u64>,
+    /// Their [`Duties::asked_at`], which is no news in itself.
+    asked_at: Duration,
     version: u64,
     has_news: bool,
     /// If it is leaving, when it will go unless the controller tells it to wait.
@@ -85,6 +88,7 @@ impl Attendant {
             worker,
             duties: Duties::default(),
             fingerprints: BTreeMap::new(),
+            asked_at: now,
             version: 0,
             has_news: false,
             leave_at: None,
@@ -101,6 +105,13 @@ impl Attendant {
             beats: BTreeMap::new(),
             topology_calls: BTreeSet::new(),
         }
+    }
+
+    /// The moment from which [`Attendant::attend`] counts time. Whoever acts on its duties must
+    /// count from the same.
+    pub fn epoch() -> Instant {
+        static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+        *EPOCH
     }
 
     /// Attends on a connection of its own, until `reports` closes, or until `stop` has come and
@@ -124,8 +135,8 @@ impl Attendant {
                 return;
             }
         };
-        let start = Instant::now();
-        let mut attendant = Self::new(Duration::ZERO, worker);
+        let start = Self::epoch();
+        let mut attendant = Self::new(start.elapsed(), worker);
         while !reports.is_closed() && !attendant.may_go(start.elapsed()) {
             let alarm = start + attendant.poll(start.elapsed(), &mut session);
             tokio::select! {
@@ -175,7 +186,8 @@ impl Attendant {
 
     /// All of the worker's duties, if they have changed since the last call.
     pub fn take_duties(&mut self) -> Option<Duties> {
-        std::mem::take(&mut self.has_news).then(|| self.duties.clone())
+        std::mem::take(&mut self.has_news)
+            .then(|| Duties { asked_at: self.asked_at, ..self.duties.clone() })
     }
 
     /// Takes an event of the session, and says whether it was meant for the attendant.
@@ -205,7 +217,7 @@ impl Attendant {
             }
             Some(Reply::Duties { version, duties }) => {
                 self.controller = Some(node);
-                self.accept(version, duties);
+                self.accept(version, duties, sent_at);
             }
             _ if self.controller == Some(node) => {
                 (self.controller, self.search_at) = (None, now);
@@ -314,7 +326,7 @@ impl Attendant {
     /// Duties from a replaced controller may be old, or may leave out a plan that has been dropped
     /// since the beat was sent. Either are ignored: the next beat fetches them properly. Those of
     /// the same version are taken, since a restored catalog may have come to it by another way.
-    fn accept(&mut self, version: u64, mut duties: Duties) {
+    fn accept(&mut self, version: u64, mut duties: Duties, asked_at: Duration) {
         for task in duties.tasks.keys() {
             match self.duties.jobs.get(&task.job) {
                 _ if duties.jobs.contains_key(&task.job) => {}
@@ -330,7 +342,7 @@ impl Attendant {
             for (&id, job) in &duties.jobs {
                 self.fingerprints.entry(id).or_insert_with(|| job.fingerprint());
             }
-            (self.version, self.duties) = (version, duties);
+            (self.version, self.duties, self.asked_at) = (version, duties, asked_at);
         }
     }
 }

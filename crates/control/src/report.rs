@@ -17,6 +17,10 @@ pub struct Duties {
     pub jobs: BTreeMap<JobId, Arc<Job>>,
     /// The [`Assignment::hangs`](crate::Assignment::hangs) of those that have any.
     pub hangs: BTreeMap<TaskId, u32>,
+    /// When the worker sent the beat that they answer, by its own clock. No restore before then can
+    /// have undone them.
+    #[serde(skip)]
+    pub asked_at: Duration,
 }
 
 /// A worker's part in one task.

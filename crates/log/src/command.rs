@@ -319,6 +319,9 @@ pub struct Fence {
     pub position: Position,
     /// The last record of the earlier instances, if they saved any.
     pub last: Option<Position>,
+    /// If all of the shard's replicas have ever restarted together, as in a restore from a backup:
+    /// at least this long before the fence.
+    pub since_cold_start_ms: Option<u64>,
 }
 
 /// Where an [`Item`] is stored.

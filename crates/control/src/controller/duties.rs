@@ -109,7 +109,8 @@ impl DutyRoll {
         let jobs = jobs.filter(|job| !has_jobs.contains(&(job.id, self.fingerprints[&job.id])));
         let hangs = tasks.keys().map(|task| (*task, self.saved.assignments[task].hangs));
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
-        Some(Duties { jobs: jobs.map(|job| (job.id, job.clone())).collect(), tasks, hangs })
+        let jobs = jobs.map(|job| (job.id, job.clone())).collect();
+        Some(Duties { jobs, tasks, hangs, ..Duties::default() })
     }
 }
 

@@ -159,9 +159,11 @@ impl ShardState {
         self.has_proposal_in_term = false;
     }
 
-    /// Every replica has restarted, perhaps from a backup.
+    /// Every replica has restarted, perhaps from a backup, unless this is the shard's first proposal.
     pub fn start_cold(&mut self) {
-        self.writers.interrupt_all();
+        if self.last_stamp > Stamp::ZERO {
+            self.writers.interrupt_all(self.clock.uptime_ms());
+        }
     }
 
     /// Carries out a proposal, and returns each command's outcome. Its slices are handed to `take`
@@ -217,7 +219,14 @@ impl ShardState {
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
             Command::Fence { writer, claim, token } => {
                 let position = Position { stamp: self.next_stamp(), shard: self.shard };
-                let fence = self.writers.fence(writer, claim, token, position, &mut self.counters);
+                let fence = self.writers.fence(
+                    writer,
+                    claim,
+                    token,
+                    position,
+                    self.clock.uptime_ms(),
+                    &mut self.counters,
+                );
                 return fence.map(Answer::Fenced);
             }
             Command::Admit { guest, mut tags } => {

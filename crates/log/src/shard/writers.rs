@@ -22,6 +22,8 @@ pub(super) struct Writers {
     forgotten_instance: u64,
     pub stays: Register<WriterId>,
     retired: Spaces,
+    /// The uptime of the last cold start.
+    interrupted_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ impl Writers {
         claim: u64,
         token: u64,
         position: Position,
+        uptime_ms: u64,
         counters: &mut Counters,
     ) -> Result<Fence, Refusal> {
         if self.is_retired(id) {
@@ -90,7 +93,8 @@ impl Writers {
             None => (self.forgotten_instance + 1, None),
         };
         counters.fences += 1;
-        let fence = Fence { instance, position, last };
+        let since_cold_start_ms = self.interrupted_at_ms.map(|at| uptime_ms.saturating_sub(at));
+        let fence = Fence { instance, position, last, since_cold_start_ms };
         let recent = VecDeque::new();
         let (next_number, is_interrupted) = (1, false);
         let writer = Writer { claim, token, fence, next_number, last, recent, is_interrupted };
@@ -99,7 +103,8 @@ impl Writers {
     }
 
     /// Takes no new [bound](Append::is_bound) run from any instance that there is now.
-    pub fn interrupt_all(&mut self) {
+    pub fn interrupt_all(&mut self, uptime_ms: u64) {
+        self.interrupted_at_ms = Some(uptime_ms);
         self.writers.values_mut().for_each(|writer| writer.is_interrupted = true);
     }
 
@@ -141,7 +146,12 @@ impl Writers {
     pub fn pack(&self, id: WriterId, position: Position) -> Writer {
         let recent = VecDeque::new();
         let Some(writer) = self.writers.get(&id) else {
-            let fence = Fence { instance: self.forgotten_instance, position, last: None };
+            let fence = Fence {
+                instance: self.forgotten_instance,
+                position,
+                last: None,
+                since_cold_start_ms: None,
+            };
             return Writer {
                 claim: 0,
                 token: position.stamp.0,

@@ -205,7 +205,9 @@ impl Deployment {
     /// Tells a worker its duties. A paused one acts on them when it wakes, however old they are.
     pub fn brief(&self, world: &mut World, worker: WorkerId) {
         let (tasks, jobs) = (self.duties[&worker].clone(), [(self.job.id, self.job.clone())]);
-        world.client(worker).news = Some(Duties { tasks, jobs: jobs.into(), ..Duties::default() });
+        let duties =
+            Duties { tasks, jobs: jobs.into(), asked_at: world.now(), ..Duties::default() };
+        world.client(worker).news = Some(duties);
     }
 
     /// What a worker last said of a task.

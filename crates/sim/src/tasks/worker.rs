@@ -75,13 +75,13 @@ impl WorkerProcess {
     }
 
     /// Carries its renewals over to new duties, and renews the claims that its tasks doubt.
-    fn renew_claims(&mut self) {
+    fn renew_claims(&mut self, now: Duration) {
         let doubted = |task: &TaskId| self.reports.get(task).and_then(|it| it.doubted_claim);
         let is_doubted =
             |task, duty| doubted(task).is_some_and(|claim| duty == Duty::Run { claim });
         let is_due = |task, duty| self.renews_claims && is_doubted(task, duty);
         if self.news.is_none() && self.duties.tasks.iter().any(|(task, &duty)| is_due(task, duty)) {
-            self.news = Some(self.duties.clone());
+            self.news = Some(Duties { asked_at: now, ..self.duties.clone() });
         }
         for (task, duty) in self.news.iter_mut().flat_map(|news| &mut news.tasks) {
             if let Some((task, &held @ Duty::Run { claim })) = self.duties.tasks.get_key_value(task)
@@ -102,7 +102,7 @@ impl Program for WorkerProcess {
         AUTHOR.set(self.name);
         PREFETCHES.set(self.prefetches);
         if self.attendant.is_none() {
-            self.renew_claims();
+            self.renew_claims(now);
         }
         if let Some(duties) = self.news.take() {
             self.worker.assign(&mut self.session, &duties);

@@ -356,6 +356,23 @@ fn a_task_commits_nothing_by_an_undone_plan_while_it_has_not_heard_from_the_cont
 }
 
 #[test]
+fn nor_by_one_that_it_had_not_begun_before_the_restore() {
+    let mut scene = Scene::new(Deployment::new);
+    scene.job.renew_claims(&mut scene.world, scene.worker, false);
+    scene.world.pause(scene.worker);
+    scene.job.upgrade(UNDONE_BALLAST_BYTES);
+    scene.hand_all_to(scene.worker);
+    scene.restore(&ALL_NODES);
+    scene.pay_rounds(2);
+    scene.world.resume(scene.worker);
+    scene.pay_rounds(10);
+    let entries = scene.job.progress(&mut scene.world).0;
+    assert_eq!(entries, 2 * ACCOUNTS as usize, "tasks have committed by an undone plan");
+    scene.hand_all_to(scene.worker);
+    scene.finish();
+}
+
+#[test]
 fn a_task_that_was_moved_to_a_shard_that_a_restore_undid_goes_on_at_its_old_home() {
     let mut scene = Scene::new(Deployment::new);
     let Scene { world, job, .. } = &mut scene;
@@ -368,20 +385,4 @@ fn a_task_that_was_moved_to_a_shard_that_a_restore_undid_goes_on_at_its_old_home
     scene.restore(&ALL_NODES);
     scene.pay_rounds(2);
     scene.finish();
-}
-
-#[test]
-#[should_panic(expected = "tasks have committed by an undone plan")]
-fn known_issue_nor_does_a_task_commit_by_an_undone_plan_that_it_had_not_begun_before_the_restore() {
-    let mut scene = Scene::new(Deployment::new);
-    scene.job.renew_claims(&mut scene.world, scene.worker, false);
-    scene.world.pause(scene.worker);
-    scene.job.upgrade(UNDONE_BALLAST_BYTES);
-    scene.hand_all_to(scene.worker);
-    scene.restore(&ALL_NODES);
-    scene.pay_rounds(2);
-    scene.world.resume(scene.worker);
-    scene.pay_rounds(10);
-    let entries = scene.job.progress(&mut scene.world).0;
-    assert_eq!(entries, 2 * ACCOUNTS as usize, "tasks have committed by an undone plan");
 }

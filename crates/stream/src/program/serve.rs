@@ -17,7 +17,7 @@ use tagline_security::check_exposure;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use super::board::Board;
 use super::budget::{Account, Gauge, machine_memory_bytes};
@@ -151,7 +151,7 @@ async fn drive(
             Err(_) => tokio::time::sleep(RECONNECT_PAUSE).await,
         }
     };
-    let start = Instant::now();
+    let start = Attendant::epoch();
     let mut alarm = pin!(sleep_until(start));
     while let Ok(has_changed) = duties.has_changed() {
         let now = start.elapsed();

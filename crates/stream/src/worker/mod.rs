@@ -141,6 +141,7 @@ impl Worker {
                     self.runners.insert(task, runner);
                 }
             }
+            self.runners.get_mut(&task).expect("it has a duty").asked_at = Some(duties.asked_at);
             self.reported.remove(&task);
             self.reports.remove(&task);
             self.wake(task);

@@ -82,6 +82,7 @@ impl Supervisor {
         let share = |thread: &Thread| Duties {
             tasks: thread.tasks.clone(),
             jobs: self.duties.jobs.clone(),
+            asked_at: self.duties.asked_at,
             ..Duties::default()
         };
         self.threads.iter().map(|(&id, thread)| (id, share(thread))).collect()

@@ -97,6 +97,8 @@ pub(super) struct Runner {
     has_lost_connection: bool,
     /// Whether a connection has broken since the log last showed that it knows the task's claim.
     is_claim_in_doubt: bool,
+    /// The [`asked_at`](tagline_control::Duties::asked_at) of its duty, until it has fenced for that.
+    pub asked_at: Option<Duration>,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -124,6 +126,7 @@ impl Runner {
             started_at: Duration::ZERO,
             has_lost_connection: false,
             is_claim_in_doubt: false,
+            asked_at: None,
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -229,6 +232,10 @@ impl Runner {
                 live.handle_readable(read);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
+                if self.may_have_fenced_across_a_restore(now, fence) {
+                    self.is_claim_in_doubt = true;
+                    return self.restart(now, link);
+                }
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 let last = fence.last.unwrap_or_default().stamp;
                 let starts_early = self.task.as_ref().is_some_and(Task::can_start_early);

@@ -7,11 +7,13 @@
 //!
 //! A restore may also undo the task's claim, and the plan that came with it. The log's answer to that
 //! marker shows whether it has the task's fence, and so the claim. A task that has to start again
-//! without knowing that gets a new claim from the controller first.
+//! without knowing that gets a new claim from the controller first. So does one whose fence shows
+//! that there has been a cold start since it was given its claim.
 
 use std::time::Duration;
 
 use tagline_control::{Duty, Phase};
+use tagline_log::Fence;
 
 use super::{Runner, State};
 use crate::task::Fault;
@@ -33,6 +35,19 @@ impl Runner {
     pub fn handle_lost_shard(&mut self, link: &mut Link<'_>) {
         self.is_claim_in_doubt = true;
         self.handle_rollback(Duration::ZERO, link);
+    }
+
+    /// Whether the shard may have had a cold start since the claim was last known to be good.
+    pub(super) fn may_have_fenced_across_a_restore(
+        &mut self,
+        now: Duration,
+        fence: &Fence,
+    ) -> bool {
+        let known_at = self.asked_at.take().or(self.is_claim_in_doubt.then_some(self.started_at));
+        let times = known_at.zip(fence.since_cold_start_ms.map(Duration::from_millis));
+        times.is_some_and(|(known_at, since_cold_start)| {
+            since_cold_start < now.saturating_sub(known_at)
+        })
     }
 
     /// Says whether the task must not start, and has the controller asked for a new claim if so.
