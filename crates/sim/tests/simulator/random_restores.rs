@@ -34,6 +34,7 @@ impl Run {
         workers.into_iter().for_each(|worker| run.job.allow_failures(&mut run.world, worker));
         run.deal_tasks();
         // The producer trims its input once the job holds it, so every backup must have those holds.
+        (0..PARTITIONS).for_each(|partition| run.job.pay(&mut run.world, partition, 0));
         run.world.run_for(ms(3000));
         run
     }

@@ -230,6 +230,8 @@ fn a_frozen_worker_adds_nothing_when_the_restored_log_has_reached_its_instance_a
     scene.job.pay(&mut scene.world, 1, 0);
     scene.world.run_for(ms(20));
     scene.restore(&ALL_NODES);
+    // A task that is assigned before its shard is at work again fences twice.
+    scene.world.run_for(ms(1000));
     scene.start_new_worker();
     while scene.report(OTHER_READER).markers < lost.markers.max(1) {
         scene.world.step();
