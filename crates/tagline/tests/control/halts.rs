@@ -9,7 +9,7 @@ use tagline_testbed::cluster::LocalCluster;
 use crate::rig::{cluster, connect, kill, log_node, status_when};
 
 /// Adds one and the same entry of nonsense to a shard's log on each stopped node, and gives its
-/// index. Logs that are shorter than the longest get it from their next leader.
+/// index. A log of an older term gets it from its next leader.
 fn plant_nonsense(cluster: &LocalCluster, name: &ClusterIdentity, shard: ShardId) -> u64 {
     let stores = [1, 2, 3].map(|id| {
         let disk = FileDisk::open(cluster.home().join(format!("cluster/node-{id}"))).unwrap();
@@ -19,14 +19,17 @@ fn plant_nonsense(cluster: &LocalCluster, name: &ClusterIdentity, shard: ShardId
         let log = &found.shards[&shard];
         let base =
             log.checkpoint.as_ref().map(|checkpoint| (checkpoint.end.term, checkpoint.end.index));
-        (store, log.entries.last().map(|entry| (entry.term, entry.index)).or(base).unwrap())
+        let end = log.entries.last().map(|entry| (entry.term, entry.index)).or(base).unwrap();
+        (store, end, log.entries.clone())
     });
-    let (term, last) = stores.iter().map(|&(_, end)| end).max().unwrap();
-    let longest = Vec::from_iter(stores.into_iter().filter(|&(_, end)| end == (term, last)));
-    assert!(longest.len() >= 2, "the shard was idle");
-    for (mut store, _) in longest {
-        store
-            .append(shard, vec![Entry { term, index: last + 1, kind: 0, data: "nonsense".into() }]);
+    let (_, (term, last), longest) = stores.iter().max_by_key(|&(_, end, _)| end).unwrap();
+    let (term, last, mut entries) = (*term, *last, longest.clone());
+    entries.push(Entry { term, index: last + 1, kind: 0, data: "nonsense".into() });
+    // A log that ends in the same term is a prefix of the longest, and may lack an entry in flight.
+    let prefixes = Vec::from_iter(stores.into_iter().filter(|(_, end, _)| end.0 == term));
+    assert!(prefixes.len() >= 2, "there was no election");
+    for (mut store, (_, end), _) in prefixes {
+        store.append(shard, entries.iter().filter(|entry| entry.index > end).cloned().collect());
         while let Some(job) = store.poll_job() {
             store.handle_done(job.run());
         }
@@ -41,7 +44,10 @@ async fn status_names_the_command_that_skips_an_entry_even_on_the_catalogs_own_s
     cluster.cli().run(&["stream", "create", "before"]).unwrap();
     let name = admin.client().cluster().clone();
     let mut commands = Vec::new();
-    for node in [1, 2, 3].map(|id| log_node(&cluster, id)) {
+    let nodes = [1, 2, 3].map(|id| log_node(&cluster, id));
+    // Otherwise the last two would hold an election.
+    nodes.iter().for_each(|node| node.pause().unwrap());
+    for node in nodes {
         commands.push(kill(node).await);
     }
     let index = plant_nonsense(&cluster, &name, ShardId::CONTROL).to_string();
