@@ -6,6 +6,7 @@
 
 **Fix.** A client that is kept waiting already asks nodes for the topology. It now also takes one that is no newer, if most replicas of that topology's control shard give it
 (`log/src/client/router.rs`). When a shard has gone from a worker's topology, all of its tasks and standbys start again, and the tasks ask for new claims.
+So do they if a connection breaks while one waits for a shard that it has heard of only through a move.
 
 A related fault was found by reading. A shard joins a shared tag in two steps, and a restore between them could leave it writing a tag whose anchor did not know of it, or
 have the anchor admit a shard that does not exist. An unfinished join now begins again when a connection breaks.

@@ -103,8 +103,8 @@ impl Session {
         self.router.connections_lost
     }
 
-    /// How often a shard has gone from the topology, as when a restore undoes its creation. Whatever
-    /// waits for such a shard waits for ever, unless it is given up.
+    /// How often a shard has gone from the topology, or may have, as when a restore undoes its
+    /// creation. Whatever waits for such a shard waits for ever, unless it is given up.
     pub fn shards_lost(&self) -> u64 {
         self.router.shards_lost
     }
@@ -204,6 +204,11 @@ impl Session {
         if self.connections_lost() != lost_before {
             self.end_calls_while_connected();
             self.restart_joins();
+            // A shard that was heard of only through a move cannot be seen to go from the topology.
+            let homes = self.writers.values().map(|writer| &writer.spec.home);
+            let mut shards = homes.chain(self.reads.values().flat_map(|read| read.inlets.keys()));
+            let is_unlisted = shards.any(|shard| !self.topology().shards.contains_key(shard));
+            self.router.shards_lost += u64::from(is_unlisted);
         }
         let broken = self.attempts.iter().filter(|(_, (to, _))| *to == node);
         let broken: BTreeSet<_> = broken.map(|(&id, _)| id).collect();

@@ -292,7 +292,7 @@ fn is_joined(joins: &Joins, home: ShardId, tag: Tag) -> bool {
 mod tests {
     use super::*;
     use crate::protocol::Response;
-    use crate::{Operation, Placement, Stamp, Topology, Transmit};
+    use crate::{Operation, Placement, Stamp, Topology, Transmit, WriterId};
 
     const NODE: NodeId = NodeId(1);
 
@@ -307,6 +307,20 @@ mod tests {
                 None => session.handle_tick(),
             }
         }
+    }
+
+    #[test]
+    fn a_home_that_the_topology_has_never_listed_counts_as_lost_when_a_connection_breaks() {
+        let mut topology = Topology::default();
+        topology.nodes.insert(NODE, String::new());
+        topology.shards.insert(ShardId(1), Placement::new(vec![NODE]));
+        let mut session = Session::new(topology, 0);
+        let spec = WriterSpec { id: WriterId(1), home: ShardId(1), claim: 1, reserved: false };
+        let writer = session.open_bound_writer(spec);
+        next_call(&mut session);
+        session.follow_writer(writer, ShardId(2));
+        session.handle_disconnect(NODE);
+        assert_eq!(session.shards_lost(), 1);
     }
 
     #[test]

@@ -388,3 +388,18 @@ fn a_task_that_was_moved_to_a_shard_that_a_restore_undid_goes_on_at_its_old_home
     scene.pay_rounds(2);
     scene.finish();
 }
+
+#[test]
+fn a_standby_that_was_about_to_read_a_marker_that_a_restore_undid_starts_again() {
+    for steps in (0..60).step_by(4) {
+        let mut scene = Scene::new(Deployment::new);
+        scene.pay_rounds(1);
+        let standby = scene.job.hire(&mut scene.world);
+        scene.job.tasks().into_iter().for_each(|task| scene.job.stand_by(task, standby));
+        scene.job.brief(&mut scene.world, standby);
+        (0..steps).for_each(|_| scene.world.step());
+        scene.restore(&ALL_NODES);
+        scene.pay_rounds(2);
+        scene.finish();
+    }
+}

@@ -353,6 +353,10 @@ impl Runner {
         match &mut self.state {
             State::Following(replay, goal) => {
                 replay.turn(link, task)?;
+                // A standby's read ends only if a restore has undone the marker that it asked for.
+                if replay.is_over() {
+                    return Err(Fault::Lost(task.changelog()));
+                }
                 let applied = replay.applied().unwrap_or_default().stamp;
                 let has_caught_up = matches!(*goal, Goal::Known(goal) if goal <= applied);
                 if has_caught_up && self.report.phase != Phase::Following {
