@@ -203,6 +203,31 @@ class Clients(unittest.TestCase):
             pass_on("restored")
         cluster.settled_leader(0)
 
+    def test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log(self):
+        topic = new_topic()
+        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [PYTHON, JAVA, GO]]
+
+        def write(name, count):
+            values = {f"{name}-{number}" for number in range(count)}
+            PYTHON.produce(bootstrap, topic).send(values).finish()
+            return values
+
+        def wait_for(values):
+            for consumer in consumers:
+                wait_until(f"{consumer.command} has read {min(values)}", lambda: values <= set(consumer.values()))
+
+        wait_for(write("kept", 100))
+        restore = cluster.back_up()
+        wait_for(write("undone", 100))
+        for consumer in consumers:
+            consumer.process.send_signal(signal.SIGSTOP)
+        restore()
+        # Every partition grows past where the consumers are, so that no offset is out of range.
+        values = write("restored", 1000)
+        for consumer in consumers:
+            consumer.process.send_signal(signal.SIGCONT)
+        wait_for(values)
+
     def assert_nothing_is_lost_or_repeated(self, disturb):
         """Every client produces idempotently, and consumes in a group, while `disturb` runs."""
         topic = new_topic()

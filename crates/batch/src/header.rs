@@ -159,6 +159,13 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = Batch<'_>> {
     })
 }
 
+/// Gives the batch that starts `bytes` a leader epoch, which its checksum does not cover.
+pub fn set_leader_epoch(bytes: &mut [u8], epoch: i32) {
+    if let Some(header) = bytes.first_chunk_mut::<HEADER_BYTES>() {
+        header[at::LEADER_EPOCH..at::MAGIC].copy_from_slice(&epoch.to_be_bytes());
+    }
+}
+
 /// Gives the batch that starts `bytes` its offset, and says that its leader epoch is unknown.
 /// Neither is covered by the CRC. Bytes too few to be a batch are left alone.
 pub fn set_base_offset(bytes: &mut [u8], offset: i64) {

@@ -33,6 +33,6 @@ mod varint;
 pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use error::BatchError;
-pub use header::{Batch, HEADER_BYTES, Producer, batches, set_base_offset};
+pub use header::{Batch, HEADER_BYTES, Producer, batches, set_base_offset, set_leader_epoch};
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

@@ -1,18 +1,27 @@
-//! Leader epochs, by which a client tells newer news of a partition's leader from older.
+//! Leader epochs. Kafka has two uses for them, and each has a range of its own here.
 //!
-//! That is all that they are used for here. Kafka also has consumers check by them that the log was
-//! not truncated under them, but no replica ever serves a record that could be taken back. So batches
-//! and committed offsets carry no epoch, and a request is never refused for the epoch that it names.
+//! By a *leader's* epoch, a client tells newer news of a partition's leader from older. It counts the
+//! partition's moves in its high bits, and then twice the Raft term of its shard. The odd number after
+//! a term is for the time between its end and the next.
 //!
-//! An epoch counts the partition's moves in its high bits, and then twice the Raft term of its shard.
-//! The odd number after a term is for the time between its end and the next.
+//! By a *batch's* epoch, a consumer finds out that the log was truncated under it, which only a restore
+//! from a backup can do. Terms repeat then, so a batch's epoch is the second of its stamp instead: all
+//! that follows a restore is in later epochs than all that it undid. These are below any leader's,
+//! because Java ignores news of a leader whose epoch is lower than that of a batch that it has read.
+
+use std::ops::Range;
 
 use tagline_control::Catalog;
-use tagline_log::Tag;
+use tagline_log::{Stamp, Tag};
 
 /// No epoch. Java and librdkafka forget the one that they had when they are told this.
 pub const NO_EPOCH: i32 = -1;
-/// Room for half a million terms. A partition cannot move more often than there are shards.
+/// Enough for the years 2021 to 2054. Leaders' epochs come after them.
+const BATCH_EPOCHS: Range<i32> = 1 << 24..1 << 30;
+/// The Unix time of epoch zero.
+const ORIGIN_S: u64 = 1_600_000_000;
+const SECOND_NS: u64 = 1_000_000_000;
+/// Room for half a million terms, and for a thousand moves of one partition.
 const EPOCHS_PER_MOVE: u64 = 1 << 20;
 
 /// Where a leader stands in the history of its shard.
@@ -32,5 +41,17 @@ pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
         Reign::After(term) => term.saturating_mul(2) | 1,
     };
     let epoch = on_shard.saturating_add(catalog.times_moved(tag) as u64 * EPOCHS_PER_MOVE);
-    epoch.try_into().unwrap_or(i32::MAX)
+    i32::try_from(epoch).unwrap_or(i32::MAX).saturating_add(BATCH_EPOCHS.end)
+}
+
+/// The epoch of the batch with this stamp.
+pub fn batch_epoch(stamp: Stamp) -> i32 {
+    let second = i32::try_from((stamp.0 / SECOND_NS).saturating_sub(ORIGIN_S)).unwrap_or(i32::MAX);
+    second.clamp(BATCH_EPOCHS.start, BATCH_EPOCHS.end - 1)
+}
+
+/// The lowest stamp whose batch has a later epoch. None if `epoch` is the last, or is not a batch's.
+pub fn first_stamp_after(epoch: i32) -> Option<Stamp> {
+    let is_followed = (BATCH_EPOCHS.start..BATCH_EPOCHS.end - 1).contains(&epoch);
+    is_followed.then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
 }

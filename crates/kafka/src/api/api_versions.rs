@@ -11,6 +11,7 @@ use super::{APIS, Call};
 pub enum Library {
     Librdkafka,
     Java,
+    FranzGo,
     Other,
 }
 
@@ -22,6 +23,7 @@ impl Library {
                 Self::Librdkafka
             }
             "apache-kafka-java" => Self::Java,
+            "kgo" => Self::FranzGo,
             _ => Self::Other,
         }
     }

@@ -82,6 +82,7 @@ pub struct Caller<'a> {
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
+    validations: Mutex<fetch::Validations>,
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
@@ -98,6 +99,7 @@ impl<'a> Caller<'a> {
             login,
             library: library.into(),
             described: Mutex::default(),
+            validations: Mutex::default(),
             moves_records,
             is_mixed,
             producing,

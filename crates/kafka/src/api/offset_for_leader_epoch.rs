@@ -1,9 +1,9 @@
-//! OffsetForLeaderEpoch: where a consumer must go back to, if its records were taken back.
+//! OffsetForLeaderEpoch: where a consumer must go back to, if a restore has taken its records back.
 //!
-//! [None ever are](crate::leader_epoch), so every epoch ends where the partition does. Consumers ask
-//! only about an epoch that their application gave them, but some use no epochs at all unless this
-//! API is announced.
+//! It names the [epoch](crate::leader_epoch) of the last batch that it read, and is told where that
+//! epoch ends in the log as it is now. An epoch that no batch can have ends where the partition does.
 
+use futures::StreamExt;
 use kafka_protocol::ResponseError::NotLeaderOrFollower;
 use kafka_protocol::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
@@ -14,26 +14,37 @@ use super::list_offsets::describe;
 use super::{Call, code_of};
 use crate::door::tag_of;
 use crate::leader_epoch::NO_EPOCH;
+use crate::partitions::end_of_epoch;
+
+const CONCURRENT_SEARCHES: usize = 256;
 
 pub async fn serve(
     call: &Call<'_>,
     request: OffsetForLeaderEpochRequest,
 ) -> OffsetForLeaderEpochResponse {
-    let mut tags = Vec::new();
+    let mut questions = Vec::new();
     for topic in &request.topics {
         let stream = call.caller.visible_stream(&topic.topic);
-        tags.extend(topic.partitions.iter().map(|asked| tag_of(&stream, asked.partition)));
+        let asked = topic.partitions.iter();
+        questions.extend(asked.map(|it| (tag_of(&stream, it.partition), it.leader_epoch)));
     }
-    let infos = describe(call.door, tags.iter().flatten().copied().collect()).await;
-    let mut tags = tags.into_iter();
+    let infos =
+        describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+    let mut searches = Vec::new();
+    for (tag, epoch) in questions {
+        let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
+        searches.push(async move { end_of_epoch(&call.door.host.client, info?, epoch).await });
+    }
+    let ends = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
+    let mut ends = ends.collect::<Vec<_>>().await.into_iter();
+
     let topics = request.topics.into_iter().map(|topic| {
-        let answers = topic.partitions.iter().zip(&mut tags).map(|(asked, tag)| {
-            let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
+        let answers = topic.partitions.iter().zip(&mut ends).map(|(asked, end)| {
             EpochEndOffset::default()
                 .with_partition(asked.partition)
-                .with_error_code(code_of(&info))
-                .with_leader_epoch(if info.is_ok() { asked.leader_epoch } else { NO_EPOCH })
-                .with_end_offset(info.map_or(-1, |info| info.end_offset() as i64))
+                .with_error_code(code_of(&end))
+                .with_leader_epoch(if end.is_ok() { asked.leader_epoch } else { NO_EPOCH })
+                .with_end_offset(end.map_or(-1, |end| end as i64))
         });
         let result = OffsetForLeaderTopicResult::default().with_partitions(answers.collect());
         result.with_topic(topic.topic)

@@ -5,10 +5,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tagline_batch::set_base_offset;
 use tagline_log::Slice;
 
-use super::Allowance;
+use super::{Allowance, label};
 
 /// A boundary between batches.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +56,7 @@ impl Buffer {
         }
         let at = self.bytes.len();
         self.bytes.extend_from_slice(&slice.data);
-        set_base_offset(&mut self.bytes[at..], slice.mark.offset as i64);
+        label(&mut self.bytes[at..], &slice.mark);
         let end = Edge { offset: slice.mark.end_offset(), byte: self.base + self.bytes.len() };
         self.end = end;
         self.ends.push_back(end);

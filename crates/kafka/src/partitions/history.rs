@@ -3,14 +3,14 @@
 use std::ops::ControlFlow;
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
-use tagline_batch::set_base_offset;
 use tagline_log::{
     Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Reader, Seek, ShardId, Slice,
     Stamp, Start, Tag, TagInfo,
 };
 
-use super::Standing;
+use super::{Standing, label};
 use crate::door::PATIENCE;
+use crate::leader_epoch::first_stamp_after;
 
 /// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
 pub async fn read_from(
@@ -33,7 +33,7 @@ pub async fn read_from(
     scan(client, tag, first, through, |slice| {
         let at = batches.len();
         batches.extend_from_slice(&slice.data);
-        set_base_offset(&mut batches[at..], slice.mark.offset as i64);
+        label(&mut batches[at..], &slice.mark);
         let is_last = slice.mark.end_offset() >= end;
         if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })
@@ -47,6 +47,20 @@ pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, Respon
         return Ok(0);
     }
     let first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
+    Ok(first.map_or(info.end_offset(), |mark| mark.offset))
+}
+
+/// The offset that follows the batches of `epoch` and all earlier ones.
+pub async fn end_of_epoch(
+    client: &Client,
+    info: &TagInfo,
+    epoch: i32,
+) -> Result<u64, ResponseError> {
+    let is_passed = |&next: &Stamp| info.last.is_some_and(|last| last.stamp >= next);
+    let Some(next) = first_stamp_after(epoch).filter(is_passed) else {
+        return Ok(info.end_offset());
+    };
+    let first = seek(client, info.tag, Seek::Stamp(next)).await?;
     Ok(first.map_or(info.end_offset(), |mark| mark.offset))
 }
 

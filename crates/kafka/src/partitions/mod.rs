@@ -7,13 +7,22 @@ mod time_search;
 
 use std::collections::BTreeMap;
 
-pub use history::{first_offset, read_from};
-use tagline_log::ShardId;
+pub use history::{end_of_epoch, first_offset, read_from};
+use tagline_batch::{set_base_offset, set_leader_epoch};
+use tagline_log::{Mark, ShardId};
 pub use tails::{Standing, Tails};
 pub use time_search::TimeSearch;
 
+use crate::leader_epoch::batch_epoch;
+
 /// Far fewer than the log takes in one question.
 const TAGS_PER_QUESTION: usize = 10_000;
+
+/// Fills in what a batch is stored without.
+fn label(batch: &mut [u8], mark: &Mark) {
+    set_base_offset(batch, mark.offset as i64);
+    set_leader_epoch(batch, batch_epoch(mark.stamp));
+}
 
 /// Sorts items into lots whose tags one question to one shard can cover.
 pub fn by_shard<T>(

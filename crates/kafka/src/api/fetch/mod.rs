@@ -4,6 +4,7 @@
 
 mod gather;
 mod session;
+mod validation;
 mod wait;
 
 use std::sync::atomic::Ordering;
@@ -18,6 +19,7 @@ use tagline_log::Tag;
 use uuid::Uuid;
 
 pub use self::session::Session;
+pub use self::validation::Validations;
 use super::{Call, Caller, code_of, hints, millis};
 use crate::door::Found;
 use crate::partitions::Standing;
@@ -55,11 +57,10 @@ struct Want {
 pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     call.caller.moves_records.store(true, Ordering::Relaxed);
     let earlier = call.caller.fetch_session.lock().take();
-    let mut session =
-        match Session::of(call.caller, earlier, &request, call.version() >= TOPIC_ID_VERSION) {
-            Ok(session) => session,
-            Err(error) => return FetchResponse::default().with_error_code(error.code()),
-        };
+    let mut session = match Session::of(call.caller, earlier, &request, call.version()) {
+        Ok(session) => session,
+        Err(error) => return FetchResponse::default().with_error_code(error.code()),
+    };
     let max_wait = millis(request.max_wait_ms).min(MAX_WAIT);
     let min_bytes = request.min_bytes.max(0) as usize;
     let max_bytes = (request.max_bytes.max(0) as usize).min(MAX_ANSWER_BYTES);

@@ -9,9 +9,10 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use std::collections::HashMap;
+use tagline_log::Tag;
 use uuid::Uuid;
 
-use super::{Topic, Want};
+use super::{TOPIC_ID_VERSION, Topic, Want};
 use crate::api::Caller;
 use crate::door::{Found, tag_of};
 
@@ -46,8 +47,9 @@ impl Session {
         caller: &Caller<'_>,
         earlier: Option<Self>,
         request: &FetchRequest,
-        has_ids: bool,
+        version: i16,
     ) -> Result<Self, ResponseError> {
+        let has_ids = version >= TOPIC_ID_VERSION;
         let catalog_version = caller.door.host.catalog.borrow().version;
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
@@ -69,10 +71,19 @@ impl Session {
             }
         };
         (session.catalog_version, session.has_ids) = (catalog_version, has_ids);
+        let (client, mut validations) =
+            ((*caller.library.lock(), version), caller.validations.lock());
         for asked in &request.topics {
             let topic = session.topic(&asked.topic, asked.topic_id);
             let stream = look_up(caller, &topic);
-            asked.partitions.iter().for_each(|it| session.note(&topic, &stream, it));
+            for asked in &asked.partitions {
+                let tag = tag_of(&stream, asked.partition);
+                session.note(
+                    &topic,
+                    tag.and_then(|tag| validations.admit(client, tag, asked)),
+                    asked,
+                );
+            }
         }
         Ok(session)
     }
@@ -89,14 +100,14 @@ impl Session {
         if self.has_ids { Topic::Id(id) } else { Topic::Name(name.clone()) }
     }
 
-    fn note(&mut self, topic: &Topic, stream: &Found, asked: &FetchPartition) {
+    fn note(&mut self, topic: &Topic, tag: Result<Tag, ResponseError>, asked: &FetchPartition) {
         let offset = asked.fetch_offset.try_into().unwrap_or(NO_OFFSET);
         let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(MAX_PARTITION_BYTES);
         if self.is_lasting() {
             let key = (topic.clone(), asked.partition);
             let place = *self.places.entry(key).or_insert(self.wants.len());
             if let Some(want) = self.wants.get_mut(place) {
-                (want.offset, want.max_bytes) = (offset, max_bytes);
+                (want.offset, want.max_bytes, want.tag) = (offset, max_bytes, want.tag.and(tag));
                 return;
             }
         }
@@ -105,7 +116,7 @@ impl Session {
             partition: asked.partition,
             offset,
             max_bytes,
-            tag: tag_of(stream, asked.partition),
+            tag,
             standing: None,
             confirmed_end: None,
             records: Bytes::new(),
