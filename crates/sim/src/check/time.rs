@@ -79,12 +79,15 @@ fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = ClockSk
     let tolerance_ms = TOLERANCE.as_millis() as u64;
     let (mut lowest_ms, mut came_back) = (from_ms, false);
     for skew in accepted {
+        // An earlier acceptance has set the time far back, and this one finds it there.
+        let is_far_back =
+            (lowest_ms..from_ms.saturating_sub(tolerance_ms)).contains(&skew.logged_ms);
         if lowest_ms <= skew.logged_ms + tolerance_ms {
             lowest_ms = lowest_ms.min(skew.wall_ms - tolerance_ms);
         }
         // Only clocks that are far off need accepting. So a small step back is excused only if the
-        // time had gone far ahead, and was set back to just there.
-        came_back |= skew.logged_ms > from_ms + tolerance_ms
+        // time had gone far ahead or been set far back, and was then set to just there.
+        came_back |= (skew.logged_ms > from_ms + tolerance_ms || is_far_back)
             && skew.wall_ms.abs_diff(to_ms) <= GOOD_CLOCKS_APART_MS;
     }
     came_back || (lowest_ms..from_ms.saturating_sub(tolerance_ms)).contains(&to_ms)
@@ -130,6 +133,16 @@ mod tests {
         assert!(!passes(&[first, record(600, STORED, back - HOUR)], NOW, back));
         assert!(!passes(&[first, record(600, STORED, NOW - 1)], NOW, back));
         assert!(!passes(&[record(550, STORED, NOW), record(600, STORED, back)], NOW, back));
+    }
+
+    #[test]
+    fn a_time_that_was_set_far_back_may_be_set_again_to_just_below_where_it_was() {
+        let timeline = vec![record(0, STORED, NOW), record(600, STORED, NOW - 900)];
+        let back = (ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, ms(400));
+        let forth = (ClockSkew { logged_ms: NOW - HOUR, wall_ms: NOW - 1000 }, ms(500));
+        assert!(unexcused_step_back(timeline.clone(), &[back, forth]).is_none());
+        assert!(unexcused_step_back(timeline.clone(), &[back]).is_some());
+        assert!(unexcused_step_back(timeline, &[forth]).is_some());
     }
 
     #[test]
