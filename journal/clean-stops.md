@@ -39,7 +39,7 @@ A virtual machine that is restored *with its memory* is a running replica that h
 
 **Vouching** is the one way in that bypasses the witness. It is meant for a peer that is gone, and a process that is gone keeps no record. But suppose that an
 operator vouches while the witness is running and cut off, that it stays cut off through that whole life, and that the disk is then rolled back. The witness
-would show a stale record. [The guarantees](../docs/guarantees.md#what-is-assumed) say so.
+would show a stale record. So it now [watches the third replica](bugs/stale-witness-after-vouch.md), and gives the record up if it may have missed a life.
 
 ## What the simulator showed
 

@@ -12,6 +12,7 @@ simulator first ran it: 89 of the first 1,000 seeds failed, 4 of them through th
 queue of timed events in one thread. An async runtime on simulated time would also have covered the real drivers, but every crate
 would have had to be built against it. So the drivers and the Kafka door are *not* simulated; `tagline chaos` covers
 them on real processes. For jobs the simulator plays the controller itself, and plays it worse than the real one on purpose.
+`simulate restore` restores all nodes from a backup amid the faults, and then brings back one disk of the undone history.
 `simulate retention` runs the real controller and the real retention.
 
 **What the checkers see.** Only what clients sent and got. They cannot be fooled by a node that is wrong about itself, and they
