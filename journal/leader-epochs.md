@@ -1,4 +1,6 @@
-# Leader epochs order the news of leaders, and nothing else
+# Leader epochs order the news of leaders
+
+Batches have since been given [epochs of their own](bugs/consumer-skips-after-restore.md), because a restore does take records back. What follows is from before that.
 
 **A refusal names the leader (KIP-951), and metadata has leader epochs and topic ids.** An epoch is the partition's number of moves and twice its shard's term. Batches and committed offsets carry
 none, and no request is refused for its epoch. A leader that is cut off names a peer, under the odd epoch between its own term and the next.

@@ -51,6 +51,7 @@ impl Session {
     ) -> Result<Self, ResponseError> {
         let has_ids = version >= TOPIC_ID_VERSION;
         let catalog_version = caller.door.host.catalog.borrow().version;
+        let may_be_restored = caller.door.host.catalog.borrow().may_have_been_restored();
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
             OPENING if count <= MAX_PARTITIONS => Self { next_epoch: Some(1), ..Self::default() },
@@ -77,12 +78,11 @@ impl Session {
             let topic = session.topic(&asked.topic, asked.topic_id);
             let stream = look_up(caller, &topic);
             for asked in &asked.partitions {
-                let tag = tag_of(&stream, asked.partition);
-                session.note(
-                    &topic,
-                    tag.and_then(|tag| validations.admit(client, tag, asked)),
-                    asked,
-                );
+                let mut tag = tag_of(&stream, asked.partition);
+                if may_be_restored {
+                    tag = tag.and_then(|tag| validations.admit(client, tag, asked));
+                }
+                session.note(&topic, tag, asked);
             }
         }
         Ok(session)

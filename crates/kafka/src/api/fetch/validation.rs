@@ -4,9 +4,10 @@
 //! records that it has never seen. Clients check for that with OffsetForLeaderEpoch, but only when they
 //! have a reason to. Once a later batch has been served to them, it is too late.
 //!
-//! Java and librdkafka check when they learn of a leader's epoch. A new connection's first metadata has
-//! [none](crate::api::metadata), so they are refused until they name one. franz-go checks whenever
-//! it is refused, so it is refused once.
+//! franz-go checks whenever it is refused, so it is refused once. Java and librdkafka check when they
+//! learn of a leader's epoch. A new connection's first metadata has [none](crate::api::metadata), so
+//! they are refused until they name one. One that they name at once may be from before the restore,
+//! so then they are refused until they have checked, or have had time to ask for metadata.
 
 use std::time::{Duration, Instant};
 
@@ -22,12 +23,30 @@ use crate::leader_epoch::NO_EPOCH;
 const EPOCH_VERSION: i16 = 12;
 /// A client that has named no epoch after being refused for so long never will.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// For so long after a connection's first fetch, the epochs that it names are in doubt.
+const METADATA_TIME: Duration = Duration::from_secs(1);
 
-/// For each partition that a connection has asked for, when it was first refused. None once served.
+/// What one connection has shown.
 #[derive(Default)]
-pub struct Validations(FxHashMap<Tag, Option<Instant>>);
+pub struct Validations {
+    first_fetch: Option<Instant>,
+    partitions: FxHashMap<Tag, Progress>,
+}
+
+#[derive(Clone, Copy)]
+enum Progress {
+    Refused,
+    /// It has named no epoch since this time, so the next that it names is news to it.
+    Forgotten(Instant),
+    Admitted,
+}
 
 impl Validations {
+    /// Notes that the client has asked where its epoch of this partition ends.
+    pub fn note_check(&mut self, tag: Tag) {
+        self.partitions.insert(tag, Progress::Admitted);
+    }
+
     pub fn admit(
         &mut self,
         (library, version): (Library, i16),
@@ -37,15 +56,22 @@ impl Validations {
         if library == Library::Other || version < EPOCH_VERSION {
             return Ok(tag);
         }
-        let known = self.0.get(&tag).copied();
-        let must_check = match known {
-            Some(None) => return Ok(tag),
-            _ if asked.fetch_offset == 0 => false,
-            _ if library == Library::FranzGo => known.is_none(),
-            Some(Some(since)) if since.elapsed() > PATIENCE => false,
-            _ => asked.current_leader_epoch == NO_EPOCH,
+        let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;
+        let has_epoch = asked.current_leader_epoch != NO_EPOCH;
+        let progress = match self.partitions.get(&tag).copied() {
+            Some(Progress::Admitted) => return Ok(tag),
+            _ if asked.fetch_offset == 0 => Progress::Admitted,
+            None if library == Library::FranzGo => Progress::Refused,
+            _ if library == Library::FranzGo => Progress::Admitted,
+            Some(Progress::Forgotten(at)) if has_epoch || at.elapsed() > PATIENCE => {
+                Progress::Admitted
+            }
+            Some(forgotten @ Progress::Forgotten(_)) => forgotten,
+            _ if !has_epoch => Progress::Forgotten(Instant::now()),
+            _ if is_new => Progress::Refused,
+            _ => Progress::Admitted,
         };
-        self.0.insert(tag, must_check.then(|| known.flatten().unwrap_or_else(Instant::now)));
-        if must_check { Err(FencedLeaderEpoch) } else { Ok(tag) }
+        self.partitions.insert(tag, progress);
+        if matches!(progress, Progress::Admitted) { Ok(tag) } else { Err(FencedLeaderEpoch) }
     }
 }
