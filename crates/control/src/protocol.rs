@@ -6,6 +6,7 @@ use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tagline_log::store::Committed;
 use tagline_log::{Failure, NodeId, Policy, ShardId, Symptom};
 
 use crate::retention::SizeReport;
@@ -124,6 +125,9 @@ pub struct NodeBeat {
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
     /// What it finds wrong with itself, if it is doing much worse than its peers.
     pub symptom: Option<Symptom>,
+    /// Newer [milestones](crate::Catalog::milestones) for shards that it leads, each after the one
+    /// that it has checked its log against.
+    pub milestones: Vec<(ShardId, Option<Committed>, Committed)>,
 }
 
 impl NodeBeat {

@@ -126,6 +126,9 @@ pub enum Inquiry {
     /// can return with only one of two peers up. They return by themselves if the node still runs
     /// after five seconds. Gets [`Reply::Status`], in which none waits for a peer once that is done.
     PrepareToStop,
+    /// The owner's word of an entry that each of these shards has committed. A leader whose log lacks
+    /// it refuses all calls until an operator vouches. Gets [`Reply::Status`].
+    Milestones(Vec<(ShardId, crate::store::Committed)>),
 }
 
 /// The outcome of an [`Inquiry`].

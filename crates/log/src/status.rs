@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::store::Committed;
 use crate::{ClockNotice, ClockSkew, NodeId, ShardId};
 
 /// One node, now.
@@ -85,6 +86,12 @@ pub struct ReplicaStatus {
     pub conflicts_with: Vec<NodeId>,
     /// Whether it is empty, and only a peer that it waits for can have the shard. Vouching is no help.
     pub awaits_only_copy: bool,
+    /// The last entry that it applied, named so that no other history has it.
+    pub last_applied: Committed,
+    /// The last [milestone](crate::protocol::Inquiry::Milestones) that it was told of.
+    pub milestone: Option<Committed>,
+    /// Whether it leads without that entry, and so refuses all calls.
+    pub is_rolled_back: bool,
 }
 
 /// What a replica is doing.

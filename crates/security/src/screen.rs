@@ -40,7 +40,11 @@ impl Screen {
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
             Request::Inquire(
                 id,
-                Inquiry::Vouch | Inquiry::StepDown | Inquiry::PrepareToStop | Inquiry::Skip(..),
+                Inquiry::Vouch
+                | Inquiry::StepDown
+                | Inquiry::PrepareToStop
+                | Inquiry::Skip(..)
+                | Inquiry::Milestones(_),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
             Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),

@@ -6,6 +6,7 @@
 
 mod desk;
 mod following;
+mod milestones;
 mod mover;
 mod office;
 mod policies;
@@ -51,6 +52,12 @@ impl Agent {
         tasks.spawn(following::follow_log(client.clone(), publisher.clone()));
         tasks.spawn(following::follow_peers(client.clone(), server.id(), is_in_touch, publisher));
         tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, catalog.clone(), in_touch));
+        tasks.spawn(milestones::tell_log(
+            client.clone(),
+            server.id(),
+            catalog.clone(),
+            leading.clone(),
+        ));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
         Self { catalog, tasks }
@@ -96,12 +103,13 @@ async fn beat(
     catalog: watch::Receiver<Catalog>,
     is_in_touch: watch::Sender<bool>,
 ) {
-    let (mut controller, mut last) = (None, None);
+    let (mut controller, mut last, mut offers) = (None, None, milestones::Offers::default());
     loop {
         let interval = NodeBeat::interval(catalog.borrow().nodes.len());
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
         let delivered =
-            timeout(BEAT, send_beat(&admin, &mut controller, &mut last, id, &node)).await;
+            timeout(BEAT, send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node))
+                .await;
         let is_noted = delivered == Ok(Some(Reply::Noted));
         is_in_touch.send_replace(is_noted);
         if is_noted {
@@ -118,6 +126,7 @@ async fn send_beat(
     admin: &Admin,
     controller: &mut Option<NodeId>,
     last: &mut Option<(Instant, NodeBeat)>,
+    offers: &mut milestones::Offers,
     id: NodeId,
     node: &Node,
 ) -> Option<Reply> {
@@ -126,11 +135,12 @@ async fn send_beat(
         None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
     };
     let status = admin.client().status(id).await.ok()?;
+    let milestones = offers.due(&status);
     let led =
         status.replicas.into_iter().filter(|it| it.role == Role::Leader && it.learners.is_empty());
     let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
     let (topology_version, symptom) = (status.topology_version, status.symptom);
-    let beat = NodeBeat { id, node: node.clone(), topology_version, voters, symptom };
+    let beat = NodeBeat { id, node: node.clone(), topology_version, voters, symptom, milestones };
     if last.as_ref().is_some_and(|(_, last)| *last == beat) {
         return Some(Reply::Noted);
     }

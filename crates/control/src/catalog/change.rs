@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::store::Committed;
 use tagline_log::{Branch, Move, NodeId, Placement, ShardId, Tag, Topology};
 
 use super::FIRST_SPACE;
@@ -68,6 +69,8 @@ pub enum Change {
     Enforced(ShardId, u64),
     /// Begins a [`Branch`] of the topology, with this id.
     Branch(u64),
+    /// Sets one of [`Catalog::milestones`].
+    Milestone(ShardId, Committed),
 }
 
 impl Catalog {
@@ -97,6 +100,7 @@ impl Catalog {
                 self.shards.insert(id, placement);
                 self.topology_version += 1;
             }
+            Change::Milestone(shard, entry) => _ = self.milestones.insert(shard, entry),
             Change::Branch(id) => {
                 self.topology_version += 1;
                 self.lineage.push_back(Branch { since: self.topology_version, id });

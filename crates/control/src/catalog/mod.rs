@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
+use tagline_log::store::Committed;
 use tagline_log::{Branch, NodeId, Placement, ShardId, Spaces, Tag, Topology};
 
 pub use account::*;
@@ -79,6 +80,8 @@ pub struct Catalog {
     unenforced: OrdMap<Subject, policy::Unenforced>,
     /// See [`Topology::lineage`].
     lineage: Vector<Branch>,
+    /// An entry that each data shard has committed, by which it can tell that it was rolled back.
+    pub milestones: OrdMap<ShardId, Committed>,
 }
 
 impl Catalog {
@@ -105,6 +108,11 @@ impl Catalog {
             shards: self.shards.clone().into_iter().collect(),
             lineage: self.lineage.iter().copied().collect(),
         }
+    }
+
+    /// False while the first controller's process is the only one that there has been.
+    pub fn may_have_been_restored(&self) -> bool {
+        self.lineage.len() > 1
     }
 
     /// Whether the topology has a branch with this id.

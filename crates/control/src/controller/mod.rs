@@ -263,6 +263,15 @@ impl Controller {
             }
             let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
             self.scribe.stage(settled);
+            for &(shard, checked, newer) in &beat.milestones {
+                // A shard that was rolled back must not wipe out the evidence before it has seen it.
+                let catalog = self.scribe.ahead();
+                if catalog.shards.contains_key(&shard)
+                    && catalog.milestones.get(&shard) == checked.as_ref()
+                {
+                    self.scribe.stage([Change::Milestone(shard, newer)]);
+                }
+            }
             if self.sick_hosts.handle_beat(now, beat) {
                 self.stir(now);
             }

@@ -19,6 +19,13 @@ pub(super) fn warnings(
                  without them, start it on an empty folder"
             )
         }));
+        if replica.is_rolled_back {
+            warnings.push(format!(
+                "shard {shard} has stopped: it lacks records that it had committed, so its replicas \
+                 have been rolled back. Put their latest disks back, or restore every node from \
+                 backups of one moment. To go on without those records, run `tagline node vouch {node}`"
+            ));
+        }
         if !replica.conflicts_with.is_empty() && replica.leader.is_none() {
             let peers = Vec::from_iter(replica.conflicts_with.iter().map(NodeId::to_string));
             warnings.push(format!(

@@ -83,6 +83,7 @@ fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
         world.catalog.shards.clone().into_iter().find(|it| is_moving(&it.1)).unwrap();
     let (id, voters) = (place.replicas[0], vec![(shard, place.replicas)]);
     let beat = NodeBeat {
+        milestones: Vec::new(),
         id,
         node: world.live_nodes[&id].clone(),
         topology_version: before,

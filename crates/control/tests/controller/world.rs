@@ -306,7 +306,8 @@ impl World {
             let topology_version = self.catalog.topology_version();
             let asker = self.asker();
             let symptom = self.symptoms.get(&id).copied();
-            let beat = NodeBeat { id, node, topology_version, voters, symptom };
+            let beat =
+                NodeBeat { id, node, topology_version, voters, symptom, milestones: Vec::new() };
             self.controller.handle_node(self.now, asker, &beat);
         }
     }

@@ -116,6 +116,14 @@ impl Node {
                 }
                 Reply::Status(self.status())
             }
+            Inquiry::Milestones(milestones) => {
+                for (shard, milestone) in milestones {
+                    if let Some(replica) = self.replicas.get_mut(&shard) {
+                        replica.milestone = Some(milestone);
+                    }
+                }
+                Reply::Status(self.status())
+            }
             Inquiry::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

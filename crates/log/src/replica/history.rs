@@ -8,6 +8,9 @@
 //! A disk can also hold slices that its log does not account for, as in the middle of a copy. So the
 //! ballot names the last entry behind those, and the next life serves nothing until it has applied
 //! that very entry. If the shard turns out to have another, the replica has diverged.
+//!
+//! If all of a shard's replicas are rolled back, none can tell. Their nodes' owner may, though. It keeps
+//! a *milestone* for each shard, and a leader whose log lacks that entry serves no call.
 
 use raft::StateRole;
 
@@ -91,6 +94,16 @@ impl Replica {
     pub(super) fn forget_past(&mut self, cx: &mut Context) {
         (self.past, self.ballot.0.committed) = (None, None);
         cx.store.set_ballot(self.shard, self.ballot.0);
+    }
+
+    /// Whether it leads a shard that has lost its milestone, and no operator has accepted that.
+    pub(super) fn is_rolled_back(&self) -> bool {
+        let is_lacking = |milestone: Committed| {
+            self.applied < milestone.end || self.state.lineage.rules_out(self.applied, milestone)
+        };
+        self.leading_term().is_some()
+            && self.milestone.is_some_and(is_lacking)
+            && !self.standing.is_vouched
     }
 
     pub(super) fn note_conflict(&mut self, peer: NodeId) {

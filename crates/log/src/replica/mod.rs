@@ -66,6 +66,8 @@ pub(crate) struct Replica {
     conflicts: BTreeMap<NodeId, Life>,
     /// What an earlier life knew to have committed, until this one has come as far.
     past: Option<Committed>,
+    /// An entry that the node's owner knows the shard to have committed.
+    pub milestone: Option<Committed>,
     standing: Standing,
     stopping: Option<Stopping>,
     witness: Witness,
@@ -128,6 +130,7 @@ impl Replica {
             lives: BTreeMap::new(),
             conflicts: BTreeMap::new(),
             past: ballot.committed,
+            milestone: None,
             standing: Standing::new(cx.me, lost),
             stopping: None,
             witness: Witness::default(),
@@ -284,6 +287,9 @@ impl Replica {
             clock_skew: self.state.clock.skew(),
             lagging: self.lagging(cx),
             clock_notice: self.state.clock.notice(),
+            last_applied: self.state.lineage.name(self.applied),
+            milestone: self.milestone,
+            is_rolled_back: self.is_rolled_back(),
             conflicts_with: self.peers_in_conflict(cx),
             awaits_only_copy: self
                 .standing

@@ -87,6 +87,7 @@ impl Agent {
     fn beat(&mut self) {
         let (id, topology_version) = (self.id, self.session.topology().version);
         let beat = NodeBeat {
+            milestones: Vec::new(),
             id,
             node: self.node.clone(),
             topology_version,

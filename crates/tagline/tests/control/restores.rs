@@ -6,6 +6,8 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
+use tagline_control::status::Status;
+use tagline_log::ShardId;
 use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
 
 use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, status_when};
@@ -74,6 +76,26 @@ impl Billing {
             .wait_until("the log is whole", PATIENCE, |it| it.is_log_whole())
             .unwrap();
     }
+
+    /// Vouches as `status` advises, until the catalog has a milestone from each shard's present term.
+    async fn accept_losses(&self) {
+        let admin = connect(&self.cluster).await;
+        eventually("every shard has gone on", async || {
+            let (status, catalog) = (admin.status().await, admin.catalog().await.ok()?);
+            let stopped = status.warnings.iter().filter(|it| it.contains("rolled back"));
+            for advice in stopped.filter_map(|it| it.split('`').nth(1)?.strip_prefix("tagline ")) {
+                self.run(advice);
+            }
+            for shard in &status.shards[1..] {
+                let leader = admin.client().status(shard.leader?).await.ok()?;
+                let replica = leader.replicas.into_iter().find(|it| it.shard == shard.id)?;
+                let (known, own) = (catalog.milestones.get(&shard.id)?, replica.last_applied);
+                ((known.end.term, known.term_id) == (own.end.term, own.term_id)).then_some(())?;
+            }
+            Some(())
+        })
+        .await
+    }
 }
 
 fn backup_of(node: &Node, name: &str) -> PathBuf {
@@ -122,6 +144,7 @@ async fn tasks_stop_and_say_why_when_one_node_is_restored_from_a_later_backup_th
         }
     })
     .await;
+    job.accept_losses().await;
     ["third", "fourth", "fifth"].into_iter().for_each(|prefix| drop(job.click(prefix)));
 
     let says_why = |error: &String| error.contains("is not the input that this task read");
@@ -130,4 +153,34 @@ async fn tasks_stop_and_say_why_when_one_node_is_restored_from_a_later_backup_th
     })
     .await;
     assert!(job.run("status").contains("restore every node from backups of one moment"));
+}
+
+#[tokio::test]
+async fn a_shard_whose_replicas_are_all_rolled_back_stops_until_an_operator_accepts_the_loss() {
+    let mut job = Billing::start(4, "");
+    let status = job.cluster.cli().status().unwrap();
+    let control = status.shard(0).unwrap().replicas.clone();
+    let replicas = |shard: u16| status.shard(shard.into()).unwrap().replicas.clone();
+    let is_apart = |&shard: &u16| control.iter().any(|node| !replicas(shard).contains(node));
+    let shard = (1..=4).find(is_apart).unwrap();
+    job.with_nodes_stopped(|node| copy(&node.dir, &backup_of(node, "early"))).await;
+    let admin = connect(&job.cluster).await;
+    let term = admin.status().await.shards[usize::from(shard)].term;
+    eventually("the catalog knows of the shard's new term", async || {
+        let catalog = admin.catalog().await.ok()?;
+        (catalog.milestones.get(&ShardId(shard))?.end.term >= term).then_some(())
+    })
+    .await;
+
+    job.with_nodes_stopped(|node| {
+        if replicas(shard).contains(&node.id) {
+            copy(&backup_of(node, "early"), &node.dir);
+        }
+    })
+    .await;
+    let stop = format!("shard {shard} has stopped");
+    let says_so = |status: &Status| status.warnings.iter().any(|it| it.starts_with(&stop));
+    status_when(&admin, "the shard has stopped", says_so).await;
+    job.accept_losses().await;
+    job.click("after");
 }
