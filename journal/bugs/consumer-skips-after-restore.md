@@ -13,7 +13,7 @@ Clients check only when they see a new leader's epoch, and a restored cluster of
 
 **Test.** `test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log` in `tests/kafka-clients`, with librdkafka, Java and franz-go.
 
-**Cost.** Consumers make one more request after each change of leader. On a new connection, one that starts beyond offset 0 may wait about a second. Neither was measured.
+**Cost.** Consumers make one more request after each change of leader. On a new connection, one that starts beyond offset 0 may wait up to two seconds. Neither was measured.
 
 **What remains.** Clients that use Fetch 11 or older, such as kcat, are not made to check. Committed offsets have no epoch, so a consumer that commits an undone
-position and exits before it has checked hands that position on. A client that names its old epoch and gets no metadata for a second is served unchecked.
+position and exits before it has checked hands that position on. A client that names its old epoch and gets no metadata for two seconds is served unchecked.

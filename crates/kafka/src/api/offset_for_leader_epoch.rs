@@ -32,9 +32,12 @@ pub async fn serve(
         describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     let mut searches = Vec::new();
     for (tag, epoch) in questions {
-        tag.into_iter().for_each(|tag| call.caller.validations.lock().note_check(tag));
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        searches.push(async move { end_of_epoch(&call.door.host.client, info?, epoch).await });
+        searches.push(async move {
+            let end = end_of_epoch(&call.door.host.client, info?, epoch).await?;
+            call.caller.validations.lock().note_check(info?.tag, end);
+            Ok(end)
+        });
     }
     let ends = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut ends = ends.collect::<Vec<_>>().await.into_iter();

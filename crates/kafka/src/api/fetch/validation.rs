@@ -24,7 +24,7 @@ const EPOCH_VERSION: i16 = 12;
 /// A client that has named no epoch after being refused for so long never will.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For so long after a connection's first fetch, the epochs that it names are in doubt.
-const METADATA_TIME: Duration = Duration::from_secs(1);
+const METADATA_TIME: Duration = Duration::from_secs(2);
 
 /// What one connection has shown.
 #[derive(Default)]
@@ -38,13 +38,18 @@ enum Progress {
     Refused,
     /// It has named no epoch since this time, so the next that it names is news to it.
     Forgotten(Instant),
+    /// It was told that its position holds up to this offset. Java drops that answer if metadata
+    /// without an epoch has come meanwhile.
+    Checked(u64),
     Admitted,
 }
 
 impl Validations {
-    /// Notes that the client has asked where its epoch of this partition ends.
-    pub fn note_check(&mut self, tag: Tag) {
-        self.partitions.insert(tag, Progress::Admitted);
+    /// Notes that the client has been told where its epoch of this partition ends.
+    pub fn note_check(&mut self, tag: Tag, end: u64) {
+        if !matches!(self.partitions.get(&tag), Some(Progress::Admitted)) {
+            self.partitions.insert(tag, Progress::Checked(end));
+        }
     }
 
     pub fn admit(
@@ -61,6 +66,7 @@ impl Validations {
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if asked.fetch_offset == 0 => Progress::Admitted,
+            Some(Progress::Checked(end)) if asked.fetch_offset as u64 <= end => Progress::Admitted,
             None if library == Library::FranzGo => Progress::Refused,
             _ if library == Library::FranzGo => Progress::Admitted,
             Some(Progress::Forgotten(at)) if has_epoch || at.elapsed() > PATIENCE => {
