@@ -43,6 +43,8 @@ struct Want {
     partition: i32,
     offset: u64,
     max_bytes: usize,
+    /// The epoch that the client takes its leader to have.
+    leader_epoch: i32,
     /// Its tag, or the error that the next answer gives for it.
     tag: Result<Tag, ResponseError>,
     /// None until the partition has a tail.

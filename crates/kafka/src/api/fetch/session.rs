@@ -9,7 +9,6 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use std::collections::HashMap;
-use tagline_log::Tag;
 use uuid::Uuid;
 
 use super::{TOPIC_ID_VERSION, Topic, Want};
@@ -51,7 +50,6 @@ impl Session {
     ) -> Result<Self, ResponseError> {
         let has_ids = version >= TOPIC_ID_VERSION;
         let catalog_version = caller.door.host.catalog.borrow().version;
-        let may_be_restored = caller.door.host.catalog.borrow().may_have_been_restored();
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
             OPENING if count <= MAX_PARTITIONS => Self { next_epoch: Some(1), ..Self::default() },
@@ -72,17 +70,17 @@ impl Session {
             }
         };
         (session.catalog_version, session.has_ids) = (catalog_version, has_ids);
-        let (client, mut validations) =
-            ((*caller.library.lock(), version), caller.validations.lock());
         for asked in &request.topics {
             let topic = session.topic(&asked.topic, asked.topic_id);
             let stream = look_up(caller, &topic);
-            for asked in &asked.partitions {
-                let mut tag = tag_of(&stream, asked.partition);
-                if may_be_restored {
-                    tag = tag.and_then(|tag| validations.admit(client, tag, asked));
-                }
-                session.note(&topic, tag, asked);
+            asked.partitions.iter().for_each(|it| session.note(&topic, &stream, it));
+        }
+        // A partition that was refused stays in its session without being named again.
+        if caller.door.host.catalog.borrow().may_have_been_restored() {
+            let (client, mut validations) =
+                ((*caller.library.lock(), version), caller.validations.lock());
+            for want in &mut session.wants {
+                want.tag = want.tag.and_then(|tag| validations.admit(client, tag, want));
             }
         }
         Ok(session)
@@ -100,14 +98,15 @@ impl Session {
         if self.has_ids { Topic::Id(id) } else { Topic::Name(name.clone()) }
     }
 
-    fn note(&mut self, topic: &Topic, tag: Result<Tag, ResponseError>, asked: &FetchPartition) {
+    fn note(&mut self, topic: &Topic, stream: &Found, asked: &FetchPartition) {
         let offset = asked.fetch_offset.try_into().unwrap_or(NO_OFFSET);
         let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(MAX_PARTITION_BYTES);
         if self.is_lasting() {
             let key = (topic.clone(), asked.partition);
             let place = *self.places.entry(key).or_insert(self.wants.len());
             if let Some(want) = self.wants.get_mut(place) {
-                (want.offset, want.max_bytes, want.tag) = (offset, max_bytes, want.tag.and(tag));
+                (want.offset, want.max_bytes) = (offset, max_bytes);
+                want.leader_epoch = asked.current_leader_epoch;
                 return;
             }
         }
@@ -116,7 +115,8 @@ impl Session {
             partition: asked.partition,
             offset,
             max_bytes,
-            tag,
+            leader_epoch: asked.current_leader_epoch,
+            tag: tag_of(stream, asked.partition),
             standing: None,
             confirmed_end: None,
             records: Bytes::new(),

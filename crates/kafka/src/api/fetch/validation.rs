@@ -12,10 +12,10 @@
 use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{self, FencedLeaderEpoch};
-use kafka_protocol::messages::fetch_request::FetchPartition;
 use rustc_hash::FxHashMap;
 use tagline_log::Tag;
 
+use super::Want;
 use crate::api::Library;
 use crate::leader_epoch::NO_EPOCH;
 
@@ -52,21 +52,21 @@ impl Validations {
         }
     }
 
-    pub fn admit(
+    pub(super) fn admit(
         &mut self,
         (library, version): (Library, i16),
         tag: Tag,
-        asked: &FetchPartition,
+        want: &Want,
     ) -> Result<Tag, ResponseError> {
         if library == Library::Other || version < EPOCH_VERSION {
             return Ok(tag);
         }
         let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;
-        let has_epoch = asked.current_leader_epoch != NO_EPOCH;
+        let has_epoch = want.leader_epoch != NO_EPOCH;
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
-            _ if asked.fetch_offset == 0 => Progress::Admitted,
-            Some(Progress::Checked(end)) if asked.fetch_offset as u64 <= end => Progress::Admitted,
+            _ if want.offset == 0 => Progress::Admitted,
+            Some(Progress::Checked(end)) if want.offset <= end => Progress::Admitted,
             None if library == Library::FranzGo => Progress::Refused,
             _ if library == Library::FranzGo => Progress::Admitted,
             Some(Progress::Forgotten(at)) if has_epoch || at.elapsed() > PATIENCE => {
