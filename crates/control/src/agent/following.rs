@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tagline_log::{Client, NodeId, ReadSpec, ShardId, Stamp};
+use tagline_log::{Client, NodeId, ReadSpec, ShardId, Stamp, Topology};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -89,15 +89,20 @@ pub(super) async fn follow_peers(
         let request = Request::CatalogAfter(publisher.borrow().version);
         let replies = join_all(peers.into_iter().map(|peer| admin.ask(peer, &request))).await;
         let catalogs = replies.into_iter().filter_map(|reply| match reply? {
-            Reply::Catalog { catalog, .. } => Some(catalog),
+            Reply::Catalog { catalog, .. } => Some(*catalog),
             _ => None,
         });
-        if let Some(newest) = catalogs.max_by_key(|catalog| catalog.version) {
+        if let Some(newest) = newest_of_history(catalogs, &client.topology().await) {
             offer(&publisher, &newest);
         }
         let has_none = publisher.borrow().version == 0;
         sleep(if has_none { RETRY_PAUSE } else { PEER_PAUSE }).await;
     }
+}
+
+/// A peer that was left running through a restore has the highest version, of an undone history.
+fn newest_of_history(catalogs: impl Iterator<Item = Catalog>, own: &Topology) -> Option<Catalog> {
+    catalogs.filter(|it| !it.topology().conflicts_with(own)).max_by_key(|it| it.version)
 }
 
 #[cfg(test)]
@@ -115,5 +120,19 @@ mod tests {
             replay.current().map(|catalog| catalog.version)
         });
         assert_eq!(shown, [None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn a_peers_catalog_is_not_taken_if_it_is_of_another_history() {
+        let [restored, undone] = [(1, 10), (2, 20)].map(|(branch, version)| {
+            let mut catalog = Catalog::default();
+            [Change::Branch(branch), Change::SkipVersion(version)]
+                .iter()
+                .for_each(|it| catalog.apply(it));
+            catalog
+        });
+        let newest =
+            newest_of_history([restored.clone(), undone].into_iter(), &restored.topology());
+        assert_eq!(newest, Some(restored));
     }
 }
