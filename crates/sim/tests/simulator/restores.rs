@@ -377,13 +377,20 @@ fn nor_by_one_that_it_had_not_begun_before_the_restore() {
 #[test]
 fn a_task_that_was_moved_to_a_shard_that_a_restore_undid_goes_on_at_its_old_home() {
     let mut scene = Scene::new(Deployment::new);
-    let Scene { world, job, .. } = &mut scene;
+    scene.world.run_for(ms(3000));
+    scene.backup = scene.job.back_up(&mut scene.world);
+    let Scene { world, job, worker, .. } = &mut scene;
     let shard = job.add_shard(world, vec![RESTORED]);
     ALL_NODES.into_iter().for_each(|node| world.offer_topology(node));
     let number = job.decide_move(job.movables().remove(OTHER_LEDGER), shard).unwrap();
     job.dispatch(world, number);
-    scene.pay_rounds(5);
-    assert!(scene.world.replica(RESTORED, shard).unwrap().counters.records > 0);
+    // A broken connection has it commit at its new home, without input whose loss would give the restore away.
+    world.run_for(ms(2000));
+    world.isolate(*worker);
+    world.run_for(ms(5000));
+    world.heal();
+    world.run_for(ms(5000));
+    assert!(world.replica(RESTORED, shard).unwrap().counters.records > 0);
     scene.restore(&ALL_NODES);
     scene.pay_rounds(2);
     scene.finish();
