@@ -26,4 +26,4 @@ record. Before, that depended on where a turn had ended, even with no pacing.
 The old code failed it at the first seed.
 
 One limit remains: an event that is an hour late brings an hour of backlog into memory. An id that is used again long after its
-attribution is [judged by `impressions` alone](bugs/reused-impression-id-depends-on-pacing.md).
+attribution is [judged as of its place in the log](bugs/reused-impression-id-depends-on-pacing.md).

@@ -23,6 +23,9 @@ pub struct Impression {
     pub impression_id: Id,
     pub advertiser: Id,
     pub cpc: u64,
+    pub offset: u64,
+    /// If this is only the notice that pacing leaves it in the log, the first offset that waits there.
+    pub waits_from: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,8 +58,13 @@ impl Impression {
             fields(message, ["ts", "heartbeat", "impression_id", "advertiser", "cpc"])?;
         timed(message, ts, heartbeat, || {
             let (impression_id, advertiser) = (impression_id.id()?, advertiser.id()?);
-            Ok(Self { impression_id, advertiser, cpc: cpc.number(MAX_PRICE)? })
+            let (cpc, offset) = (cpc.number(MAX_PRICE)?, message.offset);
+            Ok(Self { impression_id, advertiser, cpc, offset, waits_from: None })
         })
+    }
+
+    pub fn into_notice(self, first_waiting: u64) -> Self {
+        Self { waits_from: Some(first_waiting), ..self }
     }
 }
 

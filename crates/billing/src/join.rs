@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
+use crate::repeats::Repeats;
 
 /// A click that is to be charged.
 #[derive(Serialize, Deserialize)]
@@ -38,8 +39,6 @@ struct Held {
     advertiser: Packed,
     cpc: u64,
     charged: bool,
-    /// The expiry of the impression that had the same id before, if that was still held.
-    previous: Option<Time>,
 }
 
 /// A click that has not been charged, with its reason as things stand.
@@ -55,13 +54,11 @@ pub struct Join {
     /// Kept until *both* watermarks are past the attribution. By then no click that could match is
     /// still waiting, so an impression that is sent again later cannot be charged again.
     held: Expiring<Packed, Held>,
-    /// Impressions whose id has been used again, by that id and their expiry. Their own clicks may still
-    /// come, if `clicks` is behind.
-    superseded: Expiring<(Packed, Time), Held>,
     /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
     waiting: Queues<Id, Waiting>,
     /// These follow the watermark of `impressions` alone.
     deadlines: Timers<Id>,
+    repeats: Repeats,
 }
 
 impl Join {
@@ -72,37 +69,28 @@ impl Join {
             held: state.expiring("impressions").without_read_back().on_demand(),
             waiting: state.queues("waiting clicks"),
             deadlines: state.timers_on("click deadlines", Side::Left),
-            superseded: state.expiring("superseded impressions"),
+            repeats: Repeats::new(state),
         }
     }
 
-    /// The first impression with this id that is held and matches a click, its expiry, and whether it
-    /// is the id's latest.
-    fn matching(&mut self, key: &Packed, ts: Time) -> Option<(Held, Time, bool)> {
-        let (mut held, mut expiry) = self.held.get(key)?;
-        let mut is_latest = true;
-        while let Some(previous) = held.previous.filter(|&previous| previous >= ts)
-            && let Some(earlier) = self.superseded.get(&(key.clone(), previous))
-        {
-            ((held, expiry), is_latest) = (earlier, false);
-        }
-        (expiry - self.attribution..=expiry).contains(&ts).then_some((held, expiry, is_latest))
+    /// An impression and its expiry. The watermark decides whether it is still held, so that no
+    /// outcome depends on when its memory happens to be freed.
+    fn held(&mut self, key: &Packed, out: &Out<'_, Outcome>) -> Option<(Held, Time)> {
+        self.held.get(key).filter(|&(_, expiry)| expiry >= out.watermark())
     }
 
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
+        let Impression { advertiser, cpc, offset, waits_from, .. } = impression;
         let (key, expiry) = (pack(id), out.time().saturating_add(self.attribution));
-        let mut previous = None;
-        if let Some((first, its_expiry)) = self.held.get(&key) {
-            // Whether this is a repeat is settled by `impressions` alone. How far `clicks` has come
-            // when an impression is handled depends on pacing, and so on memory.
-            if its_expiry >= expiry.min(self.deadlines.watermark()) {
-                return;
-            }
-            self.superseded.insert(&(key.clone(), its_expiry), &first, its_expiry);
-            previous = Some(its_expiry);
+        let first = self.held(&key, out).map(|(_, expiry)| expiry);
+        if let Some(first_waiting) = waits_from {
+            // `impressions` leads, so the watermark is that of `clicks`, as it would be unpaced.
+            return self.repeats.note(id, (first_waiting, offset), first, out.watermark());
         }
-        let Impression { advertiser, cpc, .. } = impression;
-        let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false, previous };
+        if self.repeats.judge(id, offset, expiry, first.is_some()) {
+            return;
+        }
+        let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
         // Rule 6: a click that the watermark has passed stays `no_impression`.
         let matching = out.time().max(self.deadlines.watermark())..=expiry;
         self.waiting
@@ -116,13 +104,11 @@ impl Join {
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
         let mut click = Waiting { click_id, ts: out.time(), reason: Reason::NoImpression };
         let key = pack(id);
-        if let Some((mut held, expiry, is_latest)) = self.matching(&key, click.ts)
+        if let Some((mut held, expiry)) = self.held(&key, out)
+            && (expiry - self.attribution..=expiry).contains(&click.ts)
             && charge(id, &mut held, &mut click, out)
         {
-            return match is_latest {
-                true => self.held.insert(&key, &held, expiry),
-                false => self.superseded.insert(&(key, expiry), &held, expiry),
-            };
+            return self.held.insert(&key, &held, expiry);
         }
         if click.reason == Reason::NoImpression {
             self.deadlines.set(id, click.ts + 1);

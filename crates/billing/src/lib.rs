@@ -13,6 +13,7 @@ mod flat;
 mod join;
 mod json;
 mod ledger;
+mod repeats;
 mod spend;
 
 use std::time::Duration;
@@ -42,6 +43,7 @@ fn billing(job: &mut Job) {
     let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness).steady());
     // Nobody waits for an impression, but its click will need it soon.
     let impressions = Source::new("impressions", Impression::decode).priority(Priority::Normal);
+    let impressions = impressions.with_notices(Impression::into_notice);
     let impressions = job.read(impressions.lateness(lateness).steady());
     let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness).steady());
     let budgets = job.read(Source::new("budgets", Budget::decode));
@@ -72,7 +74,7 @@ fn billing(job: &mut Job) {
 
     // Rule 5: windows.
     bids.map(Activity::of_bid)
-        .merge(shown)
+        .merge(shown.flat_map(|it| it))
         .merge(charged)
         .key_by(|activity| activity.advertiser)
         .tumbling(MINUTE)

@@ -35,9 +35,12 @@ impl Activity {
         Self { advertiser: bid.advertiser, counts: Counts { bids: 1, ..Counts::default() } }
     }
 
-    pub fn of_impression(impression: &Impression) -> Self {
+    pub fn of_impression(impression: &Impression) -> Option<Self> {
         let counts = Counts { impressions: 1, ..Counts::default() };
-        Self { advertiser: impression.advertiser, counts }
+        impression
+            .waits_from
+            .is_none()
+            .then_some(Self { advertiser: impression.advertiser, counts })
     }
 
     pub fn of_charge(click: &Billable) -> Self {

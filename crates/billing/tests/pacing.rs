@@ -176,20 +176,40 @@ fn pacing_changes_no_outcome_when_ids_are_used_again_at_other_times() {
     }
 }
 
+/// The times of the clicks that are charged, when an id comes back while `clicks` has come this far.
+fn charged_when_an_id_comes_back(clicks_at: i64, pace_above: &str, crashes: bool) -> Vec<Value> {
+    let mut job = start(pace_above, 2);
+    job.send("clicks", "", &heartbeat(0));
+    // The first use of id 1 is handled at once. Under pacing that of id 2 waits in the log.
+    let firsts = [impression(1, 0), heartbeat(100_000), impression(2, 100_000)];
+    for event in firsts.iter().chain([&heartbeat(1_200_000)]) {
+        job.send("impressions", "", event);
+        job.run();
+    }
+    job.send("clicks", "", &click(1, 1));
+    job.send("clicks", "", &heartbeat(clicks_at));
+    for id in [1, 2] {
+        job.run();
+        if crashes {
+            job.crash();
+        }
+        job.send("impressions", "", &impression(id, 1_200_000));
+    }
+    for (id, ts) in [(1, 2), (2, 100_001), (1, 900_000), (1, 1_200_001), (2, 1_200_002)] {
+        job.run();
+        job.send("clicks", "", &click(id, ts));
+    }
+    job.take::<Value>("charges").into_iter().map(|row| row["ts"].clone()).collect()
+}
+
 #[test]
-fn an_id_that_comes_back_after_its_attribution_is_a_new_impression_and_both_get_their_clicks() {
-    for pace_above in ["1GiB", "0"] {
-        let mut job = start(pace_above, 2);
-        job.send("clicks", "", &heartbeat(0));
-        for event in [impression(1, 0), heartbeat(1_200_000), impression(1, 1_200_000)] {
-            job.send("impressions", "", &event);
-            job.run();
-        }
-        for ts in [1, 2, 900_000, 1_200_001] {
-            job.send("clicks", "", &click(1, ts));
-        }
-        let charged = job.take::<Value>("charges").into_iter().map(|row| row["ts"].clone());
-        assert_eq!(Vec::from_iter(charged), [1, 1_200_001], "pacing above {pace_above}");
+fn an_id_that_comes_back_is_a_repeat_until_the_watermark_of_clicks_has_passed_its_first_use() {
+    for (pace_above, crashes) in [("1GiB", false), ("0", false), ("0", true)] {
+        let charged = |clicks_at| charged_when_an_id_comes_back(clicks_at, pace_above, crashes);
+        assert_eq!(charged(0), [1, 100_001], "pacing above {pace_above}");
+        assert_eq!(charged(605_000), [1, 100_001], "pacing above {pace_above}");
+        assert_eq!(charged(605_001), [1, 100_001, 1_200_001], "pacing above {pace_above}");
+        assert_eq!(charged(705_001), [1, 1_200_001, 1_200_002], "pacing above {pace_above}");
     }
 }
 
@@ -280,5 +300,39 @@ fn memory_stays_bounded_while_a_silent_side_catches_up_by_its_backlog_or_at_a_le
             peak_bytes
         });
         assert!(paced * 10 < free, "{} leads, {leaps}: {paced} against {free}", STREAMS[leader]);
+    }
+}
+
+#[test]
+fn ids_that_come_back_in_a_backlog_are_repeats_across_takeovers_and_leave_no_state() {
+    const IDS: i64 = 3_000;
+    for takeovers in 0..3 {
+        let mut job = start("0", 2);
+        job.send("clicks", "", &heartbeat(0));
+        for round in 0..3 {
+            // The last round repeats a hundredth of the first.
+            for id in 0..IDS {
+                let ts = (round * IDS + id) * 4_000;
+                let id = if round == 2 && id % 100 == 0 { id } else { round * IDS + id };
+                job.send("impressions", "", &impression(id, ts));
+            }
+            job.run();
+            if round < takeovers {
+                job.crash();
+                job.run();
+            }
+        }
+        let waiting_bytes = job.state_bytes();
+        for id in (0..IDS).step_by(50) {
+            let ts = (2 * IDS + id) * 4_000;
+            job.send("clicks", "", &click(if id % 100 == 0 { id } else { 2 * IDS + id }, ts));
+        }
+        assert_eq!(job.take::<Value>("charges").len(), 30, "{takeovers} takeovers");
+        for stream in ["bids", "impressions", "clicks"] {
+            job.send(stream, "", &heartbeat(100_000_000));
+        }
+        job.run();
+        let bytes = [waiting_bytes, job.state_bytes()];
+        assert!(bytes.iter().all(|&it| it < 5_000), "{takeovers} takeovers: {bytes:?}");
     }
 }

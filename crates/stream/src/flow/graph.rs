@@ -147,6 +147,9 @@ pub(crate) enum Feed {
     Apart(Tag),
 }
 
+/// Pushes the notice that a record waits, along with all from this offset.
+pub(crate) type Notify = Box<dyn Fn(&mut Step, &Message<'_>, u64)>;
+
 /// A stream that the job reads.
 pub(crate) struct Inlet {
     pub stream: String,
@@ -155,6 +158,8 @@ pub(crate) struct Inlet {
     pub lateness: Time,
     pub push: Intake,
     pub peek: Peek,
+    /// See [`Source::with_notices`](crate::Source::with_notices).
+    pub notify: Option<Notify>,
     /// What the job said with [`Source::priority`](crate::Source::priority).
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.

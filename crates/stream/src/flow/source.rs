@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use tagline_log::Mark;
 
-use super::graph::{Feed, Inlet, Outlet, Step, Timing};
+use super::graph::{Feed, Inlet, Notify, Outlet, Step, Timing};
 use crate::time::Clock;
 use crate::{Priority, Time, millis};
 
@@ -107,6 +107,7 @@ pub struct Source<T> {
     feed: Feed,
     priority: Option<Priority>,
     is_steady: bool,
+    notice: Option<fn(T, u64) -> T>,
 }
 
 impl<T: 'static> Source<T> {
@@ -122,6 +123,7 @@ impl<T: 'static> Source<T> {
             feed: Feed::Ordered,
             priority: None,
             is_steady: false,
+            notice: None,
         }
     }
 
@@ -164,6 +166,13 @@ impl<T: 'static> Source<T> {
         Self { is_steady: true, ..self }
     }
 
+    /// Has each event that [pacing](crate::Job::pace) leaves in the log send a notice in its place, for a
+    /// job that must know how things stood there. `notice` makes that of the event and the first offset
+    /// that waits. It moves no watermark, and the event itself follows when its turn comes.
+    pub fn with_notices(self, notice: fn(T, u64) -> T) -> Self {
+        Self { notice: Some(notice), ..self }
+    }
+
     /// Takes records as they come, instead of in the log's total order with the other sources.
     /// Each partition keeps its own order, and a slow shard then delays only its own partitions.
     pub fn ahead(self) -> Self {
@@ -182,7 +191,7 @@ impl<T: 'static> Source<T> {
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, decode, lateness, feed, priority, is_steady } = self;
+        let Self { stream, decode, lateness, feed, priority, is_steady, notice } = self;
         let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap| {
             let plain = Cap { steady: message.logged, suspect_lead: 0 };
             decoded.timing(if is_steady { cap } else { plain }, lateness)
@@ -192,6 +201,14 @@ impl<T: 'static> Source<T> {
         let peek = move |message: &Message<'_>, cap| {
             Some(timing(&peek_decode.borrow_mut()(message).ok()?, message, cap))
         };
+        let notify = notice.map(|notice| -> Notify {
+            let (decode, events) = (decode.clone(), events.clone());
+            Box::new(move |step, message, first_waiting| {
+                if let Ok(Decoded::Event(event, time)) = decode.borrow_mut()(message) {
+                    events.push_at(step, time, notice(event, first_waiting));
+                }
+            })
+        });
         let (name, watermark) = (stream.clone(), clock.clone());
         let push =
             move |step: &mut Step, message: &Message<'_>, cap| match decode.borrow_mut()(message) {
@@ -223,6 +240,7 @@ impl<T: 'static> Source<T> {
             lateness,
             push: Box::new(push),
             peek: Box::new(peek),
+            notify,
             stated_priority: priority,
             is_awaited: false,
         }

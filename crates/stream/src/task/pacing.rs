@@ -185,9 +185,13 @@ impl Task {
         let reach = paced.reach.max(paced.partner_reach);
         let horizon = self.inlet(paced.reversed()).clock.get().saturating_sub(reach);
         let mut backlog = self.pacing.backlogs.get_mut(&slice.tag).expect("it has a backlog");
-        let inlet = &self.lanes[paced.lane].graph.inlets[paced.inlet];
-        peek(inlet, slice, backlog.offsets.end, unpacker, |timing| {
+        let (lane, step) = (&self.lanes[paced.lane], &mut self.step);
+        let inlet = &lane.graph.inlets[paced.inlet];
+        lane.enter(paced.lane, step);
+        lane.show_source_clocks(step);
+        peek(inlet, slice, backlog.offsets.end, unpacker, |message, timing| {
             backlog.push(timing, horizon);
+            inlet.notify.iter().for_each(|notify| notify(step, message, backlog.offsets.start));
             true
         })?;
         Ok(Admission::Passed { decoded: slice.mark.count as usize })
@@ -209,7 +213,7 @@ impl Task {
         let inlet = self.inlet(paced);
         let (mut watermark, is_large) =
             (inlet.clock.get(), self.lane_bytes(paced) > paced.state_bytes);
-        let end = peek(inlet, slice, start, unpacker, |timing| {
+        let end = peek(inlet, slice, start, unpacker, |_, timing| {
             let Some(timing) = timing else { return true };
             watermark = watermark.max(timing.watermark);
             is_large
@@ -329,14 +333,14 @@ impl Task {
     }
 }
 
-/// Shows `accept` the timing of each of a slice's records from offset `start`, and gives the offset
+/// Shows `accept` each of a slice's records from offset `start`, with its timing, and gives the offset
 /// of the first that it does not accept.
 fn peek(
     inlet: &Inlet,
     slice: &Slice,
     start: u64,
     unpacker: &mut Unpacker,
-    mut accept: impl FnMut(Option<Timing>) -> bool,
+    mut accept: impl FnMut(&Message<'_>, Option<Timing>) -> bool,
 ) -> Result<u64, Fault> {
     let (tag, mark) = (slice.tag, slice.mark);
     if start < mark.offset {
@@ -348,7 +352,7 @@ fn peek(
         let record = records.next().ok_or(Fault::Lost(tag))??;
         let message = Message { key: record.key, value: record.value, partition, offset, logged };
         let cap = Cap::new(&mark, record.timestamp_ms);
-        if offset >= start && !accept((inlet.peek)(&message, cap)) {
+        if offset >= start && !accept(&message, (inlet.peek)(&message, cap)) {
             return Ok(offset);
         }
     }
