@@ -10,6 +10,9 @@ stack, and a type that panics at foreign text ended the program.
 probes a map's value even if the key refuses. A part that is still not reached is described from its type's name, if that is a standard type or one that the job
 stores elsewhere (`hidden_parts.rs`). Otherwise the job is refused at its start, and told to use named fields.
 
+Making that small value may take another variant and another guess inside it, so up to three nested guesses change together. With one at a time, honest
+types that contain each other, such as a formula and its atoms, were refused.
+
 **Tests.** `stream/tests/jobs/hidden_types.rs`.
 
 **Cost.** A few jobs that used to start are refused: those with a tuple in which a type of their own follows one that takes none of the guesses. Probing wraps the panic hook, to print nothing.

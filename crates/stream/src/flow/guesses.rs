@@ -14,6 +14,8 @@ use crate::Data;
 
 /// How many of the last made-up values may be to blame for a refusal.
 const SUSPECTS: usize = 8;
+/// How many guesses, each inside the variant that the one before chose, may have to change together.
+const MAX_DEPTH: usize = 3;
 
 /// None is large, since a type may take it for a capacity.
 pub(super) const NUMBERS: [i64; 9] = [1, 0, 2, 3, 10, 100, 200, 2000, 10_000];
@@ -85,25 +87,51 @@ impl Notes {
         quietly(|| T::deserialize(Probe::new(self)).ok()).flatten()
     }
 
-    /// Makes one pass, changing one guess at a time for as long as that takes it further.
+    /// Makes one pass, changing guesses for as long as that takes it further.
     pub fn pass_with_guesses<T: Data>(&mut self) -> Option<T> {
         let mut sample = self.attempt();
-        'further: while sample.is_none() && !self.dead_ends.contains(&self.pass.last_path) {
+        while sample.is_none() && !self.dead_ends.contains(&self.pass.last_path) {
             let stuck = self.pass.clone();
-            for (path, count) in stuck.guessed.iter().rev().take(SUSPECTS) {
-                let before = self.guesses.get(path).copied().unwrap_or(0);
-                for guess in 0..*count {
-                    self.guesses.insert(path.clone(), guess);
-                    sample = self.attempt();
-                    if sample.is_some() || self.pass.finished > stuck.finished {
-                        continue 'further;
-                    }
+            // Changing several guesses takes many attempts, so that comes last.
+            let mut depths = [1, MAX_DEPTH].into_iter();
+            match depths.find_map(|it| self.get_further(stuck.finished, &[], &stuck.guessed, it)) {
+                Some(further) => sample = further,
+                None => {
+                    self.dead_ends.insert(stuck.last_path.clone());
+                    self.pass = stuck;
                 }
-                self.guesses.insert(path.clone(), before);
             }
-            self.dead_ends.insert(stuck.last_path.clone());
-            self.pass = stuck;
         }
         sample
+    }
+
+    /// Changes one of the `guessed` that is not among the `tried`, so that a pass finishes more parts, and
+    /// gives what that pass made. Another variant brings guesses of its own, so up to `depth` may change.
+    fn get_further<T: Data>(
+        &mut self,
+        finished: usize,
+        tried: &[(String, usize)],
+        guessed: &[(String, usize)],
+        depth: usize,
+    ) -> Option<Option<T>> {
+        for (path, count) in guessed.iter().rev().filter(|it| !tried.contains(it)).take(SUSPECTS) {
+            let before = self.guesses.get(path).copied().unwrap_or(0);
+            for guess in 0..*count {
+                self.guesses.insert(path.clone(), guess);
+                let sample = self.attempt();
+                if sample.is_some() || self.pass.finished > finished {
+                    return Some(sample);
+                }
+                // Other made-up values only lead to the same parts, so only new variants are followed.
+                let prefix = format!("{path}::");
+                let mut inner = std::mem::take(&mut self.pass.guessed);
+                inner.retain(|it| depth > 1 && it.0.starts_with(&prefix));
+                if let Some(made) = self.get_further(finished, guessed, &inner, depth - 1) {
+                    return Some(made);
+                }
+            }
+            self.guesses.insert(path.clone(), before);
+        }
+        None
     }
 }

@@ -139,3 +139,36 @@ fn a_type_may_panic_at_a_value_that_it_did_not_write() {
     }
     assert_refused::<(Trusting, u64), (Trusting, i64)>();
 }
+
+#[test]
+fn a_total_behind_standard_types_and_types_that_contain_each_other_cannot_become_signed() {
+    #[derive(Serialize, Deserialize)]
+    enum Term {
+        Name(Word),
+        Block(Vec<Clause>, Box<Term>),
+        Sum(Box<Term>, Box<Term>),
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Clause {
+        Plain(Term),
+        Choice { test: Term, ways: BTreeMap<Day, Clause>, rest: Box<Clause> },
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Trie(BTreeMap<char, (bool, Trie)>);
+    #[derive(Serialize, Deserialize)]
+    enum Formula {
+        Atom(Atom),
+        Product(Box<Formula>, Box<Formula>),
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Atom {
+        Number(u8),
+        Bracket(Box<Formula>),
+    }
+    assert_refused::<(Formula, Totals<u64>), (Formula, Totals<i64>)>();
+    type Standard = (std::time::SystemTime, std::net::SocketAddr, std::num::NonZeroU8, Duration);
+    assert_refused::<(Standard, Totals<u64>), (Standard, Totals<i64>)>();
+    assert_refused::<(Term, Totals<u64>), (Term, Totals<i64>)>();
+    assert_refused::<(Clause, Trie, Totals<u64>), (Clause, Trie, Totals<i64>)>();
+}
