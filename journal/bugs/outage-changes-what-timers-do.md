@@ -13,6 +13,8 @@ would have broken each partition's order. Only the shuffles that lead to a job's
 Windows, sessions and interval joins give the same rows for events that are on time in any order, so they do not wait, and nothing in
 billing does. A stage with one lane now closes its panes between events, so that its late events always get the same rows.
 Timers and rows that fall due together go in the order of their keys, since a takeover loses the order in which they came.
+Where connected streams have different numbers of partitions, an event of a sender that has only one of them is ranked by that one's watermark.
+At first it was also given the other's latest, which depended on timing. Such an event now waits while the narrower stream is quiet.
 
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
 layouts, and demands the same rows.
@@ -30,3 +32,6 @@ every such event as late would be repeatable, but would give further rows for wi
 After a shuffle, a process whose timers follow two different watermarks has the same ones fired before each event. But their order between two
 events can differ, and so can what a side's timer finds expired, since a shuffle does not tell of every step of each watermark. A fourth
 `known_issue_` test shows this.
+
+Where timers follow only the narrower of two connected streams, an event of a partition that only the wider has may come before or after any of
+them. To tie it down, those timers would have to wait for the wider stream, which is what `timers_on` is there to avoid. A fifth test shows this.

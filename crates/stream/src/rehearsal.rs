@@ -103,9 +103,25 @@ impl Rehearsal {
 
     /// The job as `spec` has it, or why a cluster would refuse that.
     pub fn with(definition: Definition, spec: &JobSpec) -> Result<Self, PlanError> {
+        Self::over(&[], definition, spec)
+    }
+
+    /// The same where these streams exist already, each with its number of partitions.
+    #[doc(hidden)]
+    pub fn over(
+        streams: &[(&str, u32)],
+        definition: Definition,
+        spec: &JobSpec,
+    ) -> Result<Self, PlanError> {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
         let topology = Topology { shards, ..Topology::default() };
-        let catalog = Catalog::founded("rehearsal", &topology, Settings::default());
+        let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
+        for &(name, partitions) in streams {
+            let (name, partitions) = (name.into(), Some(partitions));
+            let create = Edit::CreateStream { name, partitions, limits: Vec::new() };
+            let changes = catalog.judge(&create).map_err(|it| PlanError::Unfit(it.to_string()))?;
+            changes.iter().for_each(|change| catalog.apply(change));
+        }
         let start = Edit::StartJob {
             plan: definition.plan(spec, &catalog)?,
             input_retention: None,

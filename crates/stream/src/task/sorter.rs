@@ -121,10 +121,15 @@ impl Sorter {
     ) {
         // A member that comes from another stage is held to the least that this sender has.
         let least = watermarks.iter().map(|it| it.1).min().unwrap_or(Time::MIN);
+        let orders =
+            |shuffle| self.members.iter().any(|it| it.shuffle == shuffle && it.needs_order);
+        let has_rank = watermarks.iter().any(|&(shuffle, own)| own < Time::MAX && orders(shuffle));
         let of = |member: &Member| match watermarks.iter().find(|it| it.0 == member.shuffle) {
             Some(&(_, own)) if own < Time::MAX => own,
             None if least < Time::MAX => least,
-            // The sender has no partition of that stream. The others' watermarks would never get so far.
+            // The sender has no partition of that stream, so its other streams say where the event belongs.
+            Some(_) if has_rank && !member.is_followed_alone => Time::MAX,
+            // Nothing says so, and the others' watermarks would never get as far as the sender's.
             _ => member
                 .census
                 .keys()

@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Budget, Either, Expiring, Job, Keyed, Memory, Out, Process, Rehearsal, Side, Sink, Sizes,
-    Source, State, Stream, Table, Time, Timers,
+    Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Process, Rehearsal,
+    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
 };
 
 use crate::rehearse;
@@ -107,7 +107,7 @@ enum Timing {
 }
 
 /// The job's rows, sorted. Events are up to `disorder_ms` behind the latest.
-fn play(mut job: Rehearsal, partitions: u32, disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
+fn play(mut job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
     let (mut input, mut faults) = (SmallRng::seed_from_u64(5), SmallRng::seed_from_u64(6));
     let mut send = |stream, partition, event: Event| {
         let value = serde_json::to_vec(&event).unwrap();
@@ -122,13 +122,14 @@ fn play(mut job: Rehearsal, partitions: u32, disorder_ms: Time, timing: Timing) 
     for now in (0..4_000).map(|it| it / 4 * 10) {
         // Times are coarse, so that partitions often have equal watermarks.
         let time = now - input.random_range(0..=disorder_ms / 10) * 10;
-        let stream = STREAMS[input.random_range(0..2)];
+        let side = input.random_range(0..2);
+        let (stream, partitions) = (STREAMS[side], widths[side]);
         // The first partition has most of the events, so the others finish a backlog long before it.
         let partition = input.random_range(0..2 * partitions).saturating_sub(partitions);
         send(stream, partition, (input.random_range(0..30), time));
     }
-    for (stream, partition) in STREAMS.iter().flat_map(|it| (0..partitions).map(move |p| (it, p))) {
-        send(stream, partition, (1_000, 100_000));
+    for (stream, partitions) in STREAMS.into_iter().zip(widths) {
+        (0..partitions).for_each(|partition| send(stream, partition, (1_000, 100_000)));
     }
     let mut rows = Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value));
     rows.sort();
@@ -141,7 +142,7 @@ fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut
             [Timing::Live, Timing::Backlog, Timing::Takeovers].map(|timing| {
                 let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
                 let job = rehearse(define, partitions, tasks).with_memory(memory);
-                (timing, play(job, partitions, disorder_ms, timing))
+                (timing, play(job, [partitions; 2], disorder_ms, timing))
             });
         assert!(live.1.len() > 100, "only {} rows", live.1.len());
         for (timing, rows) in others {
@@ -178,6 +179,53 @@ fn timers_and_expiry_after_a_shuffle_that_runs_ahead() {
 #[test]
 fn timers_and_expiry_of_connected_streams() {
     assert_timeless(|job| connected(job).process(Witness::new).write(Sink::json("out")));
+}
+
+/// The same where the two streams have these numbers of partitions.
+fn assert_timeless_with_widths(widths: [u32; 2], define: fn(&mut Job)) {
+    let streams = [0, 1].map(|side| (STREAMS[side], widths[side]));
+    let spec = JobSpec { partitions: Some(3), tasks: Some(5), ..JobSpec::default() };
+    let [live, others @ ..] = [Timing::Live, Timing::Backlog, Timing::Takeovers].map(|timing| {
+        let job = Rehearsal::over(&streams, Definition::new("test", define), &spec).unwrap();
+        play(job, widths, 150, timing)
+    });
+    assert!(live.len() > 100, "only {} rows", live.len());
+    assert!(
+        others.iter().all(|it| *it == live),
+        "the rows are not those of a live run: {widths:?}"
+    );
+}
+
+#[test]
+fn timers_and_expiry_of_merged_streams_of_unequal_widths() {
+    assert_timeless_with_widths([3, 1], |job| {
+        by_key(merged(job)).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_and_expiry_of_connected_streams_of_unequal_widths() {
+    for widths in [[3, 1], [2, 3]] {
+        assert_timeless_with_widths(widths, |job| {
+            connected(job).process(Witness::new).write(Sink::json("out"));
+        });
+    }
+}
+
+#[test]
+fn timers_of_the_wider_side() {
+    assert_timeless_with_widths([3, 1], |job| {
+        connected(job).process(Witness::of_left).write(Sink::json("out"));
+    });
+}
+
+/// An event of a partition that only the wider stream has is tied to no watermark of the narrower.
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_timers_that_follow_only_the_narrower_of_two_streams_depend_on_timing() {
+    assert_timeless_with_widths([1, 3], |job| {
+        connected(job).process(Witness::of_left).write(Sink::json("out"));
+    });
 }
 
 #[test]
