@@ -6,6 +6,7 @@ use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{LeaveGroupRequest, LeaveGroupResponse};
 
 use super::{Call, code_of};
+use crate::groups::MAX_MEMBERS;
 
 pub async fn serve(call: &Call<'_>, request: LeaveGroupRequest) -> LeaveGroupResponse {
     let is_single = call.version() < 3;
@@ -26,6 +27,10 @@ async fn leave(
     group: &str,
     members: Vec<MemberIdentity>,
 ) -> Result<Vec<MemberResponse>, ResponseError> {
+    // Each is looked for among all the group's members.
+    if members.len() > MAX_MEMBERS {
+        return Err(ResponseError::InvalidRequest);
+    }
     let seat = call.caller.seat(group)?;
     seat.surely(|coordinator, now| {
         let leave = |it: MemberIdentity| {

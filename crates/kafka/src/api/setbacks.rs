@@ -104,8 +104,10 @@ impl Setbacks {
         }
         let mut numbers = numbers.iter().copied();
         for topic in &mut response.responses {
+            // The name is as long as the client likes, so it is not hashed for each partition.
+            let name = self.partitions.hasher().hash_one(&topic.name);
             for answer in &mut topic.partition_responses {
-                let key = self.partitions.hasher().hash_one((&topic.name, answer.index));
+                let key = self.partitions.hasher().hash_one((name, answer.index));
                 if self.partitions.len() == MAX_PARTITIONS && !self.partitions.contains_key(&key) {
                     self.partitions.clear();
                 }

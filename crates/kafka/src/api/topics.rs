@@ -11,6 +11,8 @@ pub const TOPIC: i8 = 2;
 
 /// Makes an edit, or only judges it. Once made, it shows in this node's metadata.
 pub async fn edit(caller: &Caller<'_>, edit: Edit, only_judge: bool) -> Result<(), Complaint> {
+    // A request can have many of these, and one that is refused or only judged waits for nothing.
+    tokio::task::yield_now().await;
     if !caller.may(Right::Admin, edit.stream().unwrap_or_default()) {
         return Err(TopicAuthorizationFailed.into());
     }

@@ -23,7 +23,7 @@ use super::{Admission, Identity, Join, Joined, MemberView, Roster};
 /// How long the first member waits for others that were started with it.
 pub const GATHERING: Duration = Duration::from_millis(250);
 
-const MAX_MEMBERS: usize = 2000;
+pub const MAX_MEMBERS: usize = 2000;
 /// The limit on all profiles, and again on all assignments, so that a roster fits in one record.
 const MAX_ROSTER_PART_BYTES: usize = 3 << 20;
 

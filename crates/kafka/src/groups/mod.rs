@@ -15,7 +15,7 @@ mod seat;
 mod tests;
 
 pub use coordinator::Coordinator;
-pub use group::GroupView;
+pub use group::{GroupView, MAX_MEMBERS};
 pub use ledger::{Change, Committed, Ledger, Partition, Profile, Roster};
 pub use member::{Admission, Identity, Join, Joined, MemberView};
 pub use seat::{Seat, Seats};

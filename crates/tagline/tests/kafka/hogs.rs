@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use kafka_protocol::messages::{ApiVersionsRequest, ProduceRequest};
+use kafka_protocol::messages::{ApiVersionsRequest, LeaveGroupRequest, ProduceRequest};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tagline_testbed::cluster::Process;
 
@@ -112,4 +112,11 @@ fn idle_connections_leave_file_descriptors_for_the_store_for_peers_and_for_new_c
     follower.kill().unwrap();
     until(|| Ok(follower.has_ended() && cluster.is_in_sync()));
     assert!(!processes[leader].has_ended());
+}
+
+#[test]
+fn a_leave_of_more_members_than_a_group_can_have_is_refused() {
+    let request = LeaveGroupRequest::default().with_members(vec![Default::default(); 2001]);
+    let answer = Cluster::start(&[]).connect(0).call(&request).unwrap();
+    assert_eq!(answer.error_code, kafka_protocol::ResponseError::InvalidRequest.code());
 }

@@ -17,6 +17,8 @@ use crate::door::{Found, tag_of};
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
+/// A topic's name is hashed and compared for each of its partitions. No real one is half as long.
+const MAX_NAME_BYTES: usize = 512;
 
 /// The epochs of a request that wants no session, and of one that wants a new one.
 const SESSIONLESS: i32 = -1;
@@ -49,6 +51,11 @@ impl Session {
         version: i16,
     ) -> Result<Self, ResponseError> {
         let has_ids = version >= TOPIC_ID_VERSION;
+        let forgotten = request.forgotten_topics_data.iter().map(|it| &it.topic);
+        let mut names = request.topics.iter().map(|it| &it.topic).chain(forgotten);
+        if names.any(|name| name.len() > MAX_NAME_BYTES) {
+            return Err(InvalidRequest);
+        }
         let catalog_version = caller.door.host.catalog.borrow().version;
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
