@@ -14,4 +14,6 @@ An event whose own `ts` is absurd is stored and rejected as before, and so is on
 **Cost.** A producer whose clock is an hour ahead, or that copies such a `ts` into the Kafka timestamp, is now held up on that partition until its own timeout.
 Items have a new field, and there is a new refusal.
 
-**What remains.** The log can only go by Kafka timestamps, and only once a job reads the stream.
+**What remains.** The log can only go by Kafka timestamps, and only once a job reads the stream. An absurd `ts` that is copied into the timestamp looks
+just like a right one that meets clocks that stood still, so it waits and gets no reject. That has a `known_issue_` test in `crates/log/src/shard/clock/tests.rs`.
+Other batches' timestamps cannot vouch for the log's clock either: after an outage, producers first send what they had kept from its start.

@@ -129,3 +129,10 @@ fn known_issue_clocks_that_stay_ahead_for_many_minutes_carry_the_steady_time_alo
     let lead_minutes = clock.steady_ns / MINUTE_NS - (START + 12);
     assert!(lead_minutes <= 10, "watermarks may be ahead by more than billing's attribution");
 }
+
+#[test]
+#[should_panic(expected = "the event waits, and gets no reject")]
+fn known_issue_an_absurd_event_time_that_is_also_the_kafka_timestamp_holds_its_producer_up() {
+    let verdict = started().check_producer((START + DAY) * 60_000);
+    assert!(verdict.is_ok(), "the event waits, and gets no reject");
+}
