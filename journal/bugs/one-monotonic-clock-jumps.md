@@ -8,11 +8,12 @@ known wall clocks on by that same clock. A group's coordinator aged offsets by i
 **Fix.** A leader counts time only as far as its monotonic clock and the median of the wall clocks have both advanced (`replica/stopwatch.rs`). A leap of one
 waits ten seconds for the other, so that a cluster that wakes from a suspension goes on. Peers' clocks are run on by a time that leaves out gaps of over
 three seconds, so a leader is outvoted even if both its clocks jump. Offsets [age by the uptime](old-groups-never-lapse.md).
+A worker counts at most three seconds from one look at its clock to the next towards a job's `history`, so a jump there does not cut that short.
 
 **Tests.** `a_jump_of_the_leaders_monotonic_clock_ages_nothing_even_if_its_wall_clock_goes_along` in the simulator, which also has the jump among its random
-faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_offset`.
+faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_offset`; `a_jump_of_a_workers_clock_does_not_cut_the_history_short`.
 
 **Cost.** None that was measured. Time is not counted while most wall clocks go backwards.
 
-**What remains.** A jump still ends the sessions of that coordinator's consumers, which costs a rebalance. On a worker it cuts a job's `history` short, which
-is kept only for inspection. A shard with one replica believes a jump of both its clocks.
+**What remains.** A jump still ends the sessions of that coordinator's consumers, which costs a rebalance.
+A shard with one replica believes a jump of both its clocks.

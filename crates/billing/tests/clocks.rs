@@ -1,5 +1,7 @@
 //! Nodes and producers whose clocks have leapt ahead together. No later click may go unbilled for it.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::Rehearsal;
@@ -41,8 +43,18 @@ fn events_and_heartbeats_by_clocks_that_leapt_expire_no_later_impression() {
     }
 }
 
+/// A job after an outage of the log, with a click that has an impression and one that has none.
+fn after_an_outage() -> Rehearsal {
+    let mut job = Rehearsal::new(BILLING);
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    click(&mut job, "new", NOW + LEAP);
+    job.send("clicks", "", &json!({"click_id": "a", "impression_id": "none", "ts": NOW + LEAP}));
+    job
+}
+
 #[test]
-fn old_heartbeats_count_in_full_after_a_leap_and_those_far_ahead_lose_only_the_leap() {
+fn heartbeats_that_are_old_or_ahead_on_purpose_count_in_full_after_a_leap() {
     let mut job = Rehearsal::new(BILLING);
     job.set_log_time(NOW + LEAP);
     job.set_clock_lead(LEAP_S, LEAP_S);
@@ -50,8 +62,31 @@ fn old_heartbeats_count_in_full_after_a_leap_and_those_far_ahead_lose_only_the_l
     click(&mut job, "new", NOW + LEAP);
     beat(&mut job, MINUTE + 5000);
     assert_eq!(count(&mut job, "spend"), 1);
-    beat(&mut job, NOW + 2 * LEAP + MINUTE + 4999);
+    beat(&mut job, NOW + LEAP + MINUTE + 4999);
     assert_eq!(count(&mut job, "spend"), 0);
-    beat(&mut job, NOW + 2 * LEAP + MINUTE + 5000);
+    beat(&mut job, NOW + LEAP + MINUTE + 5000);
     assert_eq!(count(&mut job, "spend"), 1);
+}
+
+#[test]
+fn a_watermark_that_was_held_back_catches_up_without_more_input_and_goes_no_further() {
+    let mut job = after_an_outage();
+    beat(&mut job, NOW + LEAP + 10_000);
+    job.idle(LEAP_S / 4);
+    job.crash();
+    assert_eq!(count(&mut job, "unbilled"), 0);
+    job.idle(LEAP_S);
+    assert_eq!([count(&mut job, "spend"), count(&mut job, "unbilled")], [0, 1]);
+}
+
+#[test]
+fn a_jump_of_the_workers_clock_does_not_let_a_leap_of_the_nodes_through() {
+    let mut job = after_an_outage();
+    beat(&mut job, NOW + LEAP);
+    job.idle(5);
+    job.leap(Duration::from_secs(86_400));
+    job.idle(5);
+    job.set_clock_lead(LEAP_S, 0);
+    click(&mut job, "right", NOW + 10_000);
+    assert_eq!([count(&mut job, "charges"), count(&mut job, "unbilled")], [2, 0]);
 }

@@ -222,6 +222,23 @@ impl Rehearsal {
         while self.step() {}
     }
 
+    /// Runs the job, and then lets so many seconds pass in which nothing is sent.
+    #[doc(hidden)]
+    pub fn idle(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.leap(Duration::from_secs(1));
+        }
+        self.run();
+    }
+
+    /// Runs the job, and then moves its workers' monotonic clock on in one step.
+    #[doc(hidden)]
+    pub fn leap(&mut self, by: Duration) {
+        self.run();
+        self.now += by;
+        self.tasks.iter_mut().for_each(|reader| _ = reader.task.pass_time(self.now));
+    }
+
     /// Gives each task one turn and at most one marker, and says whether there is more to do.
     pub fn step(&mut self) -> bool {
         let before = self.stamp;

@@ -155,6 +155,8 @@ pub(crate) struct Inlet {
     pub stream: String,
     pub feed: Feed,
     pub clock: Clock,
+    /// What `clock` would show, if a leap of the clocks did not hold it back.
+    pub uncapped: Clock,
     pub lateness: Time,
     pub push: Intake,
     pub peek: Peek,
@@ -167,6 +169,11 @@ pub(crate) struct Inlet {
 }
 
 impl Inlet {
+    /// The watermark that it has yet to catch up with, if any.
+    pub fn held_back_from(&self) -> Option<Time> {
+        Some(self.uncapped.get()).filter(|&uncapped| uncapped > self.clock.get())
+    }
+
     pub fn priority(&self) -> Priority {
         let derived = if self.is_awaited { Priority::Urgent } else { Priority::Bulk };
         self.stated_priority.unwrap_or(derived)

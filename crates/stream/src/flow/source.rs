@@ -17,6 +17,8 @@ use crate::{Priority, Time, millis};
 const MAX_ERROR_BYTES: usize = 1024;
 /// A producer's clock that is no further ahead than this is taken to be right.
 const CLOCK_TOLERANCE_MS: Time = 60_000;
+/// Producers that share the nodes' clocks, right or wrong, are no further ahead of them than this.
+const SHARED_CLOCK_SPREAD_MS: Time = 20_000;
 
 /// One record of an input stream.
 #[derive(Clone, Copy, Debug)]
@@ -50,9 +52,17 @@ pub(crate) struct Cap {
     steady: Time,
     /// By how much its producer's clock may be wrong.
     suspect_lead: Time,
+    /// No time after this was read off a clock that has leapt along with the nodes'.
+    suspect_until: Time,
 }
 
 impl Cap {
+    /// The cap of a record that was logged at this time, if no leap is in doubt.
+    #[inline]
+    fn plain(logged: Time) -> Self {
+        Self { steady: logged, suspect_lead: 0, suspect_until: Time::MAX }
+    }
+
     /// The cap of a record in this slice, which has this Kafka timestamp.
     #[inline]
     pub fn new(mark: &Mark, timestamp: Time) -> Self {
@@ -62,14 +72,21 @@ impl Cap {
         // The nodes' clocks may have been put right before the producer's.
         let own_lead = timestamp.saturating_sub(steady).min(logged_lead);
         let own_lead = if own_lead > CLOCK_TOLERANCE_MS { own_lead } else { 0 };
-        Self { steady, suspect_lead: wall_lead.max(own_lead) }
+        let suspect_until = match wall_lead {
+            0 => Time::MAX,
+            _ => steady.saturating_add(wall_lead.max(logged_lead) + SHARED_CLOCK_SPREAD_MS),
+        };
+        Self { steady, suspect_lead: wall_lead.max(own_lead), suspect_until }
     }
 }
 
 impl<T> Decoded<T> {
-    fn timing(&self, Cap { steady, suspect_lead }: Cap, lateness: Time) -> Timing {
+    fn timing(&self, cap: Cap, lateness: Time) -> Timing {
+        let Cap { steady, suspect_lead, suspect_until } = cap;
         let (time, counts_as, is_heartbeat) = match *self {
             Self::Event(_, time) => (time, time.min(steady), false),
+            // The leap does not explain it, so it is ahead on purpose.
+            Self::Heartbeat(time) if time > suspect_until => (time, time, true),
             // It may be ahead on purpose, so it only loses what the clocks may be wrong by.
             Self::Heartbeat(time) => {
                 (time, time.min(steady.max(time.saturating_sub(suspect_lead))), true)
@@ -161,7 +178,8 @@ impl<T: 'static> Source<T> {
     ///
     /// An outage of the log that lasts minutes is such a leap too. For about as long again, windows
     /// then close, timers fire and entries expire later than they would have, between other events.
-    /// So this is for jobs whose results for events that are on time do not depend on that.
+    /// So this is for jobs whose results for events that are on time do not depend on that. A heartbeat
+    /// that is well ahead even of the clocks counts in full, and a quiet partition catches up by itself.
     pub fn steady(self) -> Self {
         Self { is_steady: true, ..self }
     }
@@ -193,8 +211,7 @@ impl<T: 'static> Source<T> {
     ) -> Inlet {
         let Self { stream, decode, lateness, feed, priority, is_steady, notice } = self;
         let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap| {
-            let plain = Cap { steady: message.logged, suspect_lead: 0 };
-            decoded.timing(if is_steady { cap } else { plain }, lateness)
+            decoded.timing(if is_steady { cap } else { Cap::plain(message.logged) }, lateness)
         };
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
@@ -209,11 +226,15 @@ impl<T: 'static> Source<T> {
                 }
             })
         });
-        let (name, watermark) = (stream.clone(), clock.clone());
+        let uncapped = Clock::behind(Vec::new());
+        let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
         let push =
             move |step: &mut Step, message: &Message<'_>, cap| match decode.borrow_mut()(message) {
                 Ok(decoded) => {
                     let timing = timing(&decoded, message, cap);
+                    if timing.watermark < timing.time.saturating_sub(lateness) {
+                        full.raise(decoded.timing(Cap::plain(message.logged), lateness).watermark);
+                    }
                     if let Decoded::Event(event, time) = decoded {
                         events.push_at(step, time, event);
                     }
@@ -237,6 +258,7 @@ impl<T: 'static> Source<T> {
             stream,
             feed,
             clock,
+            uncapped,
             lateness,
             push: Box::new(push),
             peek: Box::new(peek),

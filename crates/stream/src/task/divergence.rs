@@ -87,7 +87,7 @@ mod tests {
 
     #[test]
     fn a_slice_fits_only_if_its_stamp_and_its_offsets_are_on_the_same_side_of_the_cursor() {
-        let cursor = Reached { offset: 20, stamp: Stamp(5), watermark: None };
+        let cursor = Reached { offset: 20, stamp: Stamp(5), watermark: None, uncapped: None };
         let fits = |stamp, offset| {
             cursor.fits(&Mark { stamp: Stamp(stamp), offset, count: 10, ..Mark::default() })
         };

@@ -44,6 +44,8 @@ pub(super) struct Reached {
     pub stamp: Stamp,
     /// A source partition's watermark.
     pub watermark: Option<Time>,
+    /// What that would be, if a leap of the clocks did not hold it back.
+    pub uncapped: Option<Time>,
 }
 
 pub(super) struct Inputs {

@@ -6,6 +6,7 @@
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
 mod backlog;
+mod catch_up;
 mod commit;
 mod divergence;
 mod inputs;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
+use catch_up::CatchUp;
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
 use inputs::{Input, Inputs};
@@ -112,6 +114,7 @@ pub(crate) struct Task {
     markers: Markers,
     cadence: Cadence,
     pinning: Pinning,
+    catch_up: CatchUp,
     meter: Meter,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
@@ -199,6 +202,7 @@ impl Task {
             markers: Markers::new(wiring.changelog(index)),
             cadence: Cadence::new(lanes[0].graph.marker_interval),
             pinning: Pinning::default(),
+            catch_up: CatchUp::default(),
             meter: Meter::default(),
             suspect: None,
             wiring,
@@ -242,7 +246,9 @@ impl Task {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =
                 (reached.watermark, self.inputs.roles[&tag])
             {
-                self.lanes[lane].graph.inlets[inlet].clock.raise(watermark);
+                let inlet = &self.lanes[lane].graph.inlets[inlet];
+                inlet.clock.raise(watermark);
+                inlet.uncapped.raise(reached.uncapped.unwrap_or(watermark));
             }
         });
         self.inputs.regroup(self.pacing.apart());

@@ -59,6 +59,11 @@ impl Pacing {
         tags
     }
 
+    /// Whether any of a partition's records are in a backlog.
+    pub fn has_waiting_records(&mut self, tag: Tag) -> bool {
+        self.backlogs.get(&tag).is_some_and(|backlog| !backlog.offsets.is_empty())
+    }
+
     /// Notes that a tag has been processed up to `offset`.
     pub fn note_processed(&mut self, tag: Tag, offset: u64) {
         if self.may_have_backlogs

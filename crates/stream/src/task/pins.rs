@@ -47,6 +47,8 @@ pub(super) struct Pinning {
     idle_sweeps: u32,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
     delayed: VecDeque<(Duration, Position)>,
+    /// The clock for those. It leaves out the leaps of the worker's: see [`Task::pass_time`].
+    pub running_time: Duration,
 }
 
 impl Pinning {
@@ -64,12 +66,8 @@ impl Pinning {
     }
 
     /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
-    fn delay(
-        &mut self,
-        now: Duration,
-        history: Duration,
-        trim: Option<Position>,
-    ) -> Option<Position> {
+    fn delay(&mut self, history: Duration, trim: Option<Position>) -> Option<Position> {
+        let now = self.running_time;
         self.delayed.extend(trim.map(|it| (now.saturating_add(history), it)));
         let due = self.delayed.partition_point(|&(at, _)| at <= now);
         self.delayed.drain(..due).next_back().map(|(_, trim)| trim)
@@ -148,7 +146,7 @@ impl Task {
         });
         let (tag, trim) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
-        let trim = self.pinning.delay(self.step.now, self.lanes[0].graph.history, trim);
+        let trim = self.pinning.delay(self.lanes[0].graph.history, trim);
         pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
         pins
     }

@@ -143,6 +143,7 @@ impl Task {
         let allowance = TURN_FUEL + 4 * end.saturating_sub(start) as usize;
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
+        let mut uncapped = None;
         step.origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
@@ -168,6 +169,7 @@ impl Task {
                     offset += 1;
                 }
                 watermark = Some(graph.inlets[inlet].clock.get()).filter(|&time| time > Time::MIN);
+                uncapped = graph.inlets[inlet].held_back_from();
             }
             Input::Events { shuffle, .. } => {
                 let origin = |taken| Origin { tag, shard, offset: start + taken };
@@ -196,7 +198,8 @@ impl Task {
             self.meter.note_first_output(mark.stamp);
         }
         self.pacing.note_processed(tag, offset);
-        self.inputs.reached.insert(&(tag, shard), Reached { offset, stamp: mark.stamp, watermark });
+        let reached = Reached { offset, stamp: mark.stamp, watermark, uncapped };
+        self.inputs.reached.insert(&(tag, shard), reached);
         Ok(((offset - start) as usize, offset == mark.end_offset()))
     }
 }

@@ -307,6 +307,9 @@ impl Worker {
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
             runner.sweep(now, task, &mut self.janitor);
+            if runner.pass_time(now) {
+                self.wake(task);
+            }
             // A sweep may spill to a slow disk. Only one task's share of that must fit in a hang's time.
             self.pulse.note(None);
             self.review(task);

@@ -1,6 +1,8 @@
 //! A leap of the nodes' clocks may be an outage or an error, and the log cannot tell which.
 
-use tagline_stream::{Job, Sink, Source, Time};
+use std::time::Duration;
+
+use tagline_stream::{Definition, Job, JobSpec, Rehearsal, Sink, Source, Time};
 
 use crate::rehearse;
 
@@ -40,4 +42,31 @@ fn clocks_that_were_ahead_make_no_event_of_a_steady_source_late() {
 fn known_issue_clocks_that_were_ahead_make_events_of_a_plain_source_late() {
     let is_late = is_late_after_a_leap(|job| late_events(job, Source::json("events")), NOW + 1);
     assert!(!is_late, "an event by a right clock is late");
+}
+
+#[test]
+fn a_jump_of_a_workers_clock_does_not_cut_the_history_short() {
+    let define = |job: &mut Job| {
+        let texts = job.read(Source::<String>::json("texts")).key_by(|_| 0u8).already_partitioned();
+        let lengths = texts.scan("last", |last: &mut String, text, out| {
+            out.emit(std::mem::replace(last, text).len());
+        });
+        lengths.write(Sink::json("lengths"));
+    };
+    let params = [("history".into(), "1m".into())].into();
+    let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
+    let mut job = Rehearsal::with(Definition::new("last", define), &spec).unwrap();
+    let is_whole_after_work = |job: &mut Rehearsal| {
+        for number in 0..200 {
+            job.send("texts", "", &format!("{number:20000}"));
+            job.run();
+        }
+        job.changelog_bytes() as u64 == job.changelog_bytes_written()
+    };
+    job.idle(1);
+    assert!(is_whole_after_work(&mut job));
+    job.leap(Duration::from_secs(86_400));
+    assert!(is_whole_after_work(&mut job));
+    job.idle(60);
+    assert!(!is_whole_after_work(&mut job));
 }

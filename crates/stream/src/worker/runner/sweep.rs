@@ -18,6 +18,12 @@ impl Runner {
         self.report.millicores = self.cpu.end_period(is_running, cores_per_second);
     }
 
+    /// Tells the task the time, and says whether it needs a turn.
+    pub fn pass_time(&mut self, now: Duration) -> bool {
+        let (State::Running(..), Some(task)) = (&self.state, &mut self.task) else { return false };
+        task.pass_time(now)
+    }
+
     /// Gives the janitor this task's chores. One that has done nothing has none.
     pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut Janitor) {
         if let Some(task) = &mut self.task {
