@@ -14,4 +14,4 @@ break is exempt. The bounds go along with a move. A node gives up its block of i
 `retry` of `three-clients-outlive-their-numbering`.
 
 **Cost.** Such a retry fails although it was stored. A producer that is older than a forgotten one, is not in the table, and sends records with timestamps
-within the bound is refused until it is restarted. Timestamps from the future raise the bound for the other producers of the same user.
+within the bound is refused until it is restarted. Timestamps from the future [would raise the bound](future-timestamps-shut-producers-out.md) for the other producers of the same user.

@@ -198,6 +198,7 @@ pub struct Part {
     pub count: u32,
     /// A checksum of its contents, if its source may send it again under a new epoch. An epoch
     /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
+    /// Such a source must not send again what is further back than its last five.
     pub checksum: Option<NonZeroU32>,
 }
 

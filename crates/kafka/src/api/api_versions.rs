@@ -6,7 +6,8 @@ use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use super::{APIS, Call};
 
-/// The client libraries whose ways [`metadata`](super::metadata) has to mind.
+/// The client libraries whose ways [`metadata`](super::metadata) and [`produce`](super::produce)
+/// have to mind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Library {
     Librdkafka,

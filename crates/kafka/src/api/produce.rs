@@ -122,7 +122,9 @@ async fn pack(
     response: &mut ProduceResponse,
 ) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
-    let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
+    // At a new epoch these may send all that is unanswered as new, on every partition. And franz-go
+    // numbers a topic from zero again, under the same epoch, once it has purged it.
+    let renumbers = matches!(*caller.library.lock(), Library::Librdkafka | Library::FranzGo);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
@@ -141,8 +143,7 @@ async fn pack(
             match admit(caller.door, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
                     batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
-                    // At a new epoch it sends all that is unanswered as new, on every partition.
-                    if is_librdkafka && batch.serial.is_some() {
+                    if renumbers && batch.serial.is_some() {
                         batch.checksum = checksum_of(partition);
                     }
                     numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it, batch.count)));

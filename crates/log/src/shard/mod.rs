@@ -178,7 +178,9 @@ impl ShardState {
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
-        if self.producers.sweep(self.clock.uptime_ms()) && self.producer_table_percent() == 100 {
+        if self.producers.sweep(self.clock.uptime_ms(), self.clock.logged_ms())
+            && self.producer_table_percent() == 100
+        {
             tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
         }
         let run_len = |command: &Command<&[u8]>| match command {

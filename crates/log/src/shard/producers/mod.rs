@@ -17,7 +17,8 @@ mod window;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,10 @@ const SWEEP_PAUSE_MS: u64 = 10_000;
 /// Idle producers are forgotten once the table is this full, and until it is down to the second.
 const CROWDED_PERCENT: u8 = 75;
 const ROOMY_PERCENT: u8 = 60;
+/// Idle producers that have declared times in the future may keep one in this many of the table's
+/// places, and this many pairs, which leaves most of the room in a move.
+const AHEAD_SHARE: usize = 16;
+const MAX_AHEAD_PAIRS: usize = 100_000;
 
 /// The size of a shard's table of producers. It is fixed when the shard is founded, and every
 /// founder must have the same. Only a simulation has a reason to change it.
@@ -239,25 +244,26 @@ impl Producers {
     }
 
     /// Forgets idle producers whose room is needed, if it is time to look. True if it was.
-    pub fn sweep(&mut self, now_ms: u64) -> bool {
+    pub fn sweep(&mut self, now_ms: u64, logged_ms: u64) -> bool {
         if now_ms < self.next_sweep_ms {
             return false;
         }
         self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS.min(self.limits.idle_ms));
         if std::mem::take(&mut self.are_moves_paused) {
-            self.forget_idle(now_ms, None);
+            self.forget_idle(now_ms, logged_ms, None);
         } else if self.percent_full() >= CROWDED_PERCENT {
-            self.forget_idle(now_ms, Some(ROOMY_PERCENT));
+            self.forget_idle(now_ms, logged_ms, Some(ROOMY_PERCENT));
         }
         true
     }
 
     /// Forgets summarised producers that are idle, the idlest first.
     #[cold]
-    fn forget_idle(&mut self, now_ms: u64, down_to_percent: Option<u8>) {
+    fn forget_idle(&mut self, now_ms: u64, logged_ms: u64, down_to_percent: Option<u8>) {
+        let spared = self.furthest_ahead(logged_ms);
         let ages = self.summarised.iter().map(|(&key, producer)| (producer.heard_ms, key));
         let idle = ages.filter(|it| now_ms.saturating_sub(it.0) >= self.limits.idle_ms);
-        let mut idlest_first = Vec::from_iter(idle);
+        let mut idlest_first = Vec::from_iter(idle.filter(|it| !spared.contains(&it.1)));
         idlest_first.sort_unstable();
         for (_, key @ (owner, id)) in idlest_first {
             if Some(self.percent_full()) <= down_to_percent {
@@ -269,6 +275,20 @@ impl Producers {
             let forgotten = Forgotten { highest_id: id, peak_ms: summary.peak_ms };
             self.owners.note_forgotten(owner, forgotten);
         }
+    }
+
+    /// The summarised producers whose times are furthest in the future, as many as may be kept for
+    /// that. Once one was forgotten, its owner's older producers would be refused until its time.
+    fn furthest_ahead(&self, logged_ms: u64) -> BTreeSet<Key> {
+        let ahead = self.summarised.iter().filter(|(_, it)| it.windows.peak_ms > logged_ms);
+        let mut ahead = Vec::from_iter(ahead.map(|(&key, it)| (key, &it.windows)));
+        ahead.sort_by_key(|(_, summary)| Reverse(summary.peak_ms));
+        let mut room = MAX_AHEAD_PAIRS;
+        let fitting = ahead.into_iter().filter_map(|(key, summary)| {
+            room = room.checked_sub(summary.len())?;
+            Some(key)
+        });
+        fitting.take(self.limits.producers / AHEAD_SHARE).collect()
     }
 
     /// Whether the totals are right, as they are in any table that a shard made.

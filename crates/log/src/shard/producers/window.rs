@@ -70,12 +70,21 @@ impl Window {
         if behind == 0 {
             return Ok(Verdict::New);
         }
+        // A source that gives checksums may begin to count again within an epoch. Its true retries
+        // have the same checksum, and are never further back than the last five.
+        let may_be_restart = serial.first == 0 && checksum.is_some();
         let mut recent = 0;
         for batch in &self.batches {
             recent += u64::from(batch.count);
             if behind == recent && count == batch.count {
+                if may_be_restart && batch.checksum.is_some_and(|it| Some(it) != checksum) {
+                    return Err(Refusal::OutOfOrder);
+                }
                 return Ok(Verdict::Repeat(Some(batch.at)));
             }
+        }
+        if may_be_restart && self.batches.iter().all(|batch| batch.count > 0) {
+            return Err(Refusal::OutOfOrder);
         }
         // The bounds of older batches are not known. The time keeps the new records of a producer
         // that has begun to count again from passing for those.

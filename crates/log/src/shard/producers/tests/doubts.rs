@@ -135,3 +135,51 @@ fn known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again() 
     shard.serve(1..20, 1);
     assert!(send_contents(shard, (1, 0), 10).is_err(), "the retry was stored again");
 }
+
+#[test]
+fn other_contents_at_sequence_zero_are_not_taken_for_a_retry() {
+    let shard = &mut Shard::new(HERE);
+    assert_eq!([10, 10].map(|it| send_contents(shard, (0, 0), it)), [Ok(0); 2]);
+    for nth in 1..20 {
+        assert_eq!(send_contents(shard, (0, 0), 99), Err(Refusal::OutOfOrder));
+        assert_eq!(send_contents(shard, (0, nth), 10 + nth), Ok(nth.into()));
+    }
+    assert_eq!(send_contents(shard, (1, 0), 99), Ok(20));
+}
+
+#[test]
+#[should_panic(expected = "new records were called stored")]
+fn known_issue_a_summarised_producer_that_counts_again_with_old_times_loses_records() {
+    let shard = &mut Shard::small(HERE);
+    send_contents(shard, (0, 0), 10).unwrap();
+    shard.now_ms += 1;
+    shard.serve(1..20, 1);
+    let fate = send_contents(shard, (0, 0), 99);
+    assert!(fate != Err(Refusal::AlreadyStored), "new records were called stored");
+}
+
+/// Producer 0 idles until it is forgotten, beside those of `ahead`, which have declared a far time.
+fn forget_beside(ahead: Range<u64>) -> Shard {
+    let mut shard = Shard::small(HERE);
+    shard.send(0, 0).unwrap();
+    shard.declared_ms = u64::MAX / 2;
+    shard.serve(ahead, 1);
+    shard.declared_ms = 0;
+    shard.forget();
+    shard
+}
+
+#[test]
+fn a_few_producers_with_times_in_the_future_do_not_shut_out_those_that_were_forgotten() {
+    let mut shard = forget_beside(1..5);
+    assert_eq!(shard.send(0, 1), Err(Refusal::UnknownProducer));
+    shard.epoch = 1;
+    assert!(shard.send(0, 0).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "it is refused until it is restarted")]
+fn known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten() {
+    let fate = forget_beside(1..15).send(0, 1);
+    assert!(fate != Err(Refusal::MayBeStored), "it is refused until it is restarted");
+}
