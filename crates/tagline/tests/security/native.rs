@@ -60,6 +60,20 @@ async fn a_batch_is_indexed_by_the_times_of_its_records_whatever_its_writer_decl
 }
 
 #[tokio::test]
+async fn a_users_batch_is_no_retry_of_anothers_whatever_owner_it_names() {
+    let rig = Rig::start(1, 0);
+    let (root, ann) = (log_in(&rig, "root").await, log_in(&rig, "ann").await);
+    let tag = ann.catalog().await.unwrap().streams["ads.clicks"].tag(0).unwrap();
+    for (user, owner, offset) in [(&root, 7, 0), (&ann, 7, 1), (&ann, 8, 1)] {
+        let serial = Serial { source: 1, epoch: 0, first: 0, owner };
+        let publish = Command::Publish(vec![Item::new(tag, 1, Some(serial), batch().into())]);
+        let answer = user.client().call(tag.anchor(), publish).await;
+        let Ok(Answer::Published(fates)) = answer else { panic!("{answer:?}") };
+        assert_eq!(fates[0].map(|at| at.offset), Ok(offset));
+    }
+}
+
+#[tokio::test]
 async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
     let rig = Rig::start(1, 0);
     let admin = log_in(&rig, "root").await;
