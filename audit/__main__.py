@@ -16,7 +16,7 @@ from pathlib import Path
 
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from . import clocks, doctor, run
+from . import clocks, doctor, leaps, run
 from .ailments import AILMENTS
 from .ambushes import AMBUSHES, HASTES
 from .changes import CHANGES
@@ -26,25 +26,29 @@ from .clocks import CLOCK_FAULTS
 from .cluster import PASSWORD, Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
 from .history import INPUTS, OUTPUTS, History
+from .leaps import LEAPS
 from .mechanisms import MECHANISMS, Mechanisms, count_merged_batches
 from .neighbours import NEIGHBOURS
 from .network import Network
 from .past import live_through
+from .restores import UNDONE
 from .sick import SICKNESSES
-from .sieges import SIEGES
+from .sieges import LASTING, SIEGES
 from .starts import start_roughly, writing_outputs
+from .tenants import TENANTS
+from .twins import TWINS, UNMOUNTED
 from .values import VALUE_FAULTS
 from .workers import WORKER_FAULTS
 
 FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
-              "values": VALUE_FAULTS, "sicknesses": SICKNESSES}
-BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *HASTES, *WORKER_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
+              "values": VALUE_FAULTS, "sicknesses": SICKNESSES, "twins": TWINS, "leaps": LEAPS, "lasting": LASTING}
+BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 
 
 def some_of(everything, *extras):
     def names(text):
-        sets = {"all": everything, "none": ()} | FAULT_SETS
+        sets = {"all": everything, "none": (), "tenants": TENANTS} | FAULT_SETS
         chosen = [name for word in text.split(",") for name in sets.get(word, [word])]
         if unknown := set(chosen) - {*everything, *extras}:
             raise argparse.ArgumentTypeError(f"there is no {unknown}")
@@ -68,12 +72,14 @@ def arguments():
     add("--crowd", type=int, default=0, metavar="N", help="so many more producers, each with small batches for the same partitions")
     add("--bids-apart", action="store_true", help="give bids producers of their own")
     add("--heavy", action="store_true", help="pad some events to between 25 and 800 KB")
-    add("--beside", type=some_of(NEIGHBOURS), default="none", help=f"other users: all, none, or some of {NEIGHBOURS}")
+    add("--beside", type=some_of(NEIGHBOURS, *TENANTS, "leavers"), default="none",
+        help=f"other users: all, none, or some of {NEIGHBOURS} and, beyond all, leavers and the tenants {TENANTS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
     add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
+    add("--restored", action="store_true", help="first back up all nodes, go on under load, and restore them while the workers run")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
@@ -84,8 +90,8 @@ def arguments():
     add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
     add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
     options = parser.parse_args()
-    if (options.rough_start or options.past) and options.cluster:
-        parser.error("--rough-start and --past make faults, so they need a cluster of their own")
+    if (options.rough_start or options.past or options.restored) and options.cluster:
+        parser.error("--rough-start, --past and --restored make faults, so they need a cluster of their own")
     return options
 
 
@@ -152,8 +158,9 @@ def audit_given(options):
 
 
 def audit_own(options, folder):
-    network = Network() if set(options.faults) & {*CUTS, "outlast_cut"} else None
-    environment = clocks.environment(folder / "cluster", options.log_nodes) if set(options.faults) & set(CLOCK_FAULTS) else {}
+    network = Network() if set(options.faults) & {*CUTS, "outlast_cut", "outlast_one_link", "outlast_workers_link"} else None
+    shims = leaps if set(options.faults) & set(LEAPS) else clocks if set(options.faults) & set(CLOCK_FAULTS) else None
+    environment = shims.environment(folder / "cluster", options.log_nodes) if shims else {}
     up = shlex.split(options.up) + ["--secure"] * options.secure
     cluster = LocalCluster(options.tagline, folder / "cluster", up, options.log_nodes, network, environment)
     try:
@@ -162,7 +169,8 @@ def audit_own(options, folder):
         history, start_job = prepare(cluster, options)
         faults, mechanisms = Faults(cluster, history, options.seed), Mechanisms(cluster, history)
         with noting_hangs(history):
-            run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds))
+            run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds),
+                       faults.live_twice if options.restored else None)
             mechanisms.stop()
             (folder / "status.json").write_text(cluster.command("status", "--json").stdout)
             cluster.stop(signal.SIGKILL)  # so that the second reading comes from the disks

@@ -17,8 +17,11 @@ from .clean_stops import CleanStops
 from .clients import settings
 from .clocks import Clocks
 from .cluster import Hang, free_ports, running, wait_for
+from .leaps import Leaps
+from .restores import Restores
 from .sick import Sick
 from .sieges import Sieges
+from .twins import Twins
 from .values import Values
 from .workers import Workers
 
@@ -31,7 +34,7 @@ UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]

@@ -15,6 +15,7 @@ from .bounds import Bounds
 from .clients import LOGIN, settings
 from .cluster import Hang, wait_for
 from .probes import in_background
+from .tenants import Tenants
 
 NEIGHBOURS = ("ballast", "group", "ledgers")
 WIDTH = 3
@@ -22,7 +23,7 @@ BALLAST_BYTES_A_SECOND, BALLAST_KEPT = 3 << 20, 16 << 20
 NOISE = random.Random(0).randbytes(4 << 20)
 
 
-class Neighbours:
+class Neighbours(Tenants):
     def __init__(self, cluster, history, options):
         self.cluster, self.history, self.seed, self.stopping = cluster, history, options.seed, threading.Event()
         self.seen = Counter()

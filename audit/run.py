@@ -22,11 +22,13 @@ def verdict(history):
     return [*judge_log.judge(history), *judge_billing.judge(history), *bounds.judge(history)]
 
 
-def record(cluster, history, options, start_job, make_faults):
+def record(cluster, history, options, start_job, make_faults, prelude=None):
     """Fills the history. Traffic lasts `options.seconds`, and for as long as faults or changes are being made."""
-    reader = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live)
     writers = Writers(cluster.address, history, options.crowd, options.bids_apart)
     workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds, options.heavy)
+    if prelude:
+        prelude(writers, workload, options)
+    reader, before = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live), len(history.sends)
     probes, neighbours, began = Probes(cluster, history), Neighbours(cluster, history, options), time.time()
 
     def disturb():
@@ -40,7 +42,7 @@ def record(cluster, history, options, start_job, make_faults):
     disturbance, reported = in_background(history, disturb), began
     print("traffic has begun", flush=True)
     while time.time() < began + options.seconds or disturbance.is_alive():
-        for _ in range(min(200, int((time.time() - began) * options.rate) - len(history.sends))):
+        for _ in range(min(200, int((time.time() - began) * options.rate) + before - len(history.sends))):
             for item in workload.step():
                 writers.send(*item)
         waiting = writers.poll()

@@ -6,6 +6,7 @@ import time
 from .cluster import wait_for
 
 SIEGES = ("outlast_pause", "outlast_death", "outlast_cut")
+LASTING = ("outlast_one_link", "outlast_workers_link", "outlast_hung_disk")
 PATIENCE_S, BEHIND = 45, 300
 
 
@@ -41,3 +42,21 @@ class Sieges:
         sides, both_ways = self.random.sample([[self._victim()], self.nodes + self.workers], 2), self.random.random() < 0.4
         with self._cut(*sides, both_ways):
             self._outlast(f"a cut from {sides[0]} to {sides[1]}{' and back' * both_ways}")
+
+    def outlast_one_link(self):
+        """Two nodes cannot reach each other, and everybody else reaches both."""
+        leader = self.leader()
+        peer = self.random.choice([node for node in self.nodes if node != leader])
+        with self._cut([leader], [peer]):
+            self._outlast(f"the cut between {leader} and {peer}")
+
+    def outlast_workers_link(self):
+        with self._cut([worker := self.random.choice(self.workers)], [leader := self.leader()]):
+            self._outlast(f"the cut between {worker} and {leader}")
+
+    def outlast_hung_disk(self):
+        """A leader's disk neither syncs nor reads, and meanwhile a worker's tasks must be taken over."""
+        with self._tampering(leader := self.leader(), "fsync,fdatasync,pread64,preadv", "delay_enter=200s"):
+            self._linger(2)
+            with self.cluster.dead(worker := self.random.choice(self.workers)):
+                self._outlast(f"the hung disk of {leader} and the death of {worker}")

@@ -1,0 +1,83 @@
+"""A restore of all nodes under running workers, and disks from the history that it undid."""
+
+import shutil
+import signal
+import time
+
+from .clients import Writers
+from .history import History
+from .probes import in_background
+from .workload import Workload
+
+UNDONE = ("undone_disk",)
+
+
+class Restores:
+    """A part of `Faults`."""
+
+    def _backup(self, label, node):
+        return self.cluster.folder.with_name(f"{label}-{node}")
+
+    def _back_up(self, label):
+        with self.cluster.dead(*self.nodes):
+            for node in self.nodes:
+                shutil.copytree(self.cluster.folder / node, self._backup(label, node))
+        self.cluster.heal()
+
+    def _restore(self, label, node):
+        self._replace(node)
+        shutil.copytree(self._backup(label, node), self.cluster.folder / node)
+
+    def live_twice(self, writers, workload, options):
+        """Comes before anything is read. The run's own producers write, all nodes are backed up, others write, and the backup is restored.
+
+        The others use the same ids for other events. So the judges see it if one of their records returns, or a worker remembers one.
+        """
+        _send(writers, workload, options.rate, lambda: time.sleep(5))
+        writers.flush(120)
+        self._back_up("kept")
+
+        def wander_off():
+            for _ in range(4):
+                self.kill_leader(control=self.random.random() < 0.3)
+                self.cluster.heal()
+            self.cluster.insist("shard", "add")
+            self.cluster.insist("shard", "rebalance")
+            self.cluster.heal()
+            self._back_up("undone")
+            time.sleep(3)
+
+        undone = History(self.history.widths, self.history.attribution_ms, self.history.lateness_ms, self.history.clock_error_ms)
+        others = Writers(self.cluster.address, undone)
+        _send(others, Workload(options.seed + 1, undone, options.speed, options.seconds), options.rate, wander_off)
+        others.flush(120)
+        self.history.troubles += undone.troubles
+        with self.cluster.dead(*self.nodes):
+            for node in self.nodes:
+                self._restore("kept", node)
+        print(f"restored, which undid {sum(send.outcome == 'ok' for send in undone.sends)} acknowledged records", flush=True)
+
+    def undone_disk(self):
+        """Needs `--restored`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it refuses that, it gets an empty one."""
+        node, peer = self.random.sample(self.nodes, 2)
+        with self.cluster.dead(node), self.cluster.by_hand() as start:
+            self._restore("undone", node)
+            with self.cluster.paused(*[peer] * (self.random.random() < 0.5)):
+                process = start(node)
+                time.sleep(4)
+            time.sleep(8)
+            if process.poll() is not None:
+                print(f"  {node} refused its disk", flush=True)
+                self._replace(node)
+            process.send_signal(signal.SIGKILL)
+
+
+def _send(writers, workload, rate, meanwhile):
+    history, began = writers.history, time.time()
+    thread, before = in_background(history, meanwhile), len(history.sends)
+    while thread.is_alive():
+        for _ in range(min(200, int((time.time() - began) * rate) + before - len(history.sends))):
+            for item in workload.step():
+                writers.send(*item)
+        writers.poll()
+        time.sleep(0.002)
