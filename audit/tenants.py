@@ -85,11 +85,23 @@ class Tenants:
 
     def remaker(self):
         """Deletes a topic and makes it again, under one producer that lives on. A new one writes too. Each life holds just its own records."""
-        survivor = self._producer()
+        survivor, tries = self._producer(), itertools.count()
+
+        def write_as_survivor(label):
+            """If librdkafka asked for metadata between two lives, it rightly takes nothing for the topic until it has asked again."""
+            try:
+                return self._write(survivor, "phoenix", label, 12)
+            except KafkaException as error:
+                if error.args[0].code() != KafkaError._UNKNOWN_TOPIC:
+                    raise
+                self.seen["deletions noticed"] += 1
+                with contextlib.suppress(KafkaException):
+                    survivor.list_topics("phoenix", timeout=5)
+
         for life in itertools.count():
             self._create("phoenix")
             fresh = self._write(self._producer(), "phoenix", f"{life}.fresh", 6)
-            old = self._write(survivor, "phoenix", f"{life}.old", 12)
+            old = wait_for("the old producer to find phoenix", lambda: write_as_survivor(f"{life}.old.{next(tries)}"), PATIENCE_S)
             stopping = self.stopping.wait(1)
             rows = self._read_whole("phoenix")["phoenix"]
             self._compare("fresh topics", "phoenix", fresh + old, rows)
