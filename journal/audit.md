@@ -5,74 +5,7 @@ it had found. All runs were on one machine that was very busy with other work, s
 
 ## The promises
 
-| promise | how it is checked |
-| --- | --- |
-| P1: each event counts once | Every output is judged against the inputs as the log holds them in the end. |
-| P2: what is acknowledged survives | Each acknowledged record is at its offset after a last kill -9 of everything. Nothing is acknowledged without a majority. |
-| P3: only committed records, in order | Rows as first read equal the rows read at the end. Offsets are dense. A key stays in one partition, in order. |
-| P4: a replaced instance is never seen | Workers sleep until they are replaced, across a change of leader. The log's count of fenced appends is printed, and P1 must hold. |
-| P5: late or refused, but never wrong | All of these under every fault; the cluster must heal by itself; no log has a panic. |
-| P6: an old or empty disk does not vote | One node forgets what two saved, the other sleeps, and the third never had it. Nothing may be acknowledged, or lost. |
-| Idempotent producers: once, in order, all compressions | Each record carries its number. No patient producer may be driven to a new epoch. |
-| Group offsets outlive their coordinator | A fetched offset is never below a saved one. |
-| Appends to many tags are atomic; one permanent order | Two tags written through every shard read alike, and every earlier reading is a prefix. |
-| Billing 1, 2, 6: join, outcomes, lateness | A search for an assignment of rows to clicks that the rules allow. No `no_impression` before its watermark. |
-| Billing 3, 4: ledger, cutoffs | Sums; a search for places of the budgets among the charges that give exactly these cutoffs. |
-| Billing 5: windows | Rows add up, are never zeros or early, and the first holds all that came in time. |
-| Billing 7: bad input | A parser of our own: one row for each bad record, none for a good one, and no effect on watermarks. |
-| Damage is repaired; a full disk refuses and recovers | `flip_bytes`, `fill_disk`. |
-| A worker's folder is a cache; the same `--dir` resumes; a stopped job resumes | `kill_worker`, `resume`, `stop_job`. |
-| Spellings, JSON fields, refused jobs and folders, protected outputs, no process outlives `up` | `test_commands.py`. |
-| A restarted replica waits for both peers, until an operator vouches; nodes and workers can be added | Once, by hand, in the second round. |
-| A job's shape is fixed; transactions and compaction are refused; the README's example works | The same. |
-| Retention does not overtake a job | Once, by hand: input outlived a retention of 1 s by 12 s while the job was stopped. |
-| P1 to P6 when a process is cut off | `cut_*`: a leader, one way, one link, a worker, every node. Held bytes arrive late, or are lost with their connection. |
-| A retry is stored once for each epoch, and only a timeout brings a new one | The stored batches' headers: epochs never fall, numbers have no gaps, and each further copy has a later epoch and a timeout of its own. |
-| A batch behind one that failed elsewhere is told to come again | `test_gaps.py`. |
-| A deposed node does not mislead about offsets; queries are fresh | An end offset covers all that was acknowledged or read before the question, and every first offset is 0. |
-| Shards can be added; a move keeps offsets, order, fences and producers' numbers | `--changes`: all the judges, while things move under faults. Each move must end on the shard that was named. |
-| An upgrade and a rollback keep state; one that does not fit is refused | `--changes`, with `pace-above`. Each time, a change of `attribution` is tried too, which the judges would see. |
-| SIGTERM hands over; `wait` returns when the next may stop | `rolling_restart`, half of the time with a kill in the middle of a hand-over. |
-| Processes can join; a drained one holds nothing; a removed one is forgotten | `visitors`, with a node killed during each drain; `drain_worker`. |
-| A node with two damaged manifests recovers, and deletes what it set aside | `ruin_manifests`, half of the time killed again as it starts. |
-| Topics and clients may come before the job, in any widths; outputs grow | `--topics-first`. |
-| Clients may write to an output until its job starts; an interrupted `job start` can be repeated | `--rough-start`: each acknowledged record is at its offset, once and in order. None follows a row of the job, and all later ones are refused. |
-| What was refused never appears | Every record that got a final error is looked for in the log. See finding 9 for the one excuse. |
-| Clients go on by themselves, also one that had settled on the wrong node | The same clients last through a whole run. Within 120 s of its end each record must be answered, and each partition read. |
-| `pace-above` changes no outcome, and bounds what a silent partition costs | `--lulls` with `pace-above=0`; `test_limits.py`. |
-| A deleted stream leaves nothing, and frees its tags | `remake_topic`; `test_limits.py` takes one shard through 272,000 partitions, killing all nodes seven times. |
-| A change that fails midway is made or not, and never half | `ambushes`: the controller or a leader is paused, killed or wiped 5 to 300 ms into a move, an upgrade, a stop or a drain. |
-| Clashing commands do no harm, and a removed job leaves no trace | `--past`: five operators at once under faults. All is then deleted, and a usual run follows. |
-| Saved means *fsynced*; a failed fsync stops the node | `stall_fsyncs`: nothing is acknowledged while all disks but one hang in fsync. `fail_calls`. |
-| A disk may be old in any way; `wait` says when the next may go | `ancient_disk`, `mangle_files`, `kill_convalescent`, `rolling_wipe`; `test_backups.py`. |
-| Work goes on while one process is still down | `sieges`: the pause, death or cut lasts until every partition has new charges and every task keeps up. |
-| Jobs go on without the control shard | `lose_control`, on six nodes. |
-| Trimming never skips, and spares what is needed | `--beside ballast`: a reader races retention over records of up to 3.9 MB, which also has files rewritten. `test_avalanches.py` keeps input for 1 s. |
-| Groups skip nothing and keep their commits, across rebalances and moves; another library works | `--beside group`: librdkafka and kafka-python in one group, and kafka-python's idempotent producer. |
-| `job state` and `log explain` are right and fresh | `--beside ledgers`: each account against its charges, now and at a marker. |
-| The promises hold with TLS, and rights hold under faults | `--secure`: a wrong right, a wrong password and a removed user keep trying. |
-| Big work is committed in pieces, exactly once | `test_avalanches.py`: 200,000 to a million rows from one record or batch, with a death whenever the output grows. |
-| Rows are due to the millisecond; a late row is out by the next window; what is acknowledged can be read | `test_edges.py`, with 19 ways to pack a batch, values of 30 MB, and searches by time across moves. |
-| A full disk can be cured | `test_room.py`. |
-| A frozen client holds up no other | `test_hogs.py`. |
-| P1 and P3 for a job of one's own; each key goes from old code to new once | `test_jobs.py`: scans behind both kinds of shuffle, timers, hopping windows, sessions and a join. |
-| A partition's bounds never go back; only a trim puts an offset out of range; an empty fetch is true | `bounds.py` asks every node by hand, beside the ballast and in `test_bounds.py`. |
-| `acks=1` waits for a majority; a record that all disks lost is not skipped; a cutoff shares its charge's commit; a stable group is not rebalanced; a moved task does not restart; placement by rack | `test_small_print.py`. |
-| A confirmed change is not undone by a change to something else | `test_edits.py`: ten operators at once, under load, while controllers die and disks are wiped. |
-| A silent connection for snapshots is given up | `test_silence.py`: idle connections fall silent for good, and a node is wiped, under load. |
-| `stream write` keeps to `max.message.bytes`; an append that is cut short fails; who may vouch; `certs` keeps its key | `test_tools.py`. |
-| Health and readiness; the alert for a shard with no leader; HTTP needs a password; `job show` names a quiet partition; a stopped job's state can be read | The same. |
-| `status` takes under 2 s, and outwaits a slow majority; benchmarks ignore `TAGLINE_CLUSTER` | `test_promptness.py`, on an idle machine. |
-| All of this with power cuts, wrong clocks and replaced machines | `--cluster`, where someone else makes the faults. |
-
-**Not checked here:** every other figure for speed, size or recovery time; bounded memory and disk, apart from the above; the lapse of a group's offsets;
-malformed frames; clients other than librdkafka and kafka-python; folders of another format; the limits before a login, and rights other than those above;
-deployment, the console, other metrics, a worker's health, and logs as JSON; `table_join`, `Queues`, `Rehearsal`, and a late event's own session;
-a job that panics, or writes over 4 MiB; an upgrade that changes the types or names of state, or fails on a task, and a rollback that races one;
-that `job state` refuses a position which is gone; how long a replica that keeps stalling waits for its lead; the raw log's frontiers and causality;
-the 4 GiB limit on a partition's state; a high watermark beside data; fetch sessions; the limits on producers, groups and connections;
-forged messages between peers; the order of producers that are not idempotent; how *soon*
-a client recovers, since one that a later fault frees is not noticed.
+They are in [audit/PROMISES.md](../audit/PROMISES.md), with their results. The rounds before the ninth went by an older list, which this page had until `7725b8a`.
 
 ## The first round
 
@@ -716,7 +649,7 @@ was at work, a few names of files, threads and log lines were taken from the cod
 
 ### What is new since `1cbf7d5`
 
-The promises in the first table of this page all stand. The old runs reached few of these, and could not tell when they had.
+The promises of the older list all stand. The old runs reached few of these, and could not tell when they had.
 
 | promise | how it is checked | evidence that it was in play |
 | --- | --- | --- |
@@ -815,3 +748,46 @@ and the first row waits for the last. That gave first rows after 1.8 and 3.1 s a
 Since `50aea0e` a large change of state is committed before timers add to it, and the first row came after 1.8 to 2.9 s in five runs beside the unit tests.
 A sixth printed nothing, and we had not kept its errors. What is left is a real cost: with a pause before the impression, the first row takes 1.6 s where it took 0.3,
 and the last 4.0 s where it took 2.5. That fix came after the eighth round, and only CI's audit suite was run on it.
+
+## The ninth round
+
+By an auditor who wrote none of the product, on release builds, with folders in memory, on a machine whose load was 90 to 150 on 32 cores.
+[PROMISES.md](../audit/PROMISES.md) has the result for each promise. No acknowledged record was lost, and no row of billing was wrong.
+
+### New runs
+
+Each has billing under load, with all the judges. To see whether they can find anything, most were also made at `76aff74`.
+
+| run | what it adds | `76aff74` | `f1113c4` | `7725b8a` |
+| --- | --- | --- | --- | --- |
+| 801 | A replaced node returns; a backup is tried beside the cluster | wrong | right | right |
+| 802 | A restore under running workers, and disks from the undone history | wrong | right | right |
+| 803 | A shard's nodes start on empty folders | wrong | right | right |
+| 804 | Retention is raised, and a topic is made again, beside pauses and cut links | wrong | right, but see F | right |
+| 805 | Short-lived producers, searches by time, static members | right | right | **A** |
+| 806 | Clocks ahead at a boot or a failover, a monotonic jump, searches by time | wrong | right | right |
+| 807 | Users are removed while connected, and keep trying | right | right | right |
+| 808 | A worker stays cut off from one node | | **C** | |
+| 809 | A disk stays hung, and a worker dies | | **D** | |
+| 810, 811 | Most of those at once, with moves | | right | **A** |
+| 812 | Reads fail on a disk with a quota | wrong | **B** | |
+
+805 and 807 did not find the bugs of static members, first batches and removed users at `76aff74`, so for those they are weak evidence, and the cases are better.
+806 lets a watermark be 30 s ahead, since wrong clocks may carry it along for as long as they last.
+
+Of 35 older runs at `f1113c4`, 34 were right and 652 met B. Of six at `7725b8a`, 631 and 650 met A. Of the 46 cases that the list names, 35 held at `f1113c4`.
+The other 11 are in its last column. `test_jobs`, `test_idle`, `test_fleet`, `test_bounds`, `test_avalanches` and `test_large_state` were among those not run. No run has disks of unequal size,
+a frozen twin that wakes, or a consumer that reads through a restore.
+
+### Findings
+
+- **A. Consumers were told of a truncation that never was.** It came with the epochs of batches, between the two commits. After kills and restarts, with no restore, librdkafka reported
+  "Partition log truncation detected", and our reader, which may not reset its offset, stopped. Its debug log shows why. It asks where the epoch of its last batch ends while a fetch is still waiting.
+  That fetch brings a batch of the next second, which has the next epoch. It then compares the answer with its new position. With the rows that those readers missed filled in, every judge was content.
+  Run 813 has the faults that showed it most quickly.
+- **B. [Repairs after failed reads fill the disk](bugs/repairs-fill-the-disk.md)**, and producers are refused from then on. The rows that the judges missed are those of the stalled job.
+- **C. A worker that cannot reach one node keeps its tasks**, and charges stop, as in `worker-cut-off-from-one-node`.
+- **D. A takeover beside a hung disk does not end**, as in `takeover-reads-from-a-hung-disk`.
+- **E. 353 records were stored twice in seven runs**, each under a new epoch after its producer had timed another out. The judge has excused that since the first round. The list counts it against K1.
+- **F. The first draft of 804 was wrong.** Its long-lived producer got "Unknown topic" from `produce`, which librdkafka says by itself if it has asked for metadata while the topic was deleted.
+  It now asks again, and must get through within two minutes. That producer also has a few batches refused in each run, as [kafka.md](../docs/kafka.md#producers-that-a-partition-does-not-know) allows.
