@@ -1,6 +1,7 @@
 //! Writers: the fence that opens one, the joins that its shared tags need, and its appends.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use rand::RngExt;
 use rustc_hash::FxHashMap;
@@ -10,6 +11,7 @@ use super::pipeline::{Pipeline, Setback};
 use super::session::Work;
 use super::{AppendError, Event, Session, WriterKey, WriterSpec};
 use crate::protocol::{Request, RequestId};
+use crate::vetting::MAX_OPERATION_TAGS;
 use crate::{Answer, Command, Failure, NodeId, Position, Query, Record, Refusal, ShardId, Tag};
 
 /// The shared tags that this session has asked shards to join, and whether that is over.
@@ -79,8 +81,7 @@ impl Session {
     /// The shard is first asked which of them it has joined already. That is usually all, and then
     /// one question takes the place of two commands for each anchor.
     pub fn join(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) {
-        let tags = self.note_joining(home, tags);
-        if !tags.is_empty() {
+        for tags in self.note_joining(home, tags).chunks(MAX_OPERATION_TAGS).map(Vec::from) {
             self.start_call(home, Query::Describe(tags.clone()).into(), Purpose::Survey { tags });
         }
     }
@@ -109,11 +110,16 @@ impl Session {
         }
     }
 
-    /// Those of `tags` that `home` must join, and that this session had not yet seen to.
+    /// Those of `tags` that `home` must join, and that this session had not yet seen to. Each is
+    /// given once.
     fn note_joining(&mut self, home: ShardId, tags: impl IntoIterator<Item = Tag>) -> Vec<Tag> {
-        let is_new = |&tag: &Tag| needs_join(home, tag) && !self.joins.contains_key(&(home, tag));
-        let new: Vec<_> = tags.into_iter().filter(is_new).collect();
-        self.joins.extend(new.iter().map(|&tag| ((home, tag), false)));
+        let mut new = Vec::new();
+        for tag in tags.into_iter().filter(|&tag| needs_join(home, tag)) {
+            if let Entry::Vacant(join) = self.joins.entry((home, tag)) {
+                join.insert(false);
+                new.push(tag);
+            }
+        }
         new
     }
 
@@ -135,8 +141,10 @@ impl Session {
         let mut by_anchor = BTreeMap::<_, Vec<_>>::new();
         tags.into_iter().for_each(|tag| by_anchor.entry(tag.anchor()).or_default().push(tag));
         for (anchor, tags) in by_anchor {
-            let admit = Command::Admit { guest: home, tags: tags.clone() };
-            self.start_call(anchor, admit.into(), Purpose::Admit { guest: home, tags });
+            for tags in tags.chunks(MAX_OPERATION_TAGS).map(Vec::from) {
+                let admit = Command::Admit { guest: home, tags: tags.clone() };
+                self.start_call(anchor, admit.into(), Purpose::Admit { guest: home, tags });
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Nodes that stop, and come back with their disks or without.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use tagline_log::protocol::Inquiry;
 use tagline_log::*;
@@ -9,6 +10,8 @@ use crate::harness::*;
 
 const TAG: Tag = Tag::local(SHARDS[0], 100, 0);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// Generous, since nothing here tests speed.
+const FATE_PATIENCE: Duration = Duration::from_secs(120);
 
 fn is_healthy(role: Role) -> bool {
     matches!(role, Role::Follower | Role::Leader)
@@ -100,4 +103,36 @@ async fn a_reader_that_is_behind_a_retired_tag_is_told_so_by_every_replica_even_
         assert_eq!(reader.next().await, Err(ReadError::Trimmed(gone)));
     }
     assert_eq!(read(&mut cluster.client.reader(ReadSpec::new([kept])), 2000).await.len(), 2000);
+}
+
+#[tokio::test]
+async fn a_writer_with_many_unsaved_records_follows_its_move() {
+    let mut cluster = Cluster::start().await;
+    let ([from, to], tag) = (SHARDS, Tag::shared(SHARDS[0], 101, 0));
+    let writer = cluster.writer(1, from).await;
+    let what = Move { number: 1, from, to, writers: vec![WriterId(1)], tags: Vec::new() };
+    cluster.client.relocate(what).await.unwrap();
+
+    // A short outage gives the writer a backlog of 2 MB before it hears of the move.
+    [2, 3].into_iter().for_each(|node| cluster.stop(NodeId(node)));
+    let mut last = None;
+    for _ in 0..=MAX_OPERATION_TAGS {
+        last = Some(writer.append(Record::new().with(tag, "x")).await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.restart(NodeId(2)).await;
+    cluster.restart(NodeId(3)).await;
+    let fate = tokio::time::timeout(FATE_PATIENCE, last.unwrap()).await;
+    assert!(matches!(fate, Ok(Ok(_))), "the last record was not saved: {fate:?}");
+}
+
+#[tokio::test]
+async fn a_record_with_very_many_tags_of_another_shard_is_saved_or_refused() {
+    let cluster = Cluster::start().await;
+    let tags = (0..=MAX_OPERATION_TAGS as u32).map(|index| Tag::shared(SHARDS[1], 101, index));
+    let record = tags.fold(Record::new(), |record, tag| record.with(tag, "x"));
+    let writer = cluster.writer(1, SHARDS[0]).await;
+    let Ok(appended) = writer.append(record).await else { return };
+    let fate = tokio::time::timeout(FATE_PATIENCE, appended).await;
+    assert!(matches!(fate, Ok(Ok(_) | Err(Failure::Refused(_)))), "it has no fate: {fate:?}");
 }
