@@ -48,7 +48,8 @@ fn settings(
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
-    let mut settings = topics::settings(&*call.caller.visible_stream(name)?);
+    let stream = call.caller.visible_stream(name)?;
+    let mut settings = topics::settings(&stream, &call.caller.door.catalog());
     if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
         settings.retain(|setting| keys.iter().any(|key| key == setting.name));
     }

@@ -2,7 +2,7 @@
 //! stream's settings.
 
 use kafka_protocol::ResponseError::*;
-use tagline_control::{AdminError, Edit, Limit, Rejection, Retention, Right, Stream};
+use tagline_control::{AdminError, Catalog, Edit, Limit, Rejection, Retention, Right, Stream};
 
 use super::{Caller, Complaint, MAX_BATCH_BYTES};
 
@@ -92,7 +92,8 @@ pub struct Setting {
     pub is_fixed: bool,
 }
 
-pub fn settings(&Stream { retention, max_batch_bytes, .. }: &Stream) -> Vec<Setting> {
+pub fn settings(stream: &Stream, catalog: &Catalog) -> Vec<Setting> {
+    let &Stream { retention, max_batch_bytes, .. } = stream;
     let limits = LIMITS.map(|(name, get, _)| {
         let (value, default) = (get(retention), get(Retention::DEFAULT));
         let text = value.map_or("-1".into(), |value| value.to_string());
@@ -110,7 +111,14 @@ pub fn settings(&Stream { retention, max_batch_bytes, .. }: &Stream) -> Vec<Sett
         is_default: true,
         is_fixed: true,
     });
-    limits.into_iter().chain([batch]).chain(fixed).collect()
+    let home = stream.tag(0).and_then(|tag| catalog.shards.get(&catalog.home(tag)));
+    let majority = Setting {
+        name: "min.insync.replicas",
+        value: home.map_or(1, |place| place.replicas.len() / 2 + 1).to_string(),
+        is_default: true,
+        is_fixed: true,
+    };
+    limits.into_iter().chain([batch, majority]).chain(fixed).collect()
 }
 
 /// The limit, if any, that gives a setting this value, or else its default.

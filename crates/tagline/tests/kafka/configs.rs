@@ -1,9 +1,10 @@
 //! A topic's settings: changing them, and whom they bind.
 
-use kafka_protocol::messages::IncrementalAlterConfigsRequest;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
+use kafka_protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
 use serde_json::{Value, json};
 use tagline_log::{Client, ReadSpec};
 
@@ -71,4 +72,21 @@ async fn the_command_line_keeps_to_a_lowered_limit_on_batches() {
             count += slice.mark.count as usize;
         }
     }
+}
+
+/// Kafka's own `kafka-topics --under-min-isr-partitions` throws if this setting is missing.
+#[test]
+fn a_majority_is_reported_as_the_least_number_of_replicas_in_sync() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    set(&mut wire, "min.insync.replicas", 1);
+    let resource = DescribeConfigsResource::default()
+        .with_resource_type(2)
+        .with_resource_name(TOPIC.into())
+        .with_configuration_keys(Some(vec!["min.insync.replicas".into()]));
+    let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+    wire.send_frame(&encode(1, &request).unwrap()).unwrap();
+    let response = wire.receive_version::<DescribeConfigsRequest>(1).unwrap();
+    let values = response.results[0].configs.iter().map(|it| it.value.as_deref());
+    assert_eq!(Vec::from_iter(values), [Some("2")]);
 }
