@@ -17,6 +17,7 @@ mod supervisor;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -68,6 +69,8 @@ pub struct Worker {
     /// The last report that was queued for each task.
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
+    /// The task whose report was polled last, while others are waiting.
+    last_polled: Option<TaskId>,
     unpacker: Unpacker,
     pulse: Arc<Pulse>,
     cpu: Option<ThreadCpu>,
@@ -91,6 +94,7 @@ impl Worker {
             shards_lost: 0,
             reported: BTreeMap::new(),
             reports: BTreeMap::new(),
+            last_polled: None,
             unpacker: Unpacker::new(),
             pulse: Arc::default(),
             cpu: None,
@@ -278,9 +282,14 @@ impl Worker {
         !self.reports.is_empty()
     }
 
-    /// The next task whose report has changed.
+    /// The next task whose report has changed. Tasks take turns, so that the last is not starved if
+    /// reports change faster than they are polled.
     pub fn poll_report(&mut self) -> Option<(TaskId, TaskReport)> {
-        self.reports.pop_first()
+        let after = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);
+        let next = self.reports.extract_if((after, Bound::Unbounded), |_, _| true).next();
+        let next = next.or_else(|| self.reports.pop_first())?;
+        self.last_polled = Some(next.0).filter(|_| self.has_reports());
+        Some(next)
     }
 
     fn wake(&mut self, task: TaskId) {
