@@ -49,7 +49,7 @@ impl Screen {
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
             Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),
             Request::Nudge(id, stamp) => {
-                return Screened::Passed(Request::Nudge(*id, horizon().min(*stamp)));
+                return Screened::Passed(Request::Nudge(*id, self.horizon().min(*stamp)));
             }
             Request::Subscribe(id, wish) => (!wish.tags.iter().all(|it| self.may_read(it.0)))
                 .then_some(Response::Ended(*id, End::Forbidden)),
@@ -83,9 +83,18 @@ impl Screen {
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
             }
-            Operation::Command(Command::Advance(stamp)) => *stamp <= horizon(),
+            Operation::Command(Command::Advance(stamp)) => *stamp <= self.horizon(),
             Operation::Command(_) => false,
         }
+    }
+
+    /// How far the user may push a shard's stamps. One with no rights has no reader that needs to.
+    fn horizon(&self) -> Stamp {
+        if self.account.grants.is_empty() {
+            return Stamp::ZERO;
+        }
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Stamp((now + HORIZON).as_nanos() as u64)
     }
 
     fn stream(&self, tag: Tag) -> Option<Arc<Stream>> {
@@ -148,7 +157,30 @@ fn with_true_times(mut request: Request) -> Request {
     request
 }
 
-fn horizon() -> Stamp {
-    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    Stamp((now + HORIZON).as_nanos() as u64)
+#[cfg(test)]
+mod tests {
+    use tagline_control::Grant;
+    use tagline_log::ShardId;
+
+    use super::*;
+
+    /// Whether a command, and a nudge, can push stamps a minute ahead.
+    fn pushes(grants: &[Grant]) -> [bool; 2] {
+        let grants = grants.iter().cloned().collect();
+        let account = Arc::new(Account { name: "ann".into(), secret: None, grants });
+        let screen = Screen::new(account, watch::channel(Catalog::default()).1);
+        let ahead = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
+        let (id, stamp) = (RequestId(1), Stamp(ahead.as_nanos() as u64));
+        let advance = Request::Call(id, ShardId(1), Command::Advance(stamp).into());
+        [advance, Request::Nudge(id, stamp)].map(|request| match screen.judge(request) {
+            Screened::Passed(Request::Nudge(_, passed)) => passed == stamp,
+            verdict => matches!(verdict, Screened::Passed(_)),
+        })
+    }
+
+    #[test]
+    fn a_user_with_no_rights_cannot_push_stamps_ahead() {
+        assert_eq!(pushes(&[]), [false; 2]);
+        assert_eq!(pushes(&[Grant { right: Right::Read, prefix: "ads.".into() }]), [true; 2]);
+    }
 }
