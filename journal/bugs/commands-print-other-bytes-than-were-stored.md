@@ -8,4 +8,4 @@
 
 **Test.** `bytes_that_are_not_text_are_printed_unchanged_or_as_base64` in `tagline/tests/control/printing.rs`.
 
-**Cost, and what remains.** A script may meet an object where it used to get a damaged string. The web console's preview of a record still shows such bytes as U+FFFD.
+**Cost, and what remains.** A script may meet an object where it used to get a damaged string. The web console's preview shows such bytes with escapes, and says so (`a_preview_shows_no_character_that_was_not_stored` in `console/src/browse.rs`).

@@ -21,6 +21,7 @@ use crate::{Problem, Shared};
 const PAGE_RECORDS: u64 = 50;
 /// Keys and values are cut to this length.
 const SHOWN_BYTES: usize = 4096;
+const NOT_TEXT: &str = " (not UTF-8, shown with escapes)";
 /// A read waits out any outage, and a visitor should not have to.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -149,11 +150,27 @@ impl Page {
     }
 }
 
+/// Text is shown as it is, and anything else with escapes.
 fn text(bytes: &[u8]) -> String {
-    match bytes.split_at_checked(SHOWN_BYTES) {
-        Some((shown, [_, ..])) => {
-            format!("{}… ({} bytes in all)", String::from_utf8_lossy(shown), bytes.len())
-        }
-        _ => String::from_utf8_lossy(bytes).into_owned(),
+    let (shown, note) = match str::from_utf8(bytes) {
+        Ok(text) => (text[..text.floor_char_boundary(SHOWN_BYTES)].to_owned(), ""),
+        Err(_) => (bytes[..bytes.len().min(SHOWN_BYTES)].escape_ascii().to_string(), NOT_TEXT),
+    };
+    match bytes.len() > SHOWN_BYTES {
+        true => format!("{shown}… ({} bytes in all){note}", bytes.len()),
+        false => shown + note,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_preview_shows_no_character_that_was_not_stored() {
+        assert_eq!(text(b"a\xff\\"), format!(r"a\xff\\{NOT_TEXT}"));
+        assert_eq!(text("é\\".as_bytes()), "é\\");
+        let cut = text("€".repeat(2000).as_bytes());
+        assert_eq!(cut, format!("{}… (6000 bytes in all)", "€".repeat(SHOWN_BYTES / 3)));
     }
 }
