@@ -124,7 +124,7 @@ impl RolloutArgs {
         if !job.running {
             return Ok(format!("{name} will resume as {code}"));
         }
-        let (tasks, deadline) = (job.plan.tasks.len(), Instant::now() + **wait);
+        let (tasks, began) = (job.plan.tasks.len(), Instant::now());
         let bar = ProgressBar::new(tasks as u64);
         loop {
             let status = admin.brief_status().await;
@@ -151,7 +151,7 @@ impl RolloutArgs {
                 return Ok(format!("all {tasks} tasks of {name} run {code}"));
             }
             ensure!(
-                Instant::now() < deadline,
+                began.elapsed() < **wait,
                 "only {done} of {tasks} tasks run {code} so far; see `tagline job show {name}`"
             );
             bar.set_position(done as u64);

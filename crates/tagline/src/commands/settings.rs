@@ -41,7 +41,7 @@ impl Changes {
         let changes = [
             self.auto_create.map(Setting::AutoCreate),
             self.default_partitions.map(Setting::DefaultPartitions),
-            self.heal_after.map(|it| Setting::HealAfterMs(it.as_millis() as u64)),
+            self.heal_after.map(|it| Setting::HealAfterMs(tagline_stream::millis(it) as u64)),
             self.colocate.map(Setting::Colocate),
         ];
         let changes = Vec::from_iter(changes.into_iter().flatten());
