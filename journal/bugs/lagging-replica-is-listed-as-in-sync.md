@@ -8,4 +8,4 @@
 
 **Test.** `a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up` in `sim/tests/simulator/lagging.rs`.
 
-**Cost, and what remains.** A replica's status has one more field. While a shard has no leader, each replica's own word stands. A node's own `/readyz` and `tagline_replica_in_sync` are still its own word.
+**Cost, and what remains.** A replica's status has one more field. While a shard has no leader, each replica's own word stands. A node's own `/readyz` and `tagline_replica_in_sync` are still its own word, as `known_issue_a_follower_whose_disk_hangs_takes_itself_for_ready` shows.

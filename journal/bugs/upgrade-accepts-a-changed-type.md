@@ -17,5 +17,6 @@ types that contain each other, such as a formula and its atoms, were refused.
 
 **Cost.** A few jobs that used to start are refused: those with a tuple in which a type of their own follows one that takes none of the guesses. Probing wraps the panic hook, to print nothing.
 
-**What remains.** A hand-written `Deserialize` whose layout depends on the values that it reads is compared only along the values that were made up.
+**What remains.** A hand-written `Deserialize` whose layout depends on the values that it reads is compared only along the values that were made up
+(`known_issue_a_part_that_is_read_only_after_a_certain_value_can_change_its_type`).
 A program built with `panic = "abort"` still ends if a type panics.

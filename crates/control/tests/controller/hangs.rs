@@ -69,3 +69,14 @@ fn nothing_moves_while_most_workers_hang_at_once() {
     world.run(millis(50_000));
     assert_eq!(world.catalog.assignments, before);
 }
+
+#[test]
+#[should_panic(expected = "the stalled task was never replaced")]
+fn known_issue_a_task_whose_thread_turns_is_not_replaced_although_it_commits_nothing() {
+    let mut world = World::with_job(2, 2, 1);
+    let task = world.running(0)[0];
+    let claim = world.catalog.assignments[&task].claim;
+    world.workers[0].stalled = Some(task);
+    world.run(millis(600_000));
+    assert!(world.catalog.assignments[&task].claim > claim, "the stalled task was never replaced");
+}

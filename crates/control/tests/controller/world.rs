@@ -32,6 +32,8 @@ pub struct Process {
     pub keeps_plans: bool,
     /// What it says of threads that have stopped turning.
     pub hangs: BTreeMap<TaskId, Hang>,
+    /// A task of its own whose input piles up, while it commits nothing.
+    pub stalled: Option<TaskId>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -272,6 +274,7 @@ impl World {
                     millicores: usage.map(|usage| usage.0),
                     state_bytes: usage.map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
+                    lag: if process.stalled == Some(task) { self.now.as_secs() } else { 0 },
                     ..TaskReport::default()
                 },
             )

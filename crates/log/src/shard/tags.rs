@@ -290,3 +290,26 @@ impl Tags {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only a member of the cluster can send a handover, and no honest one comes near this offset.
+    #[test]
+    #[should_panic(expected = "no replica could start from this state")]
+    fn known_issue_a_write_after_a_forged_handover_leaves_a_state_that_no_replica_loads() {
+        let (shard, mut tags) = (ShardId(1), Tags::default());
+        let tag = Tag::local(shard, 100, 0);
+        let last = Mark { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..Mark::default() };
+        let moved = MovedTag { last, total_bytes: 0, holds: Vec::new() };
+        if moved.is_sound(Stamp(2)) {
+            tags.unpack(tag, moved, Stamp(2));
+        }
+        assert!(tags.is_sound(Stamp(2)));
+        if tags.check_write(tag, shard).is_ok() {
+            tags.extender(tag)(Mark { stamp: Stamp(3), count: 1, ..Mark::default() }, 1);
+        }
+        assert!(tags.is_sound(Stamp(3)), "no replica could start from this state");
+    }
+}

@@ -172,3 +172,51 @@ fn a_total_behind_standard_types_and_types_that_contain_each_other_cannot_become
     assert_refused::<(Term, Totals<u64>), (Term, Totals<i64>)>();
     assert_refused::<(Clause, Trie, Totals<u64>), (Clause, Trie, Totals<i64>)>();
 }
+
+/// A number for its kind, and then a total, which only the kind 200 has.
+struct Kinded<T>(u8, Option<T>);
+
+impl<T: Serialize> Serialize for Kinded<T> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.1 {
+            Some(total) => (self.0, total).serialize(serializer),
+            None => (self.0, ()).serialize(serializer),
+        }
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Kinded<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Parts<T>(std::marker::PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for Parts<T> {
+            type Value = Kinded<T>;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("a kind and a total")
+            }
+
+            fn visit_seq<A>(self, mut parts: A) -> Result<Self::Value, A::Error>
+            where
+                A: serde::de::SeqAccess<'de>,
+            {
+                let missing = || serde::de::Error::custom("a part is missing");
+                let kind = parts.next_element()?.ok_or_else(missing)?;
+                let total = match kind {
+                    200 => parts.next_element()?.map(Some),
+                    _ => parts.next_element()?.map(|()| None),
+                };
+                Ok(Kinded(kind, total.ok_or_else(missing)?))
+            }
+        }
+        deserializer.deserialize_tuple(2, Parts(std::marker::PhantomData))
+    }
+}
+
+#[test]
+#[should_panic(expected = "the changed type is accepted")]
+fn known_issue_a_part_that_is_read_only_after_a_certain_value_can_change_its_type() {
+    let (old, new) = (release(keep::<Kinded<u64>>), release(keep::<Kinded<i64>>));
+    let verdict = old.unwrap().check_successor(&new.unwrap());
+    assert!(verdict.is_err(), "the changed type is accepted");
+}

@@ -5,6 +5,7 @@ mod hidden_types;
 mod operators;
 mod order;
 mod outages;
+mod oversized_panes;
 mod planning;
 mod state;
 mod stored_types;

@@ -74,6 +74,20 @@ fn queues_keep_the_type_of_their_own_keys() {
     assert!(verdict.is_err_and(|it| it.contains("key was u64 and would be i64")));
 }
 
+/// The error of a job that a bad record has stopped advises this very change.
+#[test]
+#[should_panic(expected = "the upgrade is refused")]
+fn known_issue_an_upgrade_cannot_begin_to_write_rejects() {
+    fn copy(job: &mut Job) {
+        job.read(Source::<u32>::json("a")).write(Sink::json("b"));
+    }
+    fn copy_or_reject(job: &mut Job) {
+        copy(job);
+        job.rejects().write(Sink::json("bad"));
+    }
+    assert_eq!(verdict(copy, copy_or_reject), Ok(()), "the upgrade is refused");
+}
+
 /// A job that was started can be resumed, whatever was accepted in between.
 mod resuming {
     use tagline_control::{Catalog, Edit, Founder, Plan, Settings, genesis};

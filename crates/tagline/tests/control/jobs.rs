@@ -219,3 +219,32 @@ async fn a_panic_stops_one_task_at_its_record_and_commits_nothing_of_that_step()
         assert_eq!(rows(&cluster, &format!("{stream} -p 1"), 1).await, [99]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the error does not name the input record")]
+async fn known_issue_a_panic_after_a_shuffle_names_only_its_place_in_the_shuffle() {
+    fn shuffled(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
+        let checked = numbers.scan("seen", |_: &mut u8, number, out| {
+            assert!(number != 13, "unlucky");
+            out.emit(number);
+        });
+        checked.write(Sink::json("checked"));
+    }
+    const JOBS: &[Definition] = &[Definition::new("shuffled", shuffled)];
+    let cluster = cluster(1, &[]);
+    let (admin, address) = (connect(&cluster).await, cluster.address().to_owned());
+    let worker = Line::<WorkerArgs>::parse_from(["", "--threads", "1"]).args;
+    tokio::spawn(async move { worker.serve(&address, None, JOBS).await });
+    let start = Line::<StartArgs>::parse_from(["", "shuffled", "--partitions", "2"]).args;
+    start.start(&admin, JOBS).await.unwrap();
+
+    tagline(&cluster, "stream write numbers -p 0 11 12 13");
+    let error = eventually("it fails", async || {
+        let mut errors = admin.status().await.tasks.into_iter().filter_map(|it| it.report.error);
+        errors.find(|error| error.contains("unlucky"))
+    })
+    .await;
+    let is_named = error.contains("numbers partition 0 offset 2");
+    assert!(is_named, "the error does not name the input record: {error}");
+}

@@ -38,7 +38,6 @@ async fn known_issue_a_node_whose_peers_were_all_replaced_while_it_was_off_runs_
     let admin = Admin::new(Client::connect(successor.as_str()).await.unwrap());
     admin.edit(Edit::Forget(1)).await.unwrap();
     kill(founder).await;
-    admin.edit(Edit::Drain(2, false)).await.unwrap();
 
     cluster.spawn(&start_sleeper).unwrap();
     let cli = Cli::new(TAGLINE, sleeper);

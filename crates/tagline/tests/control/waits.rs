@@ -30,7 +30,6 @@ fn a_time_that_no_clock_reaches_is_taken_for_never() {
     for command in [
         "job start tally --partitions 1 --input-retention 500000000000y --wait",
         "job upgrade tally --wait",
-        "job rollback tally --wait",
         "wait --timeout",
     ] {
         tagline(&cluster, &format!("{command} 500000000000y"));

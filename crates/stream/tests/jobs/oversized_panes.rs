@@ -1,0 +1,81 @@
+//! A window's partial aggregate is shuffled as one event, and an event may take at most 4 MiB.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use tagline_stream::{Definition, Job, Rehearsal, Sink, Source, Time};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// A name and a time.
+type Event = (String, Time);
+
+thread_local! {
+    static IS_MENDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The first job of docs/writing-a-job.md. The next version drops long names wherever it can.
+fn check_mended_job_after_a_key_of(bytes: usize) {
+    fn define(job: &mut Job) {
+        let is_wanted = |shop: &String| !IS_MENDED.get() || shop.len() < 100;
+        job.read(Source::json("sales").timed_by(|sale: &Event| sale.1))
+            .filter(move |sale| is_wanted(&sale.0))
+            .key_by(|sale| sale.0.clone())
+            .tumbling(MINUTE)
+            .count("sums")
+            .filter(move |row| is_wanted(&row.key))
+            .map(|row| (row.key, row.value))
+            .write(Sink::json("takings"));
+    }
+    IS_MENDED.set(false);
+    let mut job = Rehearsal::new(Definition::new("takings", define));
+    job.send("sales", "", &("north", 0));
+    job.send("sales", "", &("x".repeat(bytes), 1));
+    // The first version may stop at that record.
+    _ = catch_unwind(AssertUnwindSafe(|| job.run()));
+    IS_MENDED.set(true);
+    job.crash();
+    job.send("sales", "", &("north", 60_000));
+    assert_eq!(job.take::<(String, u64)>("takings"), [("north".into(), 1)]);
+}
+
+fn check_count_of_distinct(users: usize) {
+    fn define(job: &mut Job) {
+        job.read(Source::json("visits").timed_by(|visit: &Event| visit.1))
+            .key_by(|_| String::from("home page"))
+            .tumbling(MINUTE)
+            .aggregate(
+                "users",
+                |users: &mut BTreeSet<String>, visit| _ = users.insert(visit.0),
+                |users, more| users.extend(more.iter().cloned()),
+            )
+            .map(|row| row.value.len())
+            .write(Sink::json("counts"));
+    }
+    let mut job = Rehearsal::new(Definition::new("visits", define));
+    let visits = Vec::from_iter((0..users).map(|user| format!("[\"{user:036}\",0]")));
+    job.send_batch("visits", 0, visits.iter().map(|visit| (None, Some(visit.as_bytes()))));
+    job.run();
+    job.send("visits", "", &("someone", 60_000));
+    assert_eq!(job.take::<usize>("counts"), [users]);
+}
+
+#[test]
+fn panes_just_under_the_limit_are_shuffled() {
+    check_mended_job_after_a_key_of(4_000_000);
+    check_count_of_distinct(100_000);
+}
+
+#[test]
+#[should_panic(expected = "over the limit of 4 MiB")]
+fn known_issue_a_job_that_is_mended_does_not_get_past_a_record_with_a_huge_key() {
+    check_mended_job_after_a_key_of(5_000_000);
+}
+
+#[test]
+#[should_panic(expected = "over the limit of 4 MiB")]
+fn known_issue_the_distinct_users_of_a_hot_key_stop_their_job() {
+    check_count_of_distinct(120_000);
+}
