@@ -9,3 +9,7 @@ The last of these failed once under load, and the others were found by reading. 
 | `test_bounds.py` | It wants more than ten moves among its faults, and how many fit depends on the machine. | If there were too few, the faults go on for another round, and all of it is judged. |
 | `test_small_print.py`, the moved task | A worker that is falsely suspected restarts its tasks, and that could happen in each of four moves. | A move counts only if the controller gave nobody up during it. There are still four. |
 | `control/halts.rs` | It killed three nodes 45 ms apart, and needs two of their logs to end alike. The last two could hold an election whose entry reached one disk. | All three are paused before any is killed, and a log that lacks an entry in flight is given it. |
+
+`control/halts.rs` then failed once in another way: two nodes found their folders in use, just after the test had closed them. A lock stays while any copy of its
+descriptor is open, and a program that another test is starting has such copies for a moment. That cause is inferred, and was not observed. `FileDisk` now unlocks
+its folder when it is dropped, which the test in `log/src/store/disk/file.rs` shows.

@@ -33,6 +33,14 @@ struct OpenFiles {
     changes: u64,
 }
 
+impl Drop for FileDisk {
+    /// Closing is not enough while another thread starts a program, since the child has a copy of the
+    /// descriptor until it has started.
+    fn drop(&mut self) {
+        _ = self.folder.unlock();
+    }
+}
+
 impl FileDisk {
     /// Locks the folder, creating it if need be.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
@@ -174,5 +182,20 @@ impl Disk for FileDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_its_disk_is_dropped_even_if_a_child_has_the_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        let _inherited = disk.folder.try_clone().unwrap();
+        assert!(FileDisk::open(folder.path()).is_err());
+        drop(disk);
+        assert!(FileDisk::open(folder.path()).is_ok());
     }
 }
