@@ -1,6 +1,6 @@
 # Some tests could fail on a slow machine although the system was right
 
-The last of these failed once under load, and the others were found by reading. None of the changes touches what a test demands of the system.
+The first four were found by reading, and the others failed under load. None of the changes touches what a test demands of the system.
 
 | test | the race | the change |
 | --- | --- | --- |
@@ -13,3 +13,5 @@ The last of these failed once under load, and the others were found by reading. 
 `control/halts.rs` then failed once in another way: two nodes found their folders in use, just after the test had closed them. A lock stays while any copy of its
 descriptor is open, and a program that another test is starting has such copies for a moment. That cause is inferred, and was not observed. `FileDisk` now unlocks
 its folder when it is dropped, which the test in `log/src/store/disk/file.rs` shows.
+| `kafka/fetch.rs`, the fetch of 120,000 partitions | It failed twice at a load of over 100, without saying how, and not in 30 runs after that. The likely cause is that the node lost its lead. | It asks again on `NOT_LEADER_OR_FOLLOWER`, as a client does, and prints any other wrong answer. |
+| `control/inspection.rs`, state at a position | It failed once at such a load, and its message was not kept. It took charges on two shards to have positions in the order of time, which is not promised and is not so after an election. | It finds each charge by its click, and orders them by their positions. |

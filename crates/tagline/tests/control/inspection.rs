@@ -1,6 +1,7 @@
 //! `job state` and `log explain`, on real jobs.
 
 use serde_json::{Value, json};
+use tagline_log::Position;
 use tagline_testbed::cluster::{Layout, LocalCluster, Role};
 
 use crate::rig::{TAGLINE, eventually, kill};
@@ -39,7 +40,13 @@ impl Job {
         let click = json!({"click_id": id, "impression_id": id, "ts": 1001});
         self.run(&format!("stream write impressions -p 0 {shown}")).unwrap();
         self.run(&format!("stream write clicks -p 0 {click}")).unwrap();
-        self.json(&format!("log explain {}", self.await_output("charges", n).await))
+        let row = eventually("the click is charged", async || {
+            let rows = self.run("stream read charges --json").unwrap();
+            let row = rows.lines().find(|row| row.contains(&id))?;
+            Some(serde_json::from_str::<Value>(row).unwrap())
+        });
+        let row = row.await;
+        self.json(&format!("log explain charges {} {}", row["partition"], row["offset"]))
     }
 
     /// Each advertiser's total.
@@ -58,10 +65,15 @@ fn position(marker: &Value) -> &str {
 #[tokio::test]
 async fn state_is_shown_as_of_any_retained_position_across_all_tasks() {
     let job = Job::start("billing --partitions 4 --tasks 8");
-    let (mut expected, mut history) = (json!({}), Vec::new());
+    let (mut expected, mut charges) = (json!({}), Vec::new());
     assert_eq!(job.totals(""), expected);
     for (n, advertiser) in (1..).zip(["ada", "bob", "ada", "cy", "dee", "ada"]) {
-        let marker = job.charge(advertiser, n).await;
+        charges.push((job.charge(advertiser, n).await, advertiser));
+    }
+    // After an election a shard's stamps run ahead, so two ledgers' positions need not follow time.
+    charges.sort_by_key(|(marker, _)| position(marker).parse::<Position>().unwrap());
+    let mut history = Vec::new();
+    for (marker, advertiser) in charges {
         expected[advertiser] = json!(expected[advertiser].as_u64().unwrap_or(0) + 10);
         history.push((marker, expected.clone()));
     }

@@ -50,8 +50,17 @@ fn a_long_poll_of_thousands_of_partitions_is_woken_by_a_commit_to_one() {
 fn a_fetch_may_name_more_partitions_than_the_log_takes_in_one_question() {
     let cluster = Cluster::start(&[]);
     let request = fetch(std::iter::repeat_n((0, 0), 120_000), Duration::ZERO);
-    let answers = fetched(cluster.leader().call(&request).unwrap());
-    assert!(answers == vec![Ok((vec![], 0)); 120_000]);
+    // On a crowded machine, so much work can cost the node its lead.
+    let answers = cluster.with_leader(|wire| {
+        let answers = fetched(wire.call(&request).unwrap());
+        if answers.contains(&Err(NotLeaderOrFollower)) {
+            Err(NotLeaderOrFollower)
+        } else {
+            Ok(answers)
+        }
+    });
+    assert_eq!(answers.iter().find(|it| **it != Ok((vec![], 0))), None);
+    assert_eq!(answers.len(), 120_000);
 }
 
 #[test]
