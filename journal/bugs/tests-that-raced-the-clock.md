@@ -9,9 +9,9 @@ The first four were found by reading, and the others failed under load. None of 
 | `test_bounds.py` | It wants more than ten moves among its faults, and how many fit depends on the machine. | If there were too few, the faults go on for another round, and all of it is judged. |
 | `test_small_print.py`, the moved task | A worker that is falsely suspected restarts its tasks, and that could happen in each of four moves. | A move counts only if the controller gave nobody up during it. There are still four. |
 | `control/halts.rs` | It killed three nodes 45 ms apart, and needs two of their logs to end alike. The last two could hold an election whose entry reached one disk. | All three are paused before any is killed, and a log that lacks an entry in flight is given it. |
+| `kafka/fetch.rs`, the fetch of 120,000 partitions | It failed twice at a load of over 100, without saying how, and not in 30 runs after that. The likely cause is that the node lost its lead. | It asks again on `NOT_LEADER_OR_FOLLOWER`, as a client does, and prints any other wrong answer. |
+| `control/inspection.rs`, state at a position | It failed once at such a load, and its message was not kept. It took charges on two shards to have positions in the order of time, which is not promised and is not so after an election. | It finds each charge by its click, and orders them by their positions. |
 
 `control/halts.rs` then failed once in another way: two nodes found their folders in use, just after the test had closed them. A lock stays while any copy of its
 descriptor is open, and a program that another test is starting has such copies for a moment. That cause is inferred, and was not observed. `FileDisk` now unlocks
 its folder when it is dropped, which the test in `log/src/store/disk/file.rs` shows.
-| `kafka/fetch.rs`, the fetch of 120,000 partitions | It failed twice at a load of over 100, without saying how, and not in 30 runs after that. The likely cause is that the node lost its lead. | It asks again on `NOT_LEADER_OR_FOLLOWER`, as a client does, and prints any other wrong answer. |
-| `control/inspection.rs`, state at a position | It failed once at such a load, and its message was not kept. It took charges on two shards to have positions in the order of time, which is not promised and is not so after an election. | It finds each charge by its click, and orders them by their positions. |
