@@ -13,8 +13,9 @@ listeners on 0.0.0.0 work as before.
 - A process that another has followed at the address is never believed again, and its connections end at their next message. When it dials again it is told so, and exits with an error.
 - A new process must hear from enough peers to cover every majority before it takes part, and each of those has dropped the old one by then. They tell the other
   peers, ahead of any further message, and those check the address again. Nodes that restart learn of replaced processes in the same way.
-- Peers that all restart together forget the old process, but not its successor. So an id begins with the time of its start, and a process that has taken part exits when it hears of a later one with its node's id.
-  What it hears before it takes part is excused, so a clock that was set back keeps no node out.
+- Peers that all restart together forget the old process, but not its successor, and they name it. So a node that hears of another process with its own id, for the first time, leaves Raft and
+  polls its peers again as after a restart (`Replica::poll_afresh`). It does not ask which of the two came first, since only a clock could say. A first version did, and exited if the other was later. That lost
+  records if the old clock was ahead, and made a node exit with no twin if its clock had been set back (`simulate producers --seed 183839062754887`).
 - A node does not start if a running process answers under its id at its own address, or if its folder lists it at another address. It exits if its id is listed at another address later.
 - The controller ignores a beat from another address.
 
@@ -23,11 +24,11 @@ real disk, mounted late. The danger is an old *process*, which has polled alread
 
 **Tests.** `crates/sim/tests/simulator/twins.rs`, with the planted bug `BelievesAnyCaller`; `crates/log/tests/cluster/twins.rs` on sockets; `a_copy_of_a_node_that_runs_is_refused`;
 `a_second_process_with_a_nodes_id_does_not_take_its_place_in_the_catalog`. The simulator's random faults start backups beside their nodes, and replace machines that run on.
+It fails any run in which a process is told to exit although no other has run beside it.
 
 **Cost.** The greeting between nodes has changed, and there is a new kind of envelope. The first connection from each process costs one more, in the other direction. So two nodes
-of which only one can dial the other get a link only when that one dials. A start waits up to a second longer if the node's own address drops its packets. A node whose clock was set back exits once, needlessly,
-if a peer that was out of reach at its start is the only one to have met its predecessor.
+of which only one can dial the other get no new link. A start waits up to a second longer if the node's own address drops its packets. A node polls again needlessly if a peer that was out of reach
+at its start is the only one to have met one of its predecessors. It then gives up the lead, and like any node that returns it waits for its peers or for `tagline node vouch`.
 
-**What remains.** Replaced processes are remembered only in memory, 64 for each peer, and once they are forgotten only the clocks tell which process is the later. So records can still be lost if all of this happens: a frozen machine is replaced
-by one whose clock is behind the old process's start; all its peers are down at the same time; it wakes up *and takes its address back*; and one more node fails. The test is
-`known_issue_a_forgotten_process_whose_clock_was_ahead_is_believed_if_it_takes_the_address_back`. A fix would keep the list on disk, synced before a poll is answered. That has not been tried.
+**What remains.** Replaced processes are remembered only in memory, 64 for each peer. A peer that has forgotten both the old process and its successor has restarted, so its own poll should make up for that; this is argued, and not tested.
+A copy that is started away from its address while its node is down is heard by no peer, but nothing tells it to exit until that node is back.

@@ -10,9 +10,10 @@
 //! That is also how a node that has restarted learns which processes were replaced.
 //!
 //! All peers may have forgotten a replaced process, by restarting together. They still know its
-//! successor, so a process that has taken part stops when it hears of a later one with its own id.
+//! successor, and name it. Only a clock could tell a successor from a predecessor, so a node that
+//! hears of any other process with its own id polls its peers again, as it would after a restart.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,17 +21,12 @@ use crate::NodeId;
 
 /// How many of a peer's other processes are remembered.
 const MAX_PROCESSES: usize = 64;
+/// How many of this node's other processes are remembered. Each peer may know different ones.
+const MAX_OWN_PROCESSES: usize = 64 * MAX_PROCESSES;
 
-/// One run of a node, from its start to its end. A later one is greater, if the clocks are right.
+/// One run of a node, from its start to its end. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ProcessId(pub u128);
-
-impl ProcessId {
-    /// The id of a process that starts at this time.
-    pub fn new(wall_ns: u64, random: u64) -> Self {
-        Self(u128::from(wall_ns) << 64 | u128::from(random))
-    }
-}
+pub struct ProcessId(pub u64);
 
 /// A process that has been found at a node's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +40,10 @@ pub struct Sighting {
 /// What one node knows of its peers' processes.
 pub struct PeerProcesses {
     me: NodeId,
-    /// The greatest of this process and those known to have come before it. Clocks can go back.
-    latest_own: ProcessId,
-    has_taken_part: bool,
+    process: ProcessId,
+    /// The other processes that peers have found at this node's address.
+    other_selves: BTreeSet<ProcessId>,
+    has_new_self: bool,
     peers: BTreeMap<NodeId, Succession>,
     version: u64,
 }
@@ -70,13 +67,14 @@ pub struct AddressCheck {
 impl PeerProcesses {
     /// What a node knows when `process` starts.
     pub fn new(me: NodeId, process: ProcessId) -> Self {
-        Self { me, latest_own: process, has_taken_part: false, peers: BTreeMap::new(), version: 0 }
+        let (other_selves, peers) = Default::default();
+        Self { me, process, other_selves, has_new_self: false, peers, version: 0 }
     }
 
-    /// Notes that peers have answered one of this node's polls. Until then, whichever process of
-    /// this node they name counts as an earlier one, since the poll makes up for what that did.
-    pub fn note_taking_part(&mut self) {
-        self.has_taken_part = true;
+    /// Whether peers have named yet another process of this node since the last call. If so, call
+    /// [`Node::handle_other_process`](crate::Node::handle_other_process) before the next envelope.
+    pub fn take_news_of_self(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_self)
     }
 
     /// Whether messages from `process` count as `peer`'s, without a further check of its address.
@@ -128,14 +126,13 @@ impl PeerProcesses {
     }
 
     /// Takes in a peer's sightings. Those of nodes that this one has never called do not matter.
-    /// True if they show that this process has been replaced, and must stop.
-    pub fn hear(&mut self, sightings: &[Sighting]) -> bool {
+    pub fn hear(&mut self, sightings: &[Sighting]) {
         for &Sighting { node, process, is_replaced } in sightings {
-            if node == self.me && process > self.latest_own {
-                if self.has_taken_part {
-                    return true;
+            if node == self.me && process != self.process && self.other_selves.insert(process) {
+                self.has_new_self = true;
+                if self.other_selves.len() > MAX_OWN_PROCESSES {
+                    self.other_selves.pop_first();
                 }
-                self.latest_own = process;
             }
             let Some(peer) = self.peers.get_mut(&node) else { continue };
             let is_open = peer.current == Some(process) || peer.reported.contains(&process);
@@ -149,7 +146,8 @@ impl PeerProcesses {
                 }
                 // Old news never pushes out what this node has seen itself.
                 (true, false) if peer.replaced.len() < MAX_PROCESSES => {
-                    peer.replaced.push_front(process)
+                    peer.replaced.push_front(process);
+                    self.version += 1;
                 }
                 (false, false) if peer.reported.len() < MAX_PROCESSES => {
                     peer.reported.push(process);
@@ -158,7 +156,6 @@ impl PeerProcesses {
                 _ => {}
             }
         }
-        false
     }
 }
 
@@ -187,12 +184,22 @@ mod tests {
     }
 
     #[test]
-    fn a_process_stops_for_a_later_one_but_not_for_a_predecessor_whose_clock_was_ahead() {
-        let mut processes = PeerProcesses::new(PEER, OLD);
-        assert!(!processes.hear(&[found(NEW)]));
-        processes.note_taking_part();
-        assert!(!processes.hear(&[found(NEW)]));
-        assert!(processes.hear(&[found(ProcessId(3))]));
+    fn each_other_process_with_this_nodes_id_is_news_once() {
+        let mut processes = PeerProcesses::new(PEER, NEW);
+        let heard = [NEW, OLD, OLD, ProcessId(3)].map(|process| {
+            processes.hear(&[found(process)]);
+            processes.take_news_of_self()
+        });
+        assert_eq!(heard, [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_process_is_told_of_one_that_others_take_for_its_predecessor() {
+        let mut processes = PeerProcesses::new(NodeId(1), OLD);
+        find(&mut processes, OLD);
+        let told_version = processes.version();
+        processes.hear(&[Sighting { is_replaced: true, ..found(NEW) }]);
+        assert!(processes.version() > told_version);
     }
 
     #[test]

@@ -110,7 +110,7 @@ impl Driver {
     ) -> std::io::Result<Self> {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
-        let process = ProcessId::new(now(wiring.started).wall_ns, rand::random());
+        let process = ProcessId(rand::random());
         let callers = Arc::new(CallerCheck {
             identity: wiring.identity.clone(),
             process,
@@ -206,6 +206,9 @@ impl Driver {
             }
             Arrival::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
             Arrival::Envelopes(peer, route, envelopes) => {
+                if self.door.callers.processes.lock().take_news_of_self() {
+                    self.node.handle_other_process();
+                }
                 self.link_monitor.note_frame(peer);
                 self.peers.heard(peer, route);
                 if !envelopes.iter().all(Envelope::is_receipt) {
@@ -238,9 +241,6 @@ impl Driver {
         assert!(!self.lanes.is_broken(), "a disk thread has died");
         self.link_monitor.handle_tick(&mut self.node);
         self.node.handle_tick();
-        if self.node.takes_part_with_peers() {
-            self.door.callers.processes.lock().note_taking_part();
-        }
         self.peers.handle_tick(self.node.patience_ticks());
     }
 

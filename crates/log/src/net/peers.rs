@@ -193,14 +193,8 @@ async fn converse(
         loop {
             match input.frame(max_bytes).await {
                 Ok(envelopes) => {
-                    let mut sightings = envelopes.iter().filter_map(Envelope::sightings);
-                    if sightings.any(|it| callers.processes.lock().hear(it)) {
-                        let reason = format!(
-                            "node {peer} has met a later process with this node's id. Two processes \
-                             must not act as one node, so this one stops"
-                        );
-                        drop(arrivals.send(Arrival::Displaced(reason)).await);
-                        return WireError::OtherProcess;
+                    for sightings in envelopes.iter().filter_map(Envelope::sightings) {
+                        callers.processes.lock().hear(sightings);
                     }
                     if callers.judge(peer, process).await.is_err() {
                         return WireError::OtherProcess;

@@ -109,6 +109,12 @@ impl Node {
         }
     }
 
+    /// Notes that some other process has run as this node, perhaps since this one started. Its
+    /// replicas then know as little of their own votes and acknowledgements as after a restart.
+    pub fn handle_other_process(&mut self) {
+        self.replicas.values_mut().for_each(|replica| replica.poll_afresh(&mut self.context));
+    }
+
     pub(crate) fn send_receipt(&mut self, peer: NodeId) {
         self.context.send_contents(peer, Route::Bulk, Contents::Receipt);
     }

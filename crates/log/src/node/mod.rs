@@ -317,11 +317,6 @@ impl Node {
         self.replicas.iter().filter_map(|(&shard, replica)| Some((shard, replica.leading_term()?)))
     }
 
-    /// Whether it takes part in some shard that has other voters.
-    pub fn takes_part_with_peers(&self) -> bool {
-        self.replicas.values().any(Replica::takes_part_with_peers)
-    }
-
     /// The longest silence of a peer that one of its replicas might sit out.
     pub(crate) fn patience_ticks(&self) -> u64 {
         self.replicas.values().map(Replica::patience_ticks).max().unwrap_or(0)

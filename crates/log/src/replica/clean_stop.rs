@@ -106,6 +106,10 @@ impl Witness {
         }
     }
 
+    pub fn forget_stops(&mut self) {
+        self.stops.clear();
+    }
+
     fn drop_doubtful(&mut self, now: Duration) {
         self.stops.retain(|_, stop| !stop.may_have_missed_a_life(now));
     }

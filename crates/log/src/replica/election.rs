@@ -1,15 +1,16 @@
 //! Who may vote and campaign, and when.
 //!
 //! The `raft` crate's own election timer is switched off: it draws from an unseeded generator, and
-//! knows nothing of [`Standing`](super::standing::Standing).
+//! knows nothing of [`Standing`].
 
 use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use rand::RngExt;
 
 use super::Replica;
-use super::message::{Message, Report};
+use super::message::{Life, Message, Report};
 use super::patience::LEASE_TICKS;
+use super::standing::Standing;
 use super::thrift::WINDOW_MESSAGES;
 use crate::node::Context;
 use crate::store::LogEnd;
@@ -308,6 +309,25 @@ impl Replica {
         if placement.replicas.first() == Some(&cx.me) {
             self.raft.raft.election_elapsed = self.election_ticks - 2 * HEARTBEAT_TICKS;
         }
+    }
+
+    /// Leaves Raft and returns in a new life, since another process may have acted in its name.
+    pub fn poll_afresh(&mut self, cx: &mut Context) {
+        // An operator's word has yet to take effect while the shard has not been seen at work.
+        if self.peers(cx).is_empty() || self.standing.is_vouched && !self.is_warm {
+            return;
+        }
+        // A witness shows its record to one life only, so one that is still polling goes on.
+        if !self.standing.is_cleared() && self.stopping.is_none() {
+            return self.standing.forget_reports();
+        }
+        tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
+        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        (self.life, self.stopping) = (Life(cx.rng.random()), None);
+        self.standing = Standing::new(cx.me, self.lost());
+        self.witness.forget_stops();
+        self.wake();
+        self.send_polls(cx);
     }
 
     /// Ends the wait for peers, on an operator's word.

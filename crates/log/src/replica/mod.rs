@@ -240,10 +240,6 @@ impl Replica {
         self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.applied.term)
     }
 
-    pub fn takes_part_with_peers(&self) -> bool {
-        self.standing.is_cleared() && self.state.members.voters.len() > 1
-    }
-
     /// How far its log may have reached before it was damaged, until that is made up for.
     pub fn lost(&self) -> Option<LogEnd> {
         self.standing.lost

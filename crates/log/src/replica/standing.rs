@@ -110,6 +110,10 @@ impl Standing {
         self.poll.reports.remove(&from);
     }
 
+    pub fn forget_reports(&mut self) {
+        self.poll.reports.clear();
+    }
+
     pub fn handle_tick(&mut self, own: LogEnd) {
         self.poll.age_ticks = self.poll.age_ticks.saturating_add(1);
         if self.is_cleared

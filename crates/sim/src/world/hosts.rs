@@ -41,6 +41,8 @@ pub(super) struct Host {
 pub(super) struct Process {
     pub id: ProcessId,
     pub peers: PeerProcesses,
+    /// Whether another process has run as its node at the same time.
+    pub has_had_twin: bool,
     node: Node,
     started: Duration,
     /// By how much its monotonic clock has jumped since.
@@ -54,6 +56,7 @@ pub(super) enum Input {
     Done(Box<Done>),
     Envelope(NodeId, Box<Envelope>),
     PeerLost(NodeId),
+    OtherProcess,
     Strain,
     Request(ConnectionId, Request),
     Congestion(ConnectionId, bool),
@@ -102,10 +105,20 @@ impl World {
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
         let node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
-        let (process, jumped) = (ProcessId::new(now.wall_ns, seed), Duration::ZERO);
+        let (process, jumped) = (ProcessId(seed), Duration::ZERO);
         let peers = PeerProcesses::new(node_on(id), process);
-        host.process = Some(Process { id: process, peers, node, started, jumped, inbox, jobs });
+        host.process = Some(Process {
+            id: process,
+            peers,
+            has_had_twin: false,
+            node,
+            started,
+            jumped,
+            inbox,
+            jobs,
+        });
         (host.life, host.is_powered) = (host.life + 1, true);
+        self.note_twins(id);
         self.mark(id, "started", "");
         if self.saboteur.trusts_any_disk() {
             self.vouch(id);
@@ -250,7 +263,7 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
-        let Some(Process { node, peers, started, jumped, inbox, .. }) = &mut host.process else {
+        let Some(Process { node, started, jumped, inbox, .. }) = &mut host.process else {
             return;
         };
         node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
@@ -261,6 +274,7 @@ impl World {
                 Input::Done(done) => node.handle_done(*done),
                 Input::Envelope(from, envelope) => node.handle_envelope(from, *envelope),
                 Input::PeerLost(peer) => node.handle_peer_lost(peer),
+                Input::OtherProcess => node.handle_other_process(),
                 Input::Strain => node.handle_strain(),
                 Input::Request(connection, request) => {
                     node.handle_request(connection, request).expect("sessions keep the protocol");
@@ -271,9 +285,6 @@ impl World {
         }
         if is_tick {
             node.handle_tick();
-            if node.takes_part_with_peers() {
-                peers.note_taking_part();
-            }
             if let Some(accepted) = &mut self.accepted_clocks {
                 accepted.extend(accept_clocks(node, self.now));
             }

@@ -6,7 +6,7 @@
 use rand::RngExt;
 use tagline_log::{NodeId, PeerProcesses, ProcessId, Sighting};
 
-use super::hosts::{Host, Process};
+use super::hosts::{Host, Input, Process};
 use super::{Party, Stop, World};
 
 /// The machine without the address is named by this plus its node's id.
@@ -67,6 +67,16 @@ impl World {
         self.hosts.extend(earlier.hosts.remove_entry(&node));
     }
 
+    /// Notes it if the process that has just started on `machine` is its node's second.
+    pub(super) fn note_twins(&mut self, machine: NodeId) {
+        let machines = both_machines(machine);
+        if machines.iter().all(|&it| self.process_on(it).is_some()) {
+            for machine in machines {
+                self.process(machine).expect("it runs").has_had_twin = true;
+            }
+        }
+    }
+
     fn has_twin(&self, node: NodeId) -> bool {
         self.hosts.contains_key(&both_machines(node)[1])
     }
@@ -78,13 +88,12 @@ impl World {
     /// The machine to which the process on `from` sends what is meant for node `to`.
     pub(super) fn route(&mut self, from: NodeId, to: NodeId) -> (NodeId, Sender) {
         let [_, twin] = both_machines(to);
-        let (other, has_twins) =
-            (self.process_on(twin), self.hosts.len() > self.shape.nodes as usize);
+        let other = self.process_on(twin);
         let sender = self.process(from).expect("it has just sent");
         let is_connected = other.is_some_and(|it| sender.peers.believes(to, it));
         // To dial is to check the address, though here the answer comes with the first envelope back.
         sender.peers.begin_check(to);
-        let sightings = if has_twins { sender.peers.sightings() } else { Vec::new() };
+        let sightings = sender.peers.sightings();
         let sender = Sender { node: node_on(from), process: sender.id, sightings };
         (if is_connected { twin } else { to }, sender)
     }
@@ -99,15 +108,8 @@ impl World {
         let mut found = self.process_on(node).filter(|_| !is_cut && from.is_some());
         let believes_anyone = self.saboteur.believes_any_caller();
         let Process { id, peers, .. } = self.process(to)?;
-        if !believes_anyone && peers.hear(&sender.sightings) {
-            self.mark(to, "exited on hearing of its successor", "");
-            self.stop(to, Stop::Kill);
-            // A clock that went back can cause this long after the last fault.
-            if to == node_on(to) {
-                drop(self.start(to));
-            }
-            return None;
-        }
+        peers.hear(&sender.sightings);
+        let has_new_self = peers.take_news_of_self() && !believes_anyone;
         if !peers.believes(node, process) {
             if believes_anyone {
                 (*peers, found) = (PeerProcesses::new(node_on(to), *id), Some(process));
@@ -117,8 +119,21 @@ impl World {
                 peers.finish_check(check, found);
             }
         }
+        let (is_believed, is_replaced) =
+            (peers.believes(node, process), peers.is_replaced(node, process));
+        if has_new_self {
+            self.tell_node(to, Input::OtherProcess);
+        }
+        // These are the two answers on which a real process exits.
+        if is_replaced || !is_believed && found.is_some() {
+            let is_alone = from.and_then(|it| self.process(it)).is_some_and(|it| !it.has_had_twin);
+            assert!(
+                !is_alone,
+                "node {node} is told to exit, but no other process has run beside it"
+            );
+        }
         // The core must also cope with what was still on its way from a process that has died.
-        if peers.believes(node, process) || !has_twin {
+        if is_believed || !has_twin {
             return Some(node);
         }
         if let Some(from) = from.filter(|_| found.is_some())

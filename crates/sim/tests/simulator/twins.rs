@@ -106,21 +106,78 @@ fn a_peer_that_restarts_is_told_which_process_was_replaced() {
 }
 
 #[test]
-fn a_replaced_process_that_all_peers_have_forgotten_stops_when_it_hears_of_its_successor() {
+fn a_replaced_process_that_all_peers_have_forgotten_polls_again_when_it_hears_of_its_successor() {
     assert!(!loses_a_record_after_restarting(Stage::group(3), &NODES[..2]));
 }
 
-/// Peers keep what they know of processes only in memory, and then only the clocks tell which is later.
 #[test]
-#[should_panic(expected = "a record that the new process acknowledged is lost")]
-fn known_issue_a_forgotten_process_whose_clock_was_ahead_is_believed_if_it_takes_the_address_back()
-{
+fn so_does_one_whose_clock_was_ahead_of_its_successors() {
     let mut stage = Stage::group(3);
     stage.set_clock(REPLACED, 3_600_000);
     stage.restart(REPLACED, |_| {});
     stage.wait_for("it to be back", |it| it.role(REPLACED) == Role::Follower);
     let is_lost = loses_a_record_after_restarting(stage, &NODES[..2]);
     assert!(!is_lost, "a record that the new process acknowledged is lost");
+}
+
+/// A node with a new disk polls the replaced process, which has the address again, and only then
+/// the peers that know better. Gives whether the shard goes on without an acknowledged record.
+fn counts_the_answer_of_a_replaced_process(restarted: &[NodeId]) -> bool {
+    let (mut stage, [first, second, _, fourth, last]) = (Stage::group(5), NODES);
+    let old = replace_frozen_node(&mut stage);
+    restarted.iter().for_each(|&node| stage.restart(node, |_| {}));
+    stage.wait_for("all to be back", |it| it.operator.is_content(it));
+    stage.wait_for("the first node to lead", |it| it.leader(HOME) == Some(first));
+    let writer = stage.writer(HOME);
+    separate(&mut stage, &[first, second, REPLACED], &[fourth, last]);
+    let saved = stage.save(writer, ORDERS);
+
+    [first, second, REPLACED].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.run_for(ms(500));
+    stage.resume(old);
+    stage.move_address(REPLACED);
+    stage.restart(first, |disk| disk.wipe());
+    stage.run_for(ms(500));
+    stage.heal();
+    separate(&mut stage, &[REPLACED], &[fourth, last]);
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(8000));
+    stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved)
+}
+
+#[test]
+fn an_answer_to_a_poll_no_longer_counts_once_its_sender_is_known_to_be_replaced() {
+    assert!(!counts_the_answer_of_a_replaced_process(&[]));
+}
+
+#[test]
+fn nor_does_it_once_its_sender_may_have_had_a_successor() {
+    assert!(!counts_the_answer_of_a_replaced_process(&[NODES[0], NODES[1], NODES[3], NODES[4]]));
+}
+
+/// Only the last node met the process that ran before the clock was set back, and it tells of it late.
+#[test]
+fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
+    let (mut stage, [first, second, node, fourth, last]) = (Stage::group(5), NODES);
+    let writer = stage.writer(HOME);
+    separate(&mut stage, &[node, last], &[first, second, fourth]);
+    stage.restart(node, |_| {});
+    stage.run_for(ms(500));
+    stage.stop(node, Stop::Kill);
+    stage.run_for(ms(500));
+    stage.heal();
+    stage.isolate(last);
+    stage.set_clock(node, -3_600_000);
+    stage.start(node).unwrap();
+    stage.wait_for("it to be back", |it| it.role(node) == Role::Follower);
+    stage.run_for(ms(100));
+
+    stage.heal();
+    stage.run_for(ms(3000));
+    stage.save(writer, ORDERS);
+    assert_eq!(stage.coverage().count("exited"), 0);
+    assert_eq!(stage.coverage().count("polling again"), 1);
+    stage.finish();
 }
 
 /// To the two that are left, this is just as if the restored node had only been paused.
