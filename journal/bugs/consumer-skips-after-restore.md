@@ -5,7 +5,8 @@ from offset 200, and missed 100.
 
 **Cause.** Batches had no leader epoch, so clients never checked whether the log had been truncated.
 
-**Fix.** A batch's epoch is the second of its stamp, and OffsetForLeaderEpoch finds where that second ends in the log. Terms would not do: they repeat after a restore,
+**Fix.** A batch's epoch is the second of its stamp, and if the log has no batch of that second, OffsetForLeaderEpoch finds where it would be.
+If it has one, [the answer is the log's end](false-truncation.md). Terms would not do: they repeat after a restore,
 and start again when a partition moves. Leaders' epochs are now above 2^30, so that none is lower than a batch's.
 
 Clients check only when they see a new leader's epoch, and a restored cluster often has the same one. So fetches on a new connection are refused with
@@ -15,5 +16,5 @@ Clients check only when they see a new leader's epoch, and a restored cluster of
 
 **Cost.** Consumers make one more request after each change of leader. On a new connection, one that starts beyond offset 0 may wait up to two seconds. Neither was measured.
 
-**What remains.** Clients that use Fetch 11 or older, such as kcat, are not made to check. Committed offsets have no epoch, so a consumer that commits an undone
+**What remains.** Clients that use Fetch 11 or older, such as kcat, are not made to check (`known_issue_a_consumer_with_an_old_version_of_fetch_skips_after_a_restore`). Committed offsets have no epoch, so a consumer that commits an undone
 position and exits before it has checked hands that position on. A client that names its old epoch and gets no metadata for two seconds is served unchecked.

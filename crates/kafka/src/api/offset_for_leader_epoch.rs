@@ -1,7 +1,7 @@
 //! OffsetForLeaderEpoch: where a consumer must go back to, if a restore has taken its records back.
 //!
 //! It names the [epoch](crate::leader_epoch) of the last batch that it read, and is told where that
-//! epoch ends in the log as it is now. An epoch that no batch can have ends where the partition does.
+//! epoch would be in the log, if the log has lost it. Any other epoch ends where the partition does.
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError::NotLeaderOrFollower;

@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_for_leader_epoch_request::*;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Request;
 
-use crate::harness::{Cluster, freeze, persist, until};
+use crate::harness::{Cluster, PATIENCE, freeze, persist, until};
 use crate::wire::*;
 
 /// A leader's id, and its epoch.
@@ -161,4 +161,55 @@ fn every_epoch_ends_where_the_partition_does() {
         outcome(answer.error_code, (answer.leader_epoch, answer.end_offset))
     });
     assert_eq!(told, (7, end));
+}
+
+/// A partition whose last batch has a later epoch than its first. Gives the first's, and the end.
+fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
+    let write_and_read_epoch = || {
+        let offset = cluster.with_leader(|wire| wire.produce(batch(&["a"], None)));
+        let epoch = cluster.with_leader(|wire| {
+            let mut response = wire.call(&fetch([(0, offset)], PATIENCE)).map_err(lost)?;
+            let answer = response.responses.remove(0).partitions.remove(0);
+            let records = outcome(answer.error_code, answer.records)?.unwrap();
+            Ok(i32::from_be_bytes(records[12..16].try_into().unwrap()))
+        });
+        (epoch, offset + 1)
+    };
+    let (first, _) = write_and_read_epoch();
+    loop {
+        std::thread::sleep(Duration::from_millis(200));
+        match write_and_read_epoch() {
+            (last, end) if last > first => return (first, end),
+            _ => {}
+        }
+    }
+}
+
+fn end_of_epoch(cluster: &Cluster, epoch: i32) -> i64 {
+    let partitions = vec![OffsetForLeaderPartition::default().with_leader_epoch(epoch)];
+    let asked = OffsetForLeaderTopic::default().with_topic(topic()).with_partitions(partitions);
+    let request = OffsetForLeaderEpochRequest::default().with_topics(vec![asked]);
+    cluster.with_leader(|wire| {
+        let answer = wire.call(&request).map_err(lost)?.topics.remove(0).partitions.remove(0);
+        outcome(answer.error_code, answer.end_offset)
+    })
+}
+
+/// librdkafka compares the answer with its position after a fetch that was in flight when it asked.
+#[test]
+fn a_consumer_is_sent_back_only_if_the_log_has_no_batch_of_its_epoch() {
+    let cluster = Cluster::start(&[]);
+    let (first, end) = with_two_epochs(&cluster);
+    assert!(end_of_epoch(&cluster, first) >= end, "it would be told of a truncation");
+    assert_eq!(end_of_epoch(&cluster, first - 60), 0);
+}
+
+/// The log is as after a restore from a snapshot of running nodes, taken within the first epoch. The
+/// consumer had read on within that epoch, up to an offset that a later batch has now.
+#[test]
+#[should_panic(expected = "it is not sent back")]
+fn known_issue_a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_skips() {
+    let cluster = Cluster::start(&[]);
+    let (first, position) = with_two_epochs(&cluster);
+    assert!(end_of_epoch(&cluster, first) < position, "it is not sent back");
 }

@@ -81,3 +81,40 @@ impl Validations {
         if matches!(progress, Progress::Admitted) { Ok(tag) } else { Err(FencedLeaderEpoch) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+
+    use super::super::Topic;
+    use super::*;
+
+    /// Whether a new connection's first fetch from the middle of a partition is refused.
+    fn is_made_to_check(version: i16) -> bool {
+        let tag = Tag::local(ShardId(1), 100, 0);
+        let want = Want {
+            topic: Topic::Name(Default::default()),
+            partition: 0,
+            offset: 200,
+            max_bytes: 1,
+            leader_epoch: NO_EPOCH,
+            tag: Ok(tag),
+            standing: None,
+            confirmed_end: None,
+            records: Default::default(),
+            told_end: None,
+        };
+        Validations::default().admit((Library::Librdkafka, version), tag, &want).is_err()
+    }
+
+    #[test]
+    fn a_consumer_is_not_served_through_a_new_connection_before_it_has_checked() {
+        assert!(is_made_to_check(EPOCH_VERSION));
+    }
+
+    #[test]
+    #[should_panic(expected = "it reads on unchecked")]
+    fn known_issue_a_consumer_with_an_old_version_of_fetch_skips_after_a_restore() {
+        assert!(is_made_to_check(EPOCH_VERSION - 1), "it reads on unchecked");
+    }
+}
