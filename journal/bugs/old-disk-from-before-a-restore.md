@@ -22,6 +22,7 @@ the undone history looked newer.
 **Cost.** A new leader's first append waits for one more commit. A checkpoint grows by about ten bytes a term, for the last 4,096. Entries, ballots, polls and
 the topology have new formats. While a refused replica runs, its shard is as with a dead node.
 
-**What remains.** A later disk that starts before the restored shard has gone on is taken for the best log, as in any mixed restore. Entries that an undone
+**What remains.** A later disk that starts before the restored shard has gone on is taken for the best log, as in any mixed restore
+(`known_issue_a_later_disk_that_starts_together_with_the_restored_nodes_wins`). Entries that an undone
 disk cannot show to have committed, at the end of a term that both histories share, are overwritten like any uncommitted tail. Histories that parted more than
 4,096 terms or 256 branches ago may not be told apart.

@@ -98,12 +98,16 @@ impl Replica {
 
     /// Whether it leads a shard that has lost its milestone, and no operator has accepted that.
     pub(super) fn is_rolled_back(&self) -> bool {
+        self.leading_term().is_some() && self.lacks_milestone()
+    }
+
+    /// Whether it must take no call. A new leader may only have yet to apply its milestone, but a call
+    /// that it queued meanwhile would be carried out either way.
+    pub(super) fn lacks_milestone(&self) -> bool {
         let is_lacking = |milestone: Committed| {
             self.applied < milestone.end || self.state.lineage.rules_out(self.applied, milestone)
         };
-        self.leading_term().is_some()
-            && self.milestone.is_some_and(is_lacking)
-            && !self.standing.is_vouched
+        self.milestone.is_some_and(is_lacking) && !self.standing.is_vouched
     }
 
     pub(super) fn note_conflict(&mut self, peer: NodeId) {

@@ -114,8 +114,8 @@ impl Replica {
         cx: &mut Context,
     ) {
         let leader = self.leader().filter(|&leader| leader != cx.me);
-        let is_rolled_back = self.is_rolled_back();
-        let refusal = match self.leadership.as_mut().filter(|_| !is_rolled_back) {
+        let lacks_milestone = self.lacks_milestone();
+        let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
             None => Refusal::NotLeader(leader),
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(_) if !fits(&operation, self.shard, cx.space(&self.state.members.voters)) => {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
-use tagline_log::store::{Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig};
+use tagline_log::store::{
+    Committed, Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig,
+};
 use tagline_log::{
     ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
     PeerProcesses, ProcessId, ReplicaStatus, Role, ShardId, StartError,
@@ -212,6 +214,12 @@ impl World {
     /// Gives an operator's word that a node's disk has forgotten nothing.
     pub fn vouch(&mut self, id: NodeId) {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
+    }
+
+    /// Tells a node of an entry that a shard has committed, as its agent would from the catalog.
+    pub fn tell_milestone(&mut self, id: NodeId, shard: ShardId, entry: Committed) {
+        let request = Request::Inquire(RequestId(0), Inquiry::Milestones(vec![(shard, entry)]));
+        self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
     /// Has a node hand over all that it leads, as before a planned stop.

@@ -1,7 +1,7 @@
 //! After all nodes are restored from a backup, a disk of the history that this undid is kept out.
 
 use tagline_log::store::{DiskSnapshot, MemoryDisk};
-use tagline_log::{NodeId, Role};
+use tagline_log::{NodeId, Role, WriterId, WriterSpec};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -100,4 +100,77 @@ fn slices_that_were_being_copied_in_the_undone_history_are_never_served() {
     stage.wait_for("it to catch up", |it| it.role(OLD) == Role::Follower);
     stage.restart(OLD, |_| {});
     stage.finish();
+}
+
+#[test]
+fn a_leader_that_has_yet_to_apply_its_log_after_a_power_cut_does_not_say_that_it_was_rolled_back() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    let milestone = stage.replica(NODES[0], HOME).unwrap().last_applied;
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    for node in stage.nodes() {
+        stage.start(node).unwrap();
+        stage.tell_milestone(node, HOME, milestone);
+    }
+    stage.step_until(|it| {
+        let replicas = Vec::from_iter(it.nodes().filter_map(|node| it.replica(node, HOME)));
+        assert!(replicas.iter().all(|it| !it.is_rolled_back), "that is a false alarm");
+        replicas.iter().all(|it| it.applied > milestone.end.index)
+    });
+    stage.save(writer, ORDERS);
+    stage.finish();
+}
+
+#[test]
+fn one_that_lacks_its_milestone_says_so_and_saves_nothing_until_an_operator_vouches() {
+    let mut stage = Stage::group(3);
+    let mut milestone = None;
+    restore_after(&mut stage, OLD, |it| {
+        write_in_several_terms(it, 1);
+        milestone = Some(it.replica(OLD, HOME).unwrap().last_applied);
+    });
+    stage.nodes().for_each(|node| stage.tell_milestone(node, HOME, milestone.unwrap()));
+    let user = stage.user();
+    stage.client(user).open(WriterSpec { id: WriterId(0), home: HOME, claim: 0, reserved: false });
+    // Calls reach each new leader while it still waits for the first entry of its term.
+    stage.nodes().for_each(|node| stage.slow_disk(node, ms(60)));
+    for _ in 0..5 {
+        stage.run_for(ms(2000));
+        stage.leader(HOME).into_iter().for_each(|leader| stage.step_down(leader));
+    }
+    stage.run_for(ms(3000));
+    let leader = stage.leader(HOME).unwrap();
+    assert!(stage.replica(leader, HOME).unwrap().is_rolled_back);
+    assert!(!stage.client(user).is_settled(), "it has served a call");
+    stage.vouch(leader);
+    stage.wait_for("a fence", |it| it.client(user).is_settled());
+}
+
+#[test]
+#[should_panic(expected = "the shard goes on without an acknowledged record")]
+fn known_issue_a_shard_that_is_rolled_back_no_further_than_its_milestone_does_not_notice() {
+    let mut stage = Stage::group(3);
+    let milestone = stage.replica(NODES[0], HOME).unwrap().last_applied;
+    stage.run_for(ms(100));
+    restore_after(&mut stage, OLD, |stage| {
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+        stage.kill(writer.user);
+    });
+    stage.nodes().for_each(|node| stage.tell_milestone(node, HOME, milestone));
+    stage.run_for(ms(3000));
+    let leader = stage.replica(stage.leader(HOME).unwrap(), HOME).unwrap();
+    assert!(leader.is_rolled_back, "the shard goes on without an acknowledged record");
+}
+
+#[test]
+#[should_panic(expected = "the undone records are back")]
+fn known_issue_a_later_disk_that_starts_together_with_the_restored_nodes_wins() {
+    let mut stage = Stage::group(3);
+    let disk = restore_after(&mut stage, OLD, |it| write_in_several_terms(it, 2));
+    stage.restart(OLD, |it| it.restore(&disk));
+    stage.run_for(ms(3000));
+    let records = stage.replica(NODES[0], HOME).unwrap().counters.records;
+    assert!(records == 0, "the undone records are back");
 }
