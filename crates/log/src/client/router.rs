@@ -51,11 +51,14 @@ impl Router {
     }
 
     /// Takes a node's answer about the topology. One that is no newer than ours usually means that
-    /// the node is behind. If most replicas of its control shard give it, a restore has undone ours.
+    /// the node is behind, and surely does if their lineages show that it led to ours. Otherwise, if
+    /// most replicas of its control shard give it, a restore has undone ours.
     pub fn hear(&mut self, node: NodeId, topology: &Topology) {
+        let is_ancestor =
+            !self.topology.lineage.is_empty() && !topology.conflicts_with(&self.topology);
         if topology.version > self.topology.version {
             return self.adopt(topology);
-        } else if *topology == self.topology {
+        } else if is_ancestor || *topology == self.topology {
             self.rival.take_if(|(rival, _)| control_replicas(rival).any(|it| it == node));
             return;
         }
@@ -248,7 +251,7 @@ fn control_replicas(topology: &Topology) -> impl Iterator<Item = NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Placement;
+    use crate::{Branch, Placement};
 
     /// Five nodes, of which the first three have every shard.
     fn topology(version: u64, shards: u16) -> Topology {
@@ -271,5 +274,38 @@ mod tests {
             router.hear(NodeId(1), &restored);
             assert_eq!((router.topology(), router.shards_lost), (&restored, 1));
         }
+    }
+
+    #[test]
+    fn nodes_that_are_only_behind_are_not_believed_however_many_they_are() {
+        let (first, second) = (Branch { since: 2, id: 20 }, Branch { since: 5, id: 50 });
+        let ours = Topology { lineage: vec![first], ..topology(6, 3) };
+        let earlier = Topology { lineage: vec![first], ..topology(4, 2) };
+        let mut router = Router::new(ours.clone());
+        (1..=5).for_each(|node| router.hear(NodeId(node), &earlier));
+        assert_eq!((router.topology(), router.shards_lost), (&ours, 0));
+
+        let restored = Topology { lineage: vec![first, second], ..topology(5, 2) };
+        (1..=2).for_each(|node| router.hear(NodeId(node), &restored));
+        assert_eq!((router.topology(), router.shards_lost), (&restored, 1));
+    }
+
+    #[test]
+    #[should_panic(expected = "no node of the backup is ever asked")]
+    fn known_issue_a_client_is_lost_if_all_the_nodes_that_it_last_knew_were_added_after_the_backup()
+    {
+        let backup = topology(1, 1);
+        let mut undone = Topology { version: 9, ..Topology::default() };
+        undone.nodes.extend((6..=8).map(|id| (NodeId(id), String::new())));
+        undone.shards.insert(ShardId::CONTROL, Placement::new((6..=8).map(NodeId).collect()));
+        let mut router = Router::new(backup.clone());
+        router.learn(&undone);
+        let is_found = (0..10_000).any(|turn| {
+            router.tick();
+            let node = router.informant(turn);
+            node.into_iter().for_each(|node| router.lost(node));
+            node.is_some_and(|node| backup.nodes.contains_key(&node))
+        });
+        assert!(is_found, "no node of the backup is ever asked");
     }
 }
