@@ -21,3 +21,5 @@ A task may also have been given its plan just before the restore, and fence only
 a task that was assigned before its shard had a leader waits for one more beat and fences twice. Beats and fences have a new format.
 
 **What remains.** The second check trusts that a worker's monotonic clock runs while the nodes are down, which it may not in a virtual machine that is suspended.
+See `known_issue_a_worker_whose_clock_stood_still_through_a_restore_begins_an_undone_plan`. The wait for the control shard is shown by
+`known_issue_a_task_that_fails_just_after_a_broken_connection_needs_the_control_shard`.

@@ -20,7 +20,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::controller::SLOW_BEAT;
 use crate::protocol::{MAX_REQUEST_BYTES, decode, encode};
-use crate::{Duties, Hang, JobId, Phase, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat};
+use crate::{
+    Duties, Duty, Hang, JobId, Phase, Reply, Request, TaskId, TaskReport, Worker, WorkerBeat,
+};
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
 const OVERDUE: Duration = Duration::from_millis(220);
@@ -335,7 +337,11 @@ impl Attendant {
             }
         }
         if version >= self.version {
-            self.reports.retain(|task, _| duties.tasks.get(task) == self.duties.tasks.get(task));
+            // A rollout stays halted only while every beat tells of the failure.
+            self.reports.retain(|task, report| match duties.tasks.get(task) {
+                Some(Duty::Run { .. }) if report.doubted_claim.is_some() => true,
+                duty => duty == self.duties.tasks.get(task),
+            });
             self.has_news |= duties != self.duties;
             self.has_progress |= self.has_news;
             self.fingerprints.retain(|id, _| duties.jobs.get(id) == self.duties.jobs.get(id));

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_control::protocol::{Reply, encode};
-use tagline_control::{Attendant, Founder, Worker, genesis};
+use tagline_control::protocol::{self, Reply, WorkerBeat, decode, encode};
+use tagline_control::{Attendant, Duty, Founder, TaskReport, Worker, genesis};
 use tagline_log::protocol::{self as log, Inquiry, Request, RequestId, Response};
 use tagline_log::{NodeId, Session, TICK, Transmit};
 
-use crate::world::millis;
+use crate::world::{World, millis};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -18,6 +18,7 @@ struct Caller {
     attendant: Attendant,
     session: Session,
     beats: BTreeMap<NodeId, RequestId>,
+    last_beat: Option<WorkerBeat>,
     pings: usize,
     hung_up: Vec<NodeId>,
 }
@@ -31,6 +32,7 @@ impl Caller {
             attendant: Attendant::new(Duration::ZERO, Worker::default()),
             session: Session::new(genesis(&founders, 1, 3).unwrap(), 1),
             beats: BTreeMap::new(),
+            last_beat: None,
             pings: 0,
             hung_up: Vec::new(),
         };
@@ -68,7 +70,9 @@ impl Caller {
         match transmit {
             Transmit::HangUp(node) => self.hung_up.push(node),
             Transmit::Send(_, Request::Ping) => self.pings += 1,
-            Transmit::Send(node, Request::Inquire(id, Inquiry::Owner(_))) => {
+            Transmit::Send(node, Request::Inquire(id, Inquiry::Owner(question))) => {
+                let Some(protocol::Request::Worker(beat)) = decode(&question) else { panic!() };
+                self.last_beat = Some(beat);
                 self.beats.insert(node, id);
             }
             Transmit::Send(node, Request::Inquire(id, _)) => {
@@ -110,4 +114,25 @@ fn a_worker_that_hears_from_nobody_gives_up_its_connection_after_ten_seconds() {
     assert_eq!(caller.hung_up, []);
     caller.run(800);
     assert_eq!(caller.hung_up, [NODES[0]]);
+}
+
+/// One beat without the failure would be enough to set a halted rollout going.
+#[test]
+fn a_failure_stays_in_the_beats_while_its_tasks_claim_is_renewed() {
+    let mut duties = World::with_job(1, 1, 0).workers[0].duties.clone();
+    let (&task, &Duty::Run { claim }) = duties.tasks.first_key_value().unwrap() else { panic!() };
+    let mut caller = Caller::paced(100);
+    let mut errors_after = |report: Option<TaskReport>, claim| {
+        report.into_iter().for_each(|report| caller.attendant.report(task, report));
+        duties.tasks.insert(task, Duty::Run { claim });
+        caller.run(10);
+        caller.answer(NODES[0], &Reply::Duties { version: claim, duties: duties.clone() });
+        caller.run(10);
+        caller.last_beat.take().unwrap().reports.iter().filter(|it| it.1.error.is_some()).count()
+    };
+    assert_eq!(errors_after(None, claim), 0);
+    let failed = TaskReport { error: Some("it panicked".into()), ..TaskReport::default() };
+    let doubting = TaskReport { doubted_claim: Some(claim), ..failed.clone() };
+    assert_eq!(errors_after(Some(doubting), claim + 1), 1);
+    assert_eq!(errors_after(Some(failed), claim + 2), 0);
 }

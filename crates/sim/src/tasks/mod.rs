@@ -210,6 +210,13 @@ impl Deployment {
         world.client(worker).news = Some(duties);
     }
 
+    /// Resumes a paused worker, to which its unread duties seem new, as if its clock had stood still.
+    pub fn resume_as_if_no_time_had_passed(&self, world: &mut World, worker: WorkerId) {
+        let now = world.now();
+        world.client(worker).news.as_mut().expect("it has unread duties").asked_at = now;
+        world.resume(worker);
+    }
+
     /// What a worker last said of a task.
     pub fn report(&self, world: &mut World, worker: WorkerId, task: TaskId) -> Option<TaskReport> {
         world.client(worker).reports.get(&task).cloned()

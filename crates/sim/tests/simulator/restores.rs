@@ -1,6 +1,8 @@
 //! Nodes that are restored from backups. A task whose input is no longer the one that it read
 //! stops and says so. One whose own state is merely ahead of the log restores it, and goes on.
 
+mod claims;
+
 use tagline_control::{Phase, TaskId, TaskReport};
 use tagline_log::NodeId;
 use tagline_sim::{Backup, Deployment, Setup, Shape, Stop, WorkerId, World, ms};
@@ -238,6 +240,29 @@ fn a_frozen_worker_adds_nothing_when_the_restored_log_has_reached_its_instance_a
     }
     let heir = scene.report(OTHER_READER);
     assert_eq!((heir.instance, heir.markers), (lost.instance, lost.markers));
+
+    scene.world.resume(frozen);
+    scene.world.run_for(ms(1500));
+    assert_eq!(scene.job.report(&mut scene.world, frozen, task).unwrap().markers, lost.markers);
+    scene.pay_rounds(2);
+    scene.finish();
+}
+
+#[test]
+fn nor_when_its_heir_is_assigned_before_the_restored_log_is_at_work() {
+    let mut scene = Scene::new(Deployment::new);
+    scene.job.kill(&mut scene.world, scene.worker);
+    scene.start_new_worker();
+    scene.world.run_for(ms(100));
+    let (frozen, task, lost) = (scene.worker, scene.task(OTHER_READER), scene.report(OTHER_READER));
+    scene.world.pause(frozen);
+    scene.job.pay(&mut scene.world, 1, 0);
+    scene.world.run_for(ms(20));
+    scene.restore(&ALL_NODES);
+    scene.start_new_worker();
+    while scene.report(OTHER_READER).markers < lost.markers.max(1) {
+        scene.world.step();
+    }
 
     scene.world.resume(frozen);
     scene.world.run_for(ms(1500));

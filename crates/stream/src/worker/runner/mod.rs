@@ -184,7 +184,11 @@ impl Runner {
                 self.state = state;
                 self.stop(link);
                 let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
-                let fresh = Self::new(recipe, self.job.clone(), self.report.revision, duty, memory);
+                let mut fresh =
+                    Self::new(recipe, self.job.clone(), self.report.revision, duty, memory);
+                if self.report.doubted_claim.is_some() && duty != Duty::Standby {
+                    fresh.inherit_failure(self);
+                }
                 *self = Self { is_queued: self.is_queued, ..fresh };
             }
         }

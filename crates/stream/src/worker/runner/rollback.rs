@@ -58,6 +58,15 @@ impl Runner {
         true
     }
 
+    /// A claim that is only renewed mends nothing. To forget the failure would set a halted rollout
+    /// going again.
+    pub(super) fn inherit_failure(&mut self, earlier: &Self) {
+        if earlier.report.error.is_some() {
+            (self.report.phase, self.report.error) = (Phase::Failed, earlier.report.error.clone());
+            (self.backoff, self.suspect) = (earlier.backoff, earlier.suspect);
+        }
+    }
+
     /// The log lacks something that the task has had. If the log may have been restored since the
     /// task was read from it, perhaps only the copy in memory is ahead, and it is read again.
     /// Otherwise the log disagrees with itself, and the task stops.

@@ -1,0 +1,16 @@
+# Any broken connection made a failing task forget its failure, which is all that halts a rollout
+
+**How it showed.** By reading, and then in the simulator. A task that waits to try again [asks for a new claim](worker-keeps-lost-plan.md) whenever one of its worker's
+connections breaks. Its report of the failure went with the old claim. Until it failed again, the controller was free to move healthy tasks to the failing revision.
+
+**Cause.** A renewed claim was treated like any new duty.
+
+**Fix.** The task keeps its error and its pause between attempts (`stream/src/worker/runner/rollback.rs`), and the worker's beats keep its last report (`control/src/attendant.rs`).
+
+**Tests.** `a_failing_task_still_says_so_when_a_broken_connection_gets_it_a_new_claim` in `crates/sim/tests/simulator/restores/claims.rs`, and
+`a_failure_stays_in_the_beats_while_its_tasks_claim_is_renewed` in `crates/control/tests/controller/attending.rs`.
+
+**Cost.** None.
+
+**What remains.** A task of the old revision that needs a new claim during a halted rollout gets the failing revision with it, as after its worker's death. If its worker lacks that code,
+it waits until the job is rolled back or upgraded.
