@@ -17,3 +17,4 @@ proof of later writes. The store then says that it may have lost anything.
 A folder whose manifests alone are from before its last start no longer replays the later segments, and is copied from peers.
 
 **What remains.** A virtual machine that is restored together with its memory does not open its store again, so both of its histories have one salt.
+See `known_issue_a_machine_that_is_restored_with_its_memory_keeps_its_salt`.

@@ -110,3 +110,18 @@ fn the_files_of_many_openings_stay_readable() {
         }
     }
 }
+
+/// A machine's memory is saved just after its store has opened. So both histories go on from one
+/// opening, which is the same as from two that draw one salt.
+#[test]
+#[should_panic(expected = "tables of the other history were taken for sound")]
+fn known_issue_a_machine_that_is_restored_with_its_memory_keeps_its_salt() {
+    let undone = MemoryDisk::new(0);
+    write(&mut open(&undone, 1), tag(0));
+    let restored = copy_of(&undone);
+    write(&mut open(&undone, 2), tag(1));
+    let kept = write(&mut open(&restored, 2), tag(2));
+    overwrite(&restored, &undone, |file| matches!(file, FileName::Table(_)));
+    let is_sound = open(&restored, 3).read(tag(2), 0).ok().is_none_or(|read| read == kept);
+    assert!(is_sound, "tables of the other history were taken for sound");
+}
