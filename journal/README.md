@@ -3,6 +3,9 @@
 A file for each design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong. Figures are those
 of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
 
+[bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has the attacks on their fixes.
+[unreleased-work.md](unreleased-work.md) says what was taken out before them.
+
 **The log**
 
 - [ordering.md](ordering.md): one order over many shards, without a sequencer; [ordering-model](ordering-model) is the experiment behind it

@@ -1,0 +1,102 @@
+# Bugs
+
+A page for each bug that has been worked on since `76aff74`: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+A page also says what remains of its bug. The README's [known issues](../../README.md#known-issues) list all that is open, including bugs that have only a [case](../../tests/cases) so far.
+
+- [Setting limits on streams could make the catalog too large for a record, which crashed every controller](a-catalog-cannot-be-made-to-outgrow-its-record.md)
+- [A drain that could not end waited in silence, even after it was undone](a-drain-that-cannot-end-says-so.md)
+- [The tests' probe for free ports could keep the port from its user](a-probe-kept-its-port.md)
+- [In chaos runs, a restarted process's first connections could escape a partition](a-restarted-process-escaped-its-cut.md)
+- [A stopped job could be refused its restart for good](a-stopped-job-resumes.md)
+- [`job upgrade --wait 500000000000y` panicked](a-very-long-wait-panics.md)
+- [`clock accept` took clocks that had gone back since the operator saw them](accept-takes-clocks-that-went-back.md)
+- [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
+- [A bad sector in one copy of the manifest kept the node from ever starting](bad-sector-in-one-manifest.md)
+- [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
+- [Nothing warns before certificates expire (open)](certificates-expire-without-warning.md)
+- [A user could undo the change that was to lock that user out](changed-user-undoes-the-change.md)
+- [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
+- [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
+- [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
+- [Commands printed other bytes than were stored](commands-print-other-bytes-than-were-stored.md)
+- [A key's events from one partition changed order when they took different ways through a job](connect-reorders-one-partitions-events.md)
+- [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
+- [`deploy/cluster start` never finished when it replaced a lost machine](deploy-cannot-replace-a-dead-machine.md)
+- [`deploy/cluster` could install half a program](deploy-installs-half-a-program.md)
+- [`deploy/cluster` kept a misspelt founder after the list was put right](deploy-keeps-a-misspelt-founder.md)
+- [`deploy/cluster` overwrote the options that an operator had added](deploy-overwrites-an-operators-options.md)
+- [`deploy/cluster`, run without its state folder, broke the cluster](deploy-without-its-state-breaks-the-cluster.md)
+- [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
+- [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
+- [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
+- [Another cluster's folder was adopted if its manifests were damaged, and is written to if it starts first](foreign-folder.md)
+- [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
+- [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
+- [Once one producer with timestamps in the future was forgotten, older producers of its user were refused for good](future-timestamps-shut-producers-out.md)
+- [A node never started the group coordinator of a shard that its catalog did not have yet](groups-cannot-be-listed-after-a-restart.md)
+- [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
+- [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
+- [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
+- [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
+- [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
+- [A virtual machine that is restored with its memory is not noticed](machine-restored-with-its-memory.md)
+- [The last of many tasks on one thread were never shown as running](many-tasks-on-a-thread-are-seen-to-run.md)
+- [A worker that ran through a restore committed charges for clicks that the restore had undone](marker-outlives-restore.md)
+- [A member can push a tag's offsets past 2^60, and then no replica loads its checkpoint (open)](member-pushes-offsets-too-far.md)
+- [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
+- [A node with a new disk waited for ever beside two whole peers](new-disk-beside-drained-nodes.md)
+- [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
+- [A node that was off while all its peers were replaced runs on alone (open)](node-outlives-all-its-peers.md)
+- [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
+- [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
+- [A jump of one node's monotonic clock deleted fresh records and groups' offsets](one-monotonic-clock-jumps.md)
+- [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
+- [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
+- [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results](outage-changes-what-timers-do.md)
+- [A window's partial aggregate of over 4 MiB stops its job for good (open)](oversized-pane-stops-a-job-for-good.md)
+- [A panic after a shuffle does not name the input record (open)](panic-after-a-shuffle-names-no-record.md)
+- [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
+- [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
+- [After franz-go had purged a topic, its next records were acknowledged and not stored](purged-topic-drops-records.md)
+- [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
+- [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
+- [A removed node that is switched on enrols itself again (open)](removed-node-enrols-again.md)
+- [Repairs after failed reads fill a node's disk, and producers are then refused (open)](repairs-fill-the-disk.md)
+- [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
+- [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
+- [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
+- [Whether a reused impression id was billed depended on pacing, and so on memory](reused-impression-id-depends-on-pacing.md)
+- [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
+- [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
+- [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
+- [After a takeover, `split_late` behind another operator took late events to be on time](split-late-forgets-its-watermark.md)
+- [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
+- [A task that turns without committing is never replaced (open)](stalled-task-is-never-replaced.md)
+- [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
+- [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
+- [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)
+- [A batch was stored that Java and franz-go could never get past](stored-batch-stops-consumers.md)
+- [A limit on a whole stream deleted records while the stream was far below it](stream-limit-deletes-far-below-it.md)
+- [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
+- [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
+- [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
+- [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
+- [A search by time on a job's output skipped records](time-search-skips-charges.md)
+- [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
+- [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
+- [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
+- [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
+- [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
+- [The upgrade that adds `Job::rejects` is refused (open)](upgrade-cannot-add-rejects.md)
+- [A user was told that a stalled job was well](user-is-told-a-stalled-job-is-well.md)
+- [A user with no rights could push a shard's stamps an hour ahead](user-without-rights-pushes-stamps.md)
+- [A value log could give a missing segment's number to a new segment, whose bytes were then served as the lost ones](value-log-reuses-a-segment-number.md)
+- [A replica that had never received its shard elected itself on an operator's word](vouch-during-a-drain-empties-a-shard.md)
+- [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it](watermark-never-comes-after-a-shuffle.md)
+- [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
+- [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
+- [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)
+- [Workers that ran through a restore waited for ever for a shard that the restore had undone](workers-keep-shards-that-a-restore-undid.md)
+- [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
+- [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
+- [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
