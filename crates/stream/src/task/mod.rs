@@ -9,6 +9,7 @@ mod backlog;
 mod catch_up;
 mod commit;
 mod divergence;
+mod history;
 mod inputs;
 mod lane;
 mod marker;
@@ -179,7 +180,8 @@ impl Task {
         let received = Table::new();
         let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
         let stores = own.chain(jobs).chain([pacing.store(), received.store()]).chain(sorted);
-        let changelog = Changelog::new(stores.collect());
+        let pinning = Pinning::default();
+        let changelog = Changelog::new(stores.chain([pinning.saved_trims.store()]).collect());
         let streams = &wiring.job.plan.streams;
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
@@ -201,7 +203,6 @@ impl Task {
             },
             markers: Markers::new(wiring.changelog(index)),
             cadence: Cadence::new(lanes[0].graph.marker_interval),
-            pinning: Pinning::default(),
             catch_up: CatchUp::default(),
             meter: Meter::default(),
             suspect: None,
@@ -213,6 +214,7 @@ impl Task {
             gatherers,
             received,
             changelog,
+            pinning,
         })
     }
 
@@ -252,6 +254,7 @@ impl Task {
             }
         });
         self.inputs.regroup(self.pacing.apart());
+        self.pinning.resume(self.lanes[0].graph.history);
         self.suspect = suspect;
         self.cadence.is_opening = instance == 1;
         Ok(())

@@ -10,6 +10,7 @@ use tagline_control::TaskId;
 use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 
 use super::Task;
+use super::history::SavedTrims;
 use super::inputs::Input;
 use crate::flow::Feed;
 
@@ -49,9 +50,15 @@ pub(super) struct Pinning {
     delayed: VecDeque<(Duration, Position)>,
     /// The clock for those. It leaves out the leaps of the worker's: see [`Task::pass_time`].
     pub running_time: Duration,
+    pub saved_trims: SavedTrims,
 }
 
 impl Pinning {
+    /// Takes over the trims for which earlier instances were waiting.
+    pub fn resume(&mut self, history: Duration) {
+        self.delayed = self.saved_trims.resume(history).collect();
+    }
+
     /// What to give out in a sweep that has no new pins.
     fn repeat(&mut self) -> Option<Pins> {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
@@ -102,6 +109,13 @@ impl Task {
     /// Whether the last marker that [`Task::confirm_with_marker`] asked for is saved.
     pub fn is_confirmed(&self) -> bool {
         self.markers.is_saved_to(self.pinning.withheld_until)
+    }
+
+    /// Called just before a commit.
+    pub(super) fn save_trim_point(&mut self) {
+        let (now, history) = (self.pinning.running_time, self.lanes[0].graph.history);
+        let trim = || self.markers.trim_point(self.changelog.needed_from());
+        self.pinning.saved_trims.note(now, history, trim);
     }
 
     /// Called when all that the task has done is in markers.

@@ -2,6 +2,7 @@
 
 mod clock_leaps;
 mod hidden_types;
+mod history;
 mod operators;
 mod order;
 mod outages;
