@@ -280,9 +280,17 @@ impl Store {
         if self.is_stuck() { Space::Critical } else { self.folder.space(&self.config) }
     }
 
-    /// Whether writes are waiting because the disk has refused them. Trims still make room.
+    /// While space is low: how much of each stream that a job waits for may still be taken by one
+    /// shard. Nothing may once half of the room for markers is gone.
+    pub fn awaited_input_allowance_bytes(&self) -> u64 {
+        let low_bytes = self.config.low_space_bytes;
+        if self.folder.free_bytes(&self.config) > low_bytes / 3 * 2 { low_bytes / 32 } else { 0 }
+    }
+
+    /// Whether writes must wait because the disk has refused them, or the first cut of this
+    /// opening. Trims still make room.
     pub fn is_stuck(&self) -> bool {
-        self.logs.all().any(|log| log.is_refused())
+        !self.cuts.may_write() || self.logs.all().any(|log| log.is_refused())
     }
 
     /// Figures for an operator.

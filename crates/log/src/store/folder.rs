@@ -87,6 +87,13 @@ impl Folder {
         }
     }
 
+    /// Whether space is low, or would be after a little more growth. Freeing takes time, so it
+    /// must begin before anybody is refused.
+    pub fn is_nearly_full(&self, config: &StoreConfig) -> bool {
+        let margin = config.low_space_bytes.max((self.used_bytes - self.spare_bytes) / 8);
+        self.free_bytes(config) < config.low_space_bytes + margin
+    }
+
     /// Whether the store could grow to twice its size.
     pub fn is_roomy(&self, config: &StoreConfig) -> bool {
         self.free_bytes(config) > self.used_bytes - self.spare_bytes + config.low_space_bytes

@@ -51,6 +51,8 @@ pub(super) struct Situation<'a> {
     pub now: Duration,
     pub config: &'a StoreConfig,
     pub is_roomy: bool,
+    /// Waste is to be freed eagerly. It is set whenever the next is.
+    pub is_nearly_full: bool,
     pub is_short_of_space: bool,
     pub suspects: &'a BTreeSet<FileName>,
     /// What a segment costs to keep.
@@ -59,7 +61,7 @@ pub(super) struct Situation<'a> {
 
 impl Situation<'_> {
     fn settle_time(&self) -> Duration {
-        match (self.is_short_of_space, self.is_roomy) {
+        match (self.is_nearly_full, self.is_roomy) {
             (true, _) => self.config.settle_time / 16,
             (false, false) => self.config.settle_time,
             (false, true) => self.config.roomy_settle_time,
@@ -178,8 +180,9 @@ impl Shelf {
         self.shelved.values().filter(move |table| table.age(now) >= wait && !is_shrinking(table))
     }
 
-    /// Tables that are mostly dead, or that keep mostly dead segments. When space is short, an
-    /// eighth will do: whoever has just deleted something to make room must get it.
+    /// Tables that are mostly dead, or that keep mostly dead segments. On a nearly full disk, an
+    /// eighth will do: waste must not get producers refused, and whoever has just deleted something
+    /// to make room must get it.
     fn wasteful(&self, situation: &Situation) -> Vec<&Shelved> {
         let mut live_in = BTreeMap::<u32, u64>::new();
         for Shelved { table, live, .. } in self.shelved.values() {
@@ -193,7 +196,7 @@ impl Shelf {
             let kept: u64 = segments().map(|&segment| (situation.segment_bytes)(segment)).sum();
             let needed: u64 = segments().map(|segment| live_in[segment]).sum();
             let own_waste = it.table.weights.moved.saturating_sub(it.live.moved);
-            if situation.is_short_of_space {
+            if situation.is_nearly_full {
                 return 8 * needed < 7 * kept || 7 * own_waste > it.live.total();
             }
             // Slices that were moved once are likely to die before a second move would pay.

@@ -18,12 +18,17 @@ use super::{FileName, Space, Store, WriteMark};
 /// After a sync that took a whole tick, rewriting pauses for this many rounds if it can afford to.
 const PAUSE_ROUNDS: u32 = 4;
 
+/// A disk that stays at the edge of being full logs a change no more often than this.
+const SPACE_LOG_PAUSE: Duration = Duration::from_secs(5);
+
 pub(super) struct Upkeep {
     pub last_table: u32,
     is_busy: bool,
     /// Set after a full disk, until the next round.
     pub is_resting: bool,
 
+    /// How much room there was when that was last logged, and when the next line may follow.
+    logged_space: (Space, Duration),
     next_round_at: Duration,
     is_survey_due: bool,
     is_choice_due: bool,
@@ -47,6 +52,7 @@ impl Upkeep {
             last_table,
             is_busy: false,
             is_resting: false,
+            logged_space: (Space::Plenty, Duration::ZERO),
             next_round_at: Duration::ZERO,
             is_survey_due: false,
             is_choice_due: false,
@@ -64,6 +70,7 @@ impl Upkeep {
 
 impl Store {
     pub(super) fn tick_upkeep(&mut self, elapsed: Duration) {
+        self.log_space();
         let (now, upkeep) = (self.now, &mut self.upkeep);
         if now >= upkeep.next_round_at {
             upkeep.next_round_at = now + self.config.round_interval;
@@ -83,6 +90,25 @@ impl Store {
         let earned = base.max(base.saturating_mul(3) - streamed as i64);
         let most = 2 * self.config.step_bytes as i64;
         upkeep.allowance_bytes = upkeep.allowance_bytes.saturating_add(earned).min(most);
+    }
+
+    fn log_space(&mut self) {
+        let (space, (logged, quiet_until)) = (self.space(), self.upkeep.logged_space);
+        if space == logged || self.now < quiet_until {
+            return;
+        }
+        self.upkeep.logged_space = (space, self.now + SPACE_LOG_PAUSE);
+        let (used_bytes, free_bytes) =
+            (self.folder.used_bytes(), self.folder.free_bytes(&self.config));
+        match space {
+            Space::Plenty => tracing::info!(used_bytes, free_bytes, "the disk has room again"),
+            Space::Low => {
+                tracing::warn!(used_bytes, free_bytes, "the disk is full, so producers are refused")
+            }
+            Space::Critical => {
+                tracing::warn!(used_bytes, free_bytes, "the disk is full, so even jobs must wait")
+            }
+        }
     }
 
     pub(super) fn next_table(&mut self) -> u32 {
@@ -147,11 +173,13 @@ impl Store {
             true => 0,
             false => self.folder.len_of(FileName::Segment(segment)).unwrap_or(0),
         };
+        let is_short_of_space = self.space() > Space::Plenty;
         let inputs = self.shelf.choose(&Situation {
             now: self.now,
             config: &self.config,
             is_roomy: self.folder.is_roomy(&self.config),
-            is_short_of_space: self.space() > Space::Plenty,
+            is_nearly_full: is_short_of_space || self.folder.is_nearly_full(&self.config),
+            is_short_of_space,
             suspects: &self.upkeep.suspects,
             segment_bytes: &segment_bytes,
         });

@@ -208,6 +208,21 @@ fn a_full_disk_gets_room_from_each_of_several_mingled_tags_that_goes_and_then_re
 }
 
 #[test]
+fn waste_is_freed_before_space_goes_low() {
+    let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..StoreConfig::default() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    // What stays is 18 MB, and space is low above 25 MB. With the waste there would be 30 MB.
+    for _ in 0..300 {
+        rig.write(&[(tag(0), 60_000), (tag(1), 40_000)]);
+        rig.store.trim(SHARD, tag(1), Stamp(rig.applied));
+        for _ in 0..50 {
+            assert_eq!(rig.store.space(), Space::Plenty, "{:?}", rig.store.usage());
+            rig.wait(Duration::from_millis(10));
+        }
+    }
+}
+
+#[test]
 fn a_write_to_a_full_disk_is_not_acknowledged_until_there_is_room() {
     let disk = MemoryDisk::new(0);
     let mut rig = Rig::on(&disk);
@@ -235,6 +250,31 @@ fn a_trim_makes_room_even_when_nothing_can_be_written() {
     rig.store.trim(SHARD, tag(0), Stamp(100));
     rig.settle();
     assert_eq!(rig.store.synced(), rig.store.written());
+}
+
+#[test]
+fn a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Rig::on(&disk);
+    (0..100).for_each(|_| drop(rig.write(&[(tag(0), 1000)])));
+    rig.settle();
+    disk.set_capacity(disk.used_bytes() + 20_000);
+    while !rig.store.is_stuck() {
+        let stamp = rig.store.held_through(SHARD, tag(1)).0 + 1;
+        rig.store.import(vec![slice(tag(1), stamp, 1000)]);
+        rig.wait(Duration::from_millis(10));
+    }
+    disk.crash();
+    disk.set_capacity(disk.used_bytes());
+    let mut rig = Rig::on(&disk);
+    rig.store.append(SHARD, vec![entry(1, 101, "x")]);
+    rig.settle();
+    assert!(rig.store.synced() < rig.store.written());
+    assert!(rig.store.is_stuck(), "its replicas would never ask for trims");
+
+    rig.store.trim(SHARD, tag(0), Stamp(100));
+    rig.settle();
+    assert!(rig.store.synced() == rig.store.written() && !rig.store.is_stuck());
 }
 
 #[test]
