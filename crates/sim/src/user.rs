@@ -83,10 +83,19 @@ impl User {
 
     /// Publishes slices of one shard's local tags in one command. Each is a record of its own.
     pub fn publish(&mut self, items: &[(Outline, Option<Serial>)]) -> Vec<RecordId> {
+        self.publish_as(false, items)
+    }
+
+    /// The same, saying whether the items are [a job's input](Item::is_input).
+    pub fn publish_as(
+        &mut self,
+        is_input: bool,
+        items: &[(Outline, Option<Serial>)],
+    ) -> Vec<RecordId> {
         let draft = |&(slice @ (tag, count, _), serial): &(Outline, _)| {
             let id = self.draft(tag.anchor(), &[slice], Stamp::ZERO);
             let data = self.history.borrow()[id].slices[0].2.clone();
-            (id, Item { time_ms: id.0 as u64, ..Item::new(tag, count, serial, data) })
+            (id, Item { time_ms: id.0 as u64, is_input, ..Item::new(tag, count, serial, data) })
         };
         let publish: Publish = items.iter().map(draft).collect();
         let ids = publish.iter().map(|&(id, _)| id).collect();

@@ -10,12 +10,13 @@ use std::time::Duration;
 use raft::StateRole;
 
 use super::Replica;
+use super::awaited_input::AwaitedInput;
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
 use super::follower_lag::FollowerLag;
 use super::steering::Steering;
 use crate::node::{Asker, Context};
-use crate::shard::Proposal;
+use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
 use crate::{
     Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
@@ -39,6 +40,7 @@ pub(super) struct Leadership {
     /// The ceiling that readers need, and the highest that has been proposed.
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
+    awaited_input: AwaitedInput,
     pub steering: Steering,
     pub follower_lag: FollowerLag,
     pub clock_reader: ClockReader,
@@ -67,6 +69,7 @@ impl Leadership {
             promised: Stamp::ZERO,
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
+            awaited_input: AwaitedInput::default(),
             steering: Steering::default(),
             follower_lag: FollowerLag::default(),
             clock_reader: ClockReader::default(),
@@ -97,6 +100,27 @@ impl Leadership {
         (is_large && items.iter().all(|item| item.tag.space() == space)).then_some(space)
     }
 
+    /// Whether the group's disks have room for an operation.
+    fn admit(
+        &mut self,
+        operation: &Operation,
+        shard: ShardId,
+        state: &ShardState,
+        cx: &Context,
+    ) -> bool {
+        let space = cx.space(&state.members.voters);
+        if space == Space::Plenty {
+            self.awaited_input.reset();
+        }
+        fits(operation, shard, space)
+            || space == Space::Low
+                && self.awaited_input.admit(
+                    operation,
+                    state,
+                    cx.store.awaited_input_allowance_bytes(),
+                )
+    }
+
     fn has_work(&self) -> bool {
         !self.queue.is_empty()
             || self.wanted_ceiling > self.proposed_ceiling
@@ -118,13 +142,13 @@ impl Replica {
         let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
             None => Refusal::NotLeader(leader),
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
-            Some(_) if !fits(&operation, self.shard, cx.space(&self.state.members.voters)) => {
-                Refusal::DiskFull
-            }
             Some(leadership) => {
-                let weight = weight(&operation, run_bytes, &cx.tuning);
-                leadership.queued_bytes += weight;
-                return leadership.queue.push_back((asker, operation, weight));
+                if leadership.admit(&operation, self.shard, &self.state, cx) {
+                    let weight = weight(&operation, run_bytes, &cx.tuning);
+                    leadership.queued_bytes += weight;
+                    return leadership.queue.push_back((asker, operation, weight));
+                }
+                Refusal::DiskFull
             }
         };
         // The client may have come to a follower because the leader did not answer.

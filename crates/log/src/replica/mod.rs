@@ -6,6 +6,7 @@
 //! [`halt`] deal with things going wrong, and [`quiescence`] with nothing going on.
 
 mod audience;
+mod awaited_input;
 mod clean_stop;
 mod clock_reader;
 mod cold_start;

@@ -84,6 +84,13 @@ impl Tags {
         self.states.get(&tag).map_or(0, |state| state.last.end_offset())
     }
 
+    /// Whether one of those who hold the tag has got to its end, or it has never had a slice.
+    pub fn is_read_to_end(&self, tag: Tag) -> bool {
+        self.states.get(&tag).is_none_or(|TagState { last, holds, .. }| {
+            last.stamp == Stamp::ZERO || holds.iter().any(|&(_, held)| held >= last.stamp)
+        })
+    }
+
     pub fn trimmed(&self, tag: Tag) -> Stamp {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.trimmed)
     }

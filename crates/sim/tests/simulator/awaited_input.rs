@@ -1,0 +1,52 @@
+//! What a disk that is full of unread input still takes from producers.
+
+use tagline_log::{Command, HolderId, ReadSpec, Stamp, Tag};
+use tagline_sim::Fate;
+
+use crate::stage::{HOME, ORDERS, Stage};
+
+#[test]
+fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
+    let mut stage = Stage::group(3);
+    let [silent, busy] = [101, 102].map(|space| Tag::local(HOME, space, 0));
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let user = stage.user();
+    let send = |stage: &mut Stage, tag, is_input| {
+        let record = stage.client(user).publish_as(is_input, &[((tag, 1, 1000), None)])[0];
+        let Fate::Published(at) = stage.outcome(record) else { return None };
+        let read = stage.read(ReadSpec::new([tag]));
+        stage.wait_for("the record", |it| it.seen(read).len() as u64 > at.offset);
+        Some(stage.seen(read)[at.offset as usize].stamp)
+    };
+    let hold = |stage: &mut Stage, tag, stamp| {
+        stage.client(user).call(HOME, Command::Hold(vec![(HolderId(1), tag, stamp)]));
+        stage.wait_for("the hold", |it| it.client(user).is_settled());
+    };
+    hold(&mut stage, ORDERS, Stamp::ZERO);
+    let read = send(&mut stage, silent, true).unwrap();
+    hold(&mut stage, silent, read);
+    let mut refusals = 0;
+    stage.wait_for("unread input to be refused for good", |it| {
+        let record = it.client(user).publish_as(true, &[((ORDERS, 1, 1000), None)])[0];
+        refusals = if it.outcome(record) == Fate::Refused { refusals + 1 } else { 0 };
+        refusals > 50
+    });
+
+    let mut taken = 0;
+    while let Some(stamp) = send(&mut stage, busy, true) {
+        hold(&mut stage, busy, stamp);
+        taken += 1;
+    }
+    assert!((1..=4).contains(&taken), "{taken} batches of a busy input were taken");
+
+    assert_eq!(send(&mut stage, silent, false), None, "no job reads it");
+    let stamp = send(&mut stage, silent, true).expect("the job waits for it");
+    assert_eq!(send(&mut stage, silent, true), None, "the job has yet to read the last");
+    hold(&mut stage, silent, stamp);
+    assert!(send(&mut stage, silent, true).is_some());
+
+    stage.client(user).call(HOME, Command::Release(vec![(HolderId(1), ORDERS)]));
+    stage.wait_for("the release", |it| it.client(user).is_settled());
+    stage.client(user).call(HOME, Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    stage.finish();
+}
