@@ -2,7 +2,7 @@
 
 On SIGTERM, a replica in a group of three leaves Raft, and gives its last term and the end of its log to one peer, its *witness*. The witness keeps that
 record in memory and shows it only to the next life that it hears from. That life treats the term as voted in and backs no log behind that end, exactly
-as it would after [polling both peers](returning-replicas.md). The group's members do not change, and nothing is assumed of the disk.
+as it would after [polling both peers](returning-replicas.md). The group's members do not change, and the disk may be an old one. An [empty one](bugs/unmounted-disks-of-one-shard.md) waits for both peers.
 
 ## The problem
 

@@ -5,7 +5,7 @@
 //! to cover every majority that it may have been in. From then on it treats their highest term as
 //! voted in, and backs no log, not even its own, that is behind the best one reported.
 //! An empty disk is only a very old one. After a [clean stop](super::clean_stop), the answer of its
-//! witness is enough.
+//! witness is enough, unless the disk knows that it has lost entries.
 //!
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
@@ -181,12 +181,11 @@ impl Standing {
     fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
         let reports = self.poll.reports.values();
         let stop = reports.clone().find_map(|report| report.stop);
-        // The record also says how far an empty folder's log had come.
-        let is_whole_or_empty = self.lost.is_none_or(|lost| lost == LogEnd::MAX);
-        let stop = stop.filter(|_| !self.is_cleared && is_whole_or_empty)?;
+        // A folder that has lost entries must hear whether the silent peer's has too. If both stand
+        // in for disks that are not mounted, what they acknowledge goes when those come back.
+        let stop = stop.filter(|_| !self.is_cleared && self.lost.is_none())?;
         tracing::info!("a peer witnessed its clean stop, so the other is not waited for");
         self.reported = reports.map(|report| report.end).fold(stop.end, LogEnd::max);
-        self.lost = self.lost.min(Some(self.reported));
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (self.is_cleared, self.abstain_through) = (true, reported_term.max(stop.term));
         Some(self.abstain_through)

@@ -47,14 +47,37 @@ fn with_one_node_dead_the_others_are_restarted_in_turn_again_and_again() {
 }
 
 #[test]
-fn it_may_come_back_empty_if_its_witness_has_all_that_it_had() {
+fn if_it_comes_back_empty_it_waits_for_the_third_whose_folder_may_be_empty_too() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.isolate(THIRD);
     stage.save(writer, ORDERS);
     stop_cleanly(&mut stage, STOPPED);
     stage.restart(STOPPED, MemoryDisk::wipe);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(STOPPED), Role::Returning);
+    stage.heal();
     stage.save(writer, ORDERS);
+    stage.finish();
+}
+
+#[test]
+fn a_witness_does_not_let_two_folders_whose_disks_are_not_mounted_acknowledge_a_record() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.stop(THIRD, Stop::PowerCut);
+    let disks = [STOPPED, THIRD].map(|node| (node, stage.disk(node).snapshot()));
+    for (node, _) in &disks {
+        stage.restart(*node, MemoryDisk::wipe);
+        stage.run_for(ms(2000));
+    }
+    stage.isolate(WITNESS);
+    stage.append(writer, ORDERS);
+    stage.run_for(ms(5000));
+    for (node, real) in disks {
+        stage.restart(node, |disk| disk.restore(&real));
+    }
     stage.finish();
 }
 
