@@ -334,6 +334,8 @@ impl Replica {
     pub fn vouch(&mut self, cx: &mut Context) {
         if self.peers_in_conflict(cx).len() > self.standing.poll().answers() {
             tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but most of the peers that answer have another history");
+        } else if self.standing.awaits_only_copy(self.log_end(), cx.placement(self.shard)) {
+            tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but it is empty, and a silent peer may have the only copy");
         } else if (!self.is_sound() || self.is_rolled_back()) && self.stopping.is_none() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
             if self.lost().is_some() {

@@ -210,6 +210,19 @@ impl Standing {
             && own.index == 0
             && self.poll.reports.values().all(|report| report.end.index == 0)
             && (self.reported.index > 0 || placement.holders().any(is_silent_heir))
+            && self.may_hide_a_commit(placement)
+    }
+
+    /// Whether the holders that are silent, or know that they have lost entries, could be half of
+    /// the voters. If not, every commit reached a replica that answers and knows of no loss.
+    fn may_hide_a_commit(&self, placement: &Placement) -> bool {
+        let is_unknown = |&node: &NodeId| match self.poll.reports.get(&node) {
+            Some(report) => report.has_lost,
+            None => node != self.me || self.lost.is_some(),
+        };
+        // A move adds voters before it removes any.
+        let fewest_voters = placement.founders.len().min(placement.replicas.len());
+        2 * placement.holders().filter(is_unknown).count() >= fewest_voters
     }
 
     /// The voters that it knows of may be long out of date: an empty disk knows only the founders,

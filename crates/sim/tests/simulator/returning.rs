@@ -204,3 +204,46 @@ fn a_founder_that_is_getting_its_shard_back_does_not_lead_on_an_operators_word()
         stage.finish();
     }
 }
+
+/// A shard of three that has never had a leader. It was to move to the fourth node, which is gone.
+fn never_started_and_moved_over_a_dead_node() -> Stage {
+    let mut stage = Stage::unstarted(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let [first, second, third, heir, _] = NODES;
+    stage.begin_move(&[first, second, heir]);
+    stage.begin_move(&[first, second, third]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.destroy(heir);
+    stage.run_for(ms(2000));
+    assert_eq!(stage.replica(first, HOME).unwrap().waiting_for, [heir]);
+    stage
+}
+
+#[test]
+fn a_shard_that_never_started_does_not_wait_for_ever_for_a_node_that_it_was_to_move_to() {
+    let mut stage = never_started_and_moved_over_a_dead_node();
+    NODES[..3].iter().for_each(|&node| stage.vouch(node));
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.finish();
+}
+
+#[test]
+fn wiped_replicas_wait_for_the_heir_with_the_only_copy_however_often_they_are_vouched_for() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let ([first, second, _, heir, _], writer) = (NODES, stage.writer(HOME));
+    stage.save(writer, ORDERS);
+    stage.move_to(&[first, second, heir]);
+    [first, second, heir].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    [first, second].into_iter().for_each(|node| stage.restart(node, MemoryDisk::wipe));
+    for node in [first, second].repeat(3) {
+        stage.nodes().for_each(|node| stage.offer_topology(node));
+        stage.run_for(ms(1000));
+        stage.vouch(node);
+        assert!(stage.replica(node, HOME).unwrap().awaits_only_copy);
+    }
+    stage.start(heir).unwrap();
+    stage.wait_for("the copy to be found", |it| it.role(first) == Role::Stranded);
+    stage.run_for(ms(100));
+    stage.vouch(first);
+    stage.finish();
+}

@@ -31,9 +31,14 @@ impl Stage {
         Self::new(Shape { nodes: replicas, shards: 1, replicas }, None)
     }
 
-    pub fn new(shape: Shape, bug: Option<Bug>) -> Self {
+    /// A cluster whose nodes have yet to exchange a message.
+    pub fn unstarted(shape: Shape, bug: Option<Bug>) -> Self {
         let (history, operator) = Default::default();
-        let mut stage = Self { world: World::with_bug(shape, 1, bug), history, operator };
+        Self { world: World::with_bug(shape, 1, bug), history, operator }
+    }
+
+    pub fn new(shape: Shape, bug: Option<Bug>) -> Self {
+        let mut stage = Self::unstarted(shape, bug);
         stage.wait_for("each shard's preferred leader", |it| {
             let mut shards = it.topology().shards.iter();
             shards.all(|(&shard, placement)| it.leader(shard) == Some(placement.replicas[0]))
