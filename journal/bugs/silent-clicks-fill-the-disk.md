@@ -14,4 +14,4 @@ The exception ends when half of the room for markers is gone.
 **Cost.** On a full disk, producers of a job's input may use up to half of the room that was kept for markers, and a command more.
 
 **What remains.** If markers or other inputs have used that half, or the allowance is spent before the watermark has moved far enough, the silent stream is still refused
-until an operator makes room. A new leader starts with a fresh allowance. An input that the job has not read to its end gets nothing.
+until an operator makes room. `known_issue_markers_can_use_up_the_room_for_awaited_input` shows the first. A new leader starts with a fresh allowance. An input that the job has not read to its end gets nothing.

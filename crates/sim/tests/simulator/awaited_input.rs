@@ -1,9 +1,9 @@
 //! What a disk that is full of unread input still takes from producers.
 
-use tagline_log::{Command, HolderId, ReadSpec, Stamp, Tag};
+use tagline_log::{Command, HolderId, ReadSpec, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::Fate;
 
-use crate::stage::{HOME, ORDERS, Stage};
+use crate::stage::{HOME, NODES, ORDERS, Stage};
 
 #[test]
 fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
@@ -49,4 +49,20 @@ fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
     stage.wait_for("the release", |it| it.client(user).is_settled());
     stage.client(user).call(HOME, Command::Trim(vec![(ORDERS, Stamp::MAX)]));
     stage.finish();
+}
+
+#[test]
+#[should_panic(expected = "the input that a job waits for is refused")]
+fn known_issue_markers_can_use_up_the_room_for_awaited_input() {
+    let (mut stage, silent) = (Stage::group(3), Tag::local(HOME, 101, 0));
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let task = stage.open(WriterSpec { id: WriterId(7), home: HOME, claim: 1, reserved: true });
+    let free_bytes = |it: &Stage| (400 << 10) - it.node(NODES[0]).unwrap().status().disk_bytes;
+    // Space is low below 96 KiB, and markers are refused below 32 KiB.
+    while free_bytes(&stage) > 56 << 10 {
+        let marker = stage.client(task.user).append(task.instance, &[(ORDERS, 1, 1000)]);
+        assert!(matches!(stage.outcome(marker), Fate::Saved(_)));
+    }
+    let record = stage.client(task.user).publish_as(true, &[((silent, 1, 100), None)])[0];
+    assert!(stage.outcome(record) != Fate::Refused, "the input that a job waits for is refused");
 }
