@@ -14,5 +14,6 @@ and the second would be lost in silence.
 **Cost.** Those records fail with an unknown outcome although they are stored. Each batch of librdkafka takes one more CRC, and about five more bytes in the log. This was not timed.
 A producer whose batches are all equal, timestamps included, is refused after a new epoch until it sends another or is restarted.
 
-**What remains.** The retry is still stored twice if the producer was summarised meanwhile, which takes over 200,000 pairs on the shard
-(`known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again`). So it is if a timeout has taken some records out of the first batch that is sent again.
+**What remains.** The retry is still stored twice if the producer was summarised meanwhile, which takes over 200,000 pairs on the shard, or a move of over 20,000
+(`known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again`). So it is if a timeout has taken some records out of the first batch that is sent again
+(`known_issue_a_retry_under_a_new_epoch_is_stored_again_if_some_of_its_records_timed_out`).

@@ -15,4 +15,6 @@ from that of the batch it would repeat, or if five later batches are stored: nei
 timestamps included, it fails with an unknown outcome.
 
 **What remains.** A summarised producer has no checksums, so its records are still dropped if their timestamps are no later than its earlier ones. That takes over 200,000
-pairs on the shard (`known_issue_a_summarised_producer_that_counts_again_with_old_times_loses_records`). franz-go is known by its software name, which an application can change.
+pairs on the shard, or a move of over 20,000 (`known_issue_a_summarised_producer_that_counts_again_with_old_times_loses_records`). franz-go is known by its software name, which an application can change.
+If at most five batches came before the purge, and the first after it equals the first of those, timestamps included, nothing tells it from a retry. It is dropped, and so are
+the next ones while they have the sizes of the old ones (`known_issue_a_producer_that_counts_again_from_the_same_first_batch_loses_records`).

@@ -70,8 +70,11 @@ async fn state_is_shown_as_of_any_retained_position_across_all_tasks() {
     for (n, advertiser) in (1..).zip(["ada", "bob", "ada", "cy", "dee", "ada"]) {
         charges.push((job.charge(advertiser, n).await, advertiser));
     }
+    let place = |(marker, _): &(Value, &str)| position(marker).parse::<Position>().unwrap();
+    let of_one_ledger = charges.iter().filter(|it| it.1 == "ada").map(place);
+    assert!(of_one_ledger.is_sorted_by(|earlier, later| earlier < later), "{charges:?}");
     // After an election a shard's stamps run ahead, so two ledgers' positions need not follow time.
-    charges.sort_by_key(|(marker, _)| position(marker).parse::<Position>().unwrap());
+    charges.sort_by_key(place);
     let mut history = Vec::new();
     for (marker, advertiser) in charges {
         expected[advertiser] = json!(expected[advertiser].as_u64().unwrap_or(0) + 10);

@@ -51,16 +51,13 @@ fn a_fetch_may_name_more_partitions_than_the_log_takes_in_one_question() {
     let cluster = Cluster::start(&[]);
     let request = fetch(std::iter::repeat_n((0, 0), 120_000), Duration::ZERO);
     // On a crowded machine, so much work can cost the node its lead.
-    let answers = cluster.with_leader(|wire| {
+    let excused = Err(NotLeaderOrFollower);
+    cluster.with_leader(|wire| {
         let answers = fetched(wire.call(&request).unwrap());
-        if answers.contains(&Err(NotLeaderOrFollower)) {
-            Err(NotLeaderOrFollower)
-        } else {
-            Ok(answers)
-        }
+        assert_eq!(answers.len(), 120_000);
+        assert_eq!(answers.iter().find(|it| **it != Ok((vec![], 0)) && **it != excused), None);
+        if answers.contains(&excused) { Err(NotLeaderOrFollower) } else { Ok(()) }
     });
-    assert_eq!(answers.iter().find(|it| **it != Ok((vec![], 0))), None);
-    assert_eq!(answers.len(), 120_000);
 }
 
 #[test]

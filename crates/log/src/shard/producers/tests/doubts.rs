@@ -137,6 +137,19 @@ fn known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again() 
 }
 
 #[test]
+#[should_panic(expected = "the retry was stored again")]
+fn known_issue_a_retry_under_a_new_epoch_is_stored_again_if_some_of_its_records_timed_out() {
+    let part = |epoch, count, checksum: u32| {
+        let serial = Serial { source: 0, epoch, first: 0, owner: 0 };
+        Part { serial, count, checksum: checksum.try_into().ok() }
+    };
+    let mut window = Window::EMPTY;
+    window.record(part(0, 3, 10), 0, Published { offset: 0, logged_ms: 0 });
+    // The oldest of the three records has timed out, and the other two come again.
+    assert!(window.check(part(1, 2, 11), 0).is_err(), "the retry was stored again");
+}
+
+#[test]
 fn other_contents_at_sequence_zero_are_not_taken_for_a_retry() {
     let shard = &mut Shard::new(HERE);
     assert_eq!([10, 10].map(|it| send_contents(shard, (0, 0), it)), [Ok(0); 2]);
@@ -156,6 +169,16 @@ fn known_issue_a_summarised_producer_that_counts_again_with_old_times_loses_reco
     shard.serve(1..20, 1);
     let fate = send_contents(shard, (0, 0), 99);
     assert!(fate != Err(Refusal::AlreadyStored), "new records were called stored");
+}
+
+/// Its first batch is byte for byte a retry, so nothing tells the producer to take a new epoch.
+#[test]
+#[should_panic(expected = "new records were called stored")]
+fn known_issue_a_producer_that_counts_again_from_the_same_first_batch_loses_records() {
+    let shard = &mut Shard::new(HERE);
+    assert_eq!([0, 1].map(|nth| send_contents(shard, (0, nth), 10 + nth)), [Ok(0), Ok(1)]);
+    assert_eq!(send_contents(shard, (0, 0), 10), Ok(0));
+    assert!(send_contents(shard, (0, 1), 99) != Ok(1), "new records were called stored");
 }
 
 /// Producer 0 idles until it is forgotten, beside those of `ahead`, which have declared a far time.
