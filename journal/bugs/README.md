@@ -7,6 +7,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A drain that could not end waited in silence, even after it was undone](a-drain-that-cannot-end-says-so.md)
 - [The tests' probe for free ports could keep the port from its user](a-probe-kept-its-port.md)
 - [In chaos runs, a restarted process's first connections could escape a partition](a-restarted-process-escaped-its-cut.md)
+- [A shard that had never started waited for ever for a dead node that it was once to move to](a-shard-that-never-started-waited-for-a-dead-heir.md)
 - [A stopped job could be refused its restart for good](a-stopped-job-resumes.md)
 - [`job upgrade --wait 500000000000y` panicked](a-very-long-wait-panics.md)
 - [`clock accept` took clocks that had gone back since the operator saw them](accept-takes-clocks-that-went-back.md)
@@ -27,6 +28,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [`deploy/cluster` overwrote the options that an operator had added](deploy-overwrites-an-operators-options.md)
 - [`deploy/cluster`, run without its state folder, broke the cluster](deploy-without-its-state-breaks-the-cluster.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
+- [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
 - [Another cluster's folder was adopted if its manifests were damaged, and is written to if it starts first](foreign-folder.md)
@@ -59,15 +61,20 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [After franz-go had purged a topic, its next records were acknowledged and not stored](purged-topic-drops-records.md)
 - [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
+- [Nodes refused producers before they freed their waste, and logged nothing](refuses-producers-before-it-reclaims.md)
 - [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
 - [A removed node that is switched on enrols itself again (open)](removed-node-enrols-again.md)
+- [Any broken connection made a failing task forget its failure, which is all that halts a rollout](renewed-claim-lifts-a-halt.md)
 - [Repairs after failed reads fill a node's disk, and producers are then refused (open)](repairs-fill-the-disk.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
+- [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
+- [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory](reused-impression-id-depends-on-pacing.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
+- [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
 - [After a takeover, `split_late` behind another operator took late events to be on time](split-late-forgets-its-watermark.md)
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
