@@ -16,6 +16,11 @@ use super::member::answer;
 use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
 
 const MAX_GROUPS: usize = 50_000;
+/// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
+pub const MAX_OFFSET_BYTES: usize = 256 << 20;
+/// The part of that which is kept for groups of up to [`SMALL_GROUP_BYTES`].
+const RESERVED_BYTES: usize = MAX_OFFSET_BYTES / 4;
+const SMALL_GROUP_BYTES: usize = 16 << 10;
 /// For a group, a protocol, its type and an instance. Each must fit in the short strings of any
 /// version's answers, and all of them in a roster's record.
 const MAX_NAME_BYTES: usize = 1024;
@@ -119,6 +124,12 @@ impl Coordinator {
         who: Identity<'_>,
         offsets: Vec<(Partition, Committed)>,
     ) -> Result<(), ResponseError> {
+        let growth = self.ledger.growth(name, &offsets);
+        let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
+        let limit = MAX_OFFSET_BYTES - if is_small { 0 } else { RESERVED_BYTES };
+        if growth > 0 && self.ledger.offset_bytes() + growth > limit {
+            return Err(InvalidCommitOffsetSize);
+        }
         let group =
             if who.generation < 0 { self.find_or_found(now, name) } else { self.find(name) };
         group?.allow_commit(now, who)?;
@@ -144,10 +155,9 @@ impl Coordinator {
         &self.ledger
     }
 
-    /// The whole ledger as changes, less the offsets in streams that are gone.
-    pub fn snapshot(&mut self, is_dead_space: impl Fn(u32) -> bool) -> Vec<Change> {
-        self.ledger.forget_spaces(is_dead_space);
-        self.ledger.snapshot()
+    /// Forgets the offsets in streams that are gone.
+    pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
+        self.ledger.forget_spaces(is_dead);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {

@@ -7,6 +7,7 @@ use tagline_log::{
     ShardId, Tag, Writer, WriterId, WriterSpec,
 };
 
+use super::ledger::Piece;
 use super::{Change, Ledger};
 
 const SPACE: u32 = 1;
@@ -38,6 +39,8 @@ pub struct Journal {
     writer: Writer,
     retained_bytes: usize,
     snapshot_bytes: usize,
+    /// Of a snapshot that is partly saved: where it starts, and the group that comes next.
+    unfinished: Option<(Position, String)>,
 }
 
 impl Journal {
@@ -66,7 +69,10 @@ impl Journal {
                 }
             }
         }
-        Ok((Self { client, tag, writer, retained_bytes, snapshot_bytes: 0 }, ledger))
+        Ok((
+            Self { client, tag, writer, retained_bytes, snapshot_bytes: 0, unfinished: None },
+            ledger,
+        ))
     }
 
     pub fn instance(&self) -> u64 {
@@ -98,14 +104,27 @@ impl Journal {
     }
 
     pub fn wants_snapshot(&self) -> bool {
-        self.retained_bytes > 2 * self.snapshot_bytes + SLACK_BYTES
+        self.unfinished.is_none() && self.retained_bytes > 2 * self.snapshot_bytes + SLACK_BYTES
     }
 
-    /// Saves the whole ledger, and only then trims what came before it.
-    pub async fn replace_with(&mut self, snapshot: &[Change]) -> Result<(), JournalError> {
-        self.retained_bytes = 0;
-        let start = self.save(snapshot).await?;
-        self.snapshot_bytes = self.retained_bytes;
+    /// The group with which a partly saved snapshot goes on.
+    pub fn next_in_snapshot(&self) -> Option<&str> {
+        self.unfinished.as_ref().map(|(_, group)| group.as_str())
+    }
+
+    /// Saves a piece of a snapshot. Only after the last does it trim what came before the first.
+    pub async fn save_piece(&mut self, piece: Piece) -> Result<(), JournalError> {
+        if self.unfinished.is_none() {
+            (self.retained_bytes, self.snapshot_bytes) = (0, 0);
+        }
+        let before = self.retained_bytes;
+        let position = self.save(&piece.changes).await?;
+        self.snapshot_bytes += self.retained_bytes - before;
+        let start = self.unfinished.take().map_or(position, |(start, _)| start);
+        if let Some(next) = piece.next {
+            self.unfinished = Some((start, next));
+            return Ok(());
+        }
         Ok(self.client.trim(self.tag, start.stamp.previous()).await?)
     }
 }

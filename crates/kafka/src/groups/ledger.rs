@@ -4,6 +4,7 @@
 //! written out again as changes, and one that a crash cuts short does no harm.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 /// Offsets in one change. With the limit on their metadata, this keeps a change to about a MiB.
 const OFFSETS_PER_CHANGE: usize = 256;
+/// About what an offset takes in memory, besides its topic's name and its metadata.
+const OFFSET_OVERHEAD_BYTES: usize = 160;
+/// A piece of a snapshot takes no further group once it has about this size in memory.
+const PIECE_BYTES: usize = 4 << 20;
 
 /// A topic's name and a partition of it.
 pub type Partition = (String, i32);
@@ -22,6 +27,12 @@ pub struct Committed {
     pub space: u32,
     pub offset: i64,
     pub metadata: String,
+}
+
+impl Committed {
+    fn weight(&self, (topic, _): &Partition) -> usize {
+        OFFSET_OVERHEAD_BYTES + topic.len() + self.metadata.len()
+    }
 }
 
 /// A group's members, once they have all been given their assignments.
@@ -106,13 +117,24 @@ impl Change {
 struct Account {
     roster: Roster,
     offsets: BTreeMap<Partition, Committed>,
+    offset_bytes: usize,
     unused_since: Option<Duration>,
+}
+
+/// Consecutive groups of a snapshot, each of them whole.
+#[derive(Debug, Default)]
+pub struct Piece {
+    pub changes: Vec<Change>,
+    /// The group that the next piece starts with, unless this is the last.
+    pub next: Option<String>,
 }
 
 /// The lasting state of all the groups of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     accounts: BTreeMap<String, Account>,
+    /// The sum over all accounts.
+    offset_bytes: usize,
 }
 
 impl Ledger {
@@ -122,9 +144,18 @@ impl Ledger {
                 self.touch(group).roster = roster;
             }
             Change::Offsets(group, offsets) => {
-                self.touch(group).offsets.extend(offsets);
+                let (account, mut added, mut freed) = (self.touch(group), 0, 0);
+                for (partition, new) in offsets {
+                    added += new.weight(&partition);
+                    freed += account.offsets.get(&partition).map_or(0, |it| it.weight(&partition));
+                    account.offsets.insert(partition, new);
+                }
+                account.offset_bytes = account.offset_bytes + added - freed;
+                self.offset_bytes = self.offset_bytes + added - freed;
             }
-            Change::Deleted(group) => drop(self.accounts.remove(&group)),
+            Change::Deleted(group) => {
+                self.offset_bytes -= self.accounts.remove(&group).map_or(0, |it| it.offset_bytes);
+            }
             Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
         }
     }
@@ -148,21 +179,54 @@ impl Ledger {
         self.accounts.get(group).map(|account| &account.offsets)
     }
 
+    /// About how much memory the offsets of all groups take.
+    pub fn offset_bytes(&self) -> usize {
+        self.offset_bytes
+    }
+
+    /// The same for one group.
+    pub fn offset_bytes_of(&self, group: &str) -> usize {
+        self.accounts.get(group).map_or(0, |account| account.offset_bytes)
+    }
+
+    /// The most that committing these offsets would add to that.
+    pub fn growth(&self, group: &str, offsets: &[(Partition, Committed)]) -> usize {
+        let stored = self.offsets(group);
+        let growth = |(partition, new): &(Partition, Committed)| {
+            let old = stored.and_then(|it| it.get(partition)).map_or(0, |it| it.weight(partition));
+            new.weight(partition).saturating_sub(old)
+        };
+        offsets.iter().map(growth).sum()
+    }
+
     /// Forgets the offsets in streams that are gone. This need not be logged: they stay gone.
     pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
         for account in self.accounts.values_mut() {
-            account.offsets.retain(|_, committed| !is_dead(committed.space));
+            let dead = account.offsets.extract_if(.., |_, committed| is_dead(committed.space));
+            let freed: usize = dead.map(|(partition, it)| it.weight(&partition)).sum();
+            account.offset_bytes -= freed;
+            self.offset_bytes -= freed;
         }
     }
 
-    /// Changes that rebuild this ledger from nothing.
-    pub fn snapshot(&self) -> Vec<Change> {
-        let mut changes = Vec::new();
-        for (group, account) in &self.accounts {
+    /// Changes that rebuild some groups from nothing, starting at the name `first`.
+    ///
+    /// Other changes may be logged between two pieces. A group that exists throughout is in one of
+    /// the pieces, and any other has all its changes logged after the first piece.
+    pub fn piece(&self, first: &str) -> Piece {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        let rest = (Bound::Included(first), Bound::Unbounded);
+        for (group, account) in self.accounts.range::<str, _>(rest) {
+            if bytes >= PIECE_BYTES {
+                return Piece { changes, next: Some(group.clone()) };
+            }
+            let members = account.roster.members.values();
+            bytes += members.map(|(profile, share)| profile.weight() + share.len()).sum::<usize>();
+            bytes += size_of::<Change>() + group.len() + account.offset_bytes;
             changes.push(Change::Roster(group.clone(), account.roster.clone()));
             changes.extend(Change::committing(group, account.offsets.clone()));
             changes.extend(account.unused_since.map(|since| Change::Unused(group.clone(), since)));
         }
-        changes
+        Piece { changes, next: None }
     }
 }

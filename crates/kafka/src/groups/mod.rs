@@ -12,6 +12,8 @@ mod ledger;
 mod member;
 mod seat;
 #[cfg(test)]
+mod size_tests;
+#[cfg(test)]
 mod tests;
 
 pub use coordinator::Coordinator;

@@ -17,9 +17,9 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::coordinator::Pending;
+use super::coordinator::{MAX_OFFSET_BYTES, Pending};
 use super::journal::{Journal, JournalError};
-use super::{Change, Coordinator, shard_of};
+use super::{Coordinator, shard_of};
 use crate::Host;
 
 /// A journal that cannot be decoded will hardly be better soon, and each attempt costs a fence.
@@ -122,11 +122,15 @@ impl Seats {
         self.seats.lock().insert(shard, seat.clone());
         let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());
         let mut next_ageing = AGEING_INTERVAL;
+        // The catalog's version when the offsets in deleted streams were last forgotten.
+        let mut swept_version = 0;
         loop {
-            drop(timeout(TICK, seat.has_waiters.notified()).await);
+            if journal.next_in_snapshot().is_none() {
+                drop(timeout(TICK, seat.has_waiters.notified()).await);
+            }
             let is_ageing = seat.epoch.elapsed() >= next_ageing;
             let uptime = if is_ageing { Some(journal.uptime().await?) } else { None };
-            let (changes, waiters, snapshot) = {
+            let (changes, waiters, piece) = {
                 let mut desk = seat.desk.lock();
                 let Desk { coordinator, waiters } = desk.as_mut().expect("vacated only after this");
                 let now = seat.epoch.elapsed();
@@ -141,8 +145,15 @@ impl Seats {
                     coordinator.handle_uptime(now, uptime);
                     next_ageing = now + AGEING_INTERVAL;
                 }
-                let snapshot = journal.wants_snapshot().then(|| self.snapshot(coordinator));
-                (coordinator.take_changes(), std::mem::take(waiters), snapshot)
+                let is_filling = coordinator.ledger().offset_bytes() > MAX_OFFSET_BYTES / 2;
+                if journal.wants_snapshot() || is_filling && swept_version != seen.version {
+                    let catalog = self.host.catalog.borrow().clone();
+                    coordinator.forget_spaces(|space| catalog.is_dead_space(space));
+                    swept_version = seen.version;
+                }
+                let first = journal.next_in_snapshot().or(journal.wants_snapshot().then_some(""));
+                let piece = first.map(|first| coordinator.ledger().piece(first));
+                (coordinator.take_changes(), std::mem::take(waiters), piece)
             };
             if !changes.is_empty() || !waiters.is_empty() {
                 journal.save(&changes).await?;
@@ -150,15 +161,10 @@ impl Seats {
             for waiter in waiters {
                 let _ = waiter.send(());
             }
-            if let Some(snapshot) = snapshot {
-                journal.replace_with(&snapshot).await?;
+            if let Some(piece) = piece {
+                journal.save_piece(piece).await?;
             }
         }
-    }
-
-    fn snapshot(&self, coordinator: &mut Coordinator) -> Vec<Change> {
-        let catalog = self.host.catalog.borrow().clone();
-        coordinator.snapshot(|space| catalog.is_dead_space(space))
     }
 
     fn vacate(&self, shard: ShardId) {

@@ -225,7 +225,8 @@ fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     scene.commit(who(&leader), 9).unwrap();
     scene.coordinator.delete(scene.now, "gone").unwrap();
     scene.log.extend(scene.coordinator.take_changes());
-    let (snapshot, expected) = (scene.coordinator.snapshot(|_| false), scene.coordinator.ledger());
+    let (snapshot, expected) =
+        (scene.coordinator.ledger().piece("").changes, scene.coordinator.ledger());
     for log in [[scene.log, snapshot.clone()].concat(), snapshot] {
         let mut ledger = Ledger::default();
         log.into_iter().for_each(|change| ledger.apply(change));
@@ -266,7 +267,13 @@ fn a_commit_starts_the_week_afresh_and_a_takeover_does_not() {
         scene.age(OFFSET_RETENTION / 7);
         assert_eq!(scene.offset(), (day < 12).then_some(3), "after day {day}");
         let mut copy = Ledger::default();
-        scene.coordinator.snapshot(|_| false).into_iter().for_each(|change| copy.apply(change));
+        scene
+            .coordinator
+            .ledger()
+            .piece("")
+            .changes
+            .into_iter()
+            .for_each(|change| copy.apply(change));
         assert_eq!(&copy, scene.coordinator.ledger());
     }
 }
