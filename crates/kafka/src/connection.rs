@@ -13,6 +13,7 @@ use tagline_log::{RequestReader, Slot};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, timeout};
 
+use crate::answer_budget::{AnswerBudget, evicted};
 use crate::api::{self, Caller};
 
 const LENGTH_BYTES: usize = 4;
@@ -40,6 +41,8 @@ pub enum Hangup {
     CutOff,
     #[error("it was idle, and the node has too many connections")]
     Evicted,
+    #[error("its answer had been unread the longest, and the node has no memory for more")]
+    Unread,
     #[error("it must first log in, by SASL with SCRAM or PLAIN")]
     NoLogin,
     #[error(transparent)]
@@ -61,13 +64,14 @@ pub enum Hangup {
 }
 
 impl Hangup {
-    /// Whether the client asked for something that can never be served.
+    /// Whether the client asked for something that can never be served, or does not read.
     pub fn blames_client(&self) -> bool {
         use Hangup::*;
         matches!(
             self,
             NoLogin
                 | Denied(_)
+                | Unread
                 | TooLarge(_)
                 | TooWide(_)
                 | Unsupported { .. }
@@ -122,6 +126,7 @@ pub async fn serve(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     slot: Slot,
     caller: &Caller<'_>,
+    answers: &AnswerBudget,
 ) -> Result<std::convert::Infallible, Hangup> {
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
@@ -152,11 +157,13 @@ pub async fn serve(
                     output.unsplit(answer?);
                     next = in_flight.next().now_or_never().flatten();
                 }
+                let mut unread = answers.hold(output.len());
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
                 tokio::select! {
                     biased;
                     written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| Hangup::Idle)??,
                     error = inbox.reader.overdue() => return Err(error.into()),
+                    () = evicted(&mut unread) => return Err(Hangup::Unread),
                 }
             }
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {

@@ -14,6 +14,7 @@ use tagline_security::{Gatekeeper, Login};
 use tokio::sync::watch;
 
 use crate::accumulator::Accumulator;
+use crate::answer_budget::AnswerBudget;
 use crate::api::{Caller, Library, log_in, watch_leads};
 use crate::connection::{self, Hangup};
 use crate::groups::Seats;
@@ -45,6 +46,7 @@ pub struct Host {
 pub struct Door {
     pub(crate) host: Host,
     pub(crate) accumulator: Accumulator,
+    pub(crate) answers: AnswerBudget,
     pub(crate) scout: Scout,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
@@ -63,6 +65,7 @@ impl Door {
         let leading = host.leading.clone();
         let door = Arc::new(Self {
             accumulator: Accumulator::new(host.node, &host.client),
+            answers: AnswerBudget::new(),
             scout: Scout::new(host.clone()),
             ended_terms: Mutex::default(),
             leads_changed: Instant::now().into(),
@@ -111,7 +114,7 @@ impl Door {
         tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),
-            ending = connection::serve(socket, slot, &caller) => ending,
+            ending = connection::serve(socket, slot, &caller, &self.answers) => ending,
         }
     }
 

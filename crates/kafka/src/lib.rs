@@ -9,6 +9,7 @@
 //! batches go on to the log through the `accumulator`.
 
 mod accumulator;
+mod answer_budget;
 mod api;
 mod connection;
 mod door;

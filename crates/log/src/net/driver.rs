@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::caller_check::CallerCheck;
+use super::client_budget::{self, Holding, subscription_bytes};
 use super::connections::Connections;
 use super::door::{Door, report};
 use super::guard::Guard;
@@ -35,6 +36,8 @@ const CONGESTED_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 /// How many questions one client may have with the node's owner.
 const MAX_QUESTIONS: usize = 1024;
+/// Where the clients come from that are parts of the node itself. No budget closes those.
+const LOCAL: &str = "this process";
 
 /// The driver's ends of the channels to its [`Server`](super::Server).
 pub(super) struct Wiring {
@@ -83,6 +86,8 @@ pub(super) struct Driver {
     /// Clients with responses that are not flushed yet.
     written: Vec<ConnectionId>,
     congested: BTreeSet<ConnectionId>,
+    /// How much clients may have added to their budgets since those were last counted.
+    uncounted_bytes: usize,
     /// Why this process must stop acting as its node.
     displaced: Option<String>,
 }
@@ -90,6 +95,9 @@ pub(super) struct Driver {
 struct Guest {
     link: Link,
     from: String,
+    is_visitor: bool,
+    /// When it last had nothing left to read.
+    behind_since: Instant,
     /// Tasks that wait for the owner's replies. They end with the connection.
     questions: JoinSet<()>,
     /// What each question's [`Presence`] watches.
@@ -130,7 +138,7 @@ impl Driver {
         tokio::spawn(Arc::clone(&door).accept(listener, Arc::clone(&connections)));
         tokio::spawn(async move {
             while let Some(stream) = local.recv().await {
-                drop(arrivals_in.send(Arrival::Client(stream, "this process".into(), None)).await);
+                drop(arrivals_in.send(Arrival::Client(stream, LOCAL.into(), None)).await);
             }
         });
         Ok(Self {
@@ -146,6 +154,7 @@ impl Driver {
             last_connection: 0,
             written: Vec::new(),
             congested: BTreeSet::new(),
+            uncounted_bytes: 0,
             displaced: None,
         })
     }
@@ -191,13 +200,17 @@ impl Driver {
             Arrival::Client(stream, from, pass) => self.welcome(stream, from, pass),
             Arrival::Requests(connection, requests) => {
                 let Some(client) = self.clients.get(&connection) else { return };
-                let outcome = requests
-                    .into_iter()
-                    .try_for_each(|it| self.node.handle_request(connection, it));
+                let outcome = requests.into_iter().try_for_each(|request| {
+                    if let Request::Subscribe(_, wish) = &request {
+                        self.uncounted_bytes += subscription_bytes(1, wish.tags.len());
+                    }
+                    self.node.handle_request(connection, request)
+                });
                 if let Err(reason) = outcome {
                     tracing::warn!(from = client.from, %reason, "closed a connection");
                     self.disconnect(connection);
                 }
+                self.keep_to_budgets();
             }
             Arrival::OwnerResponse(connection, response) => self.respond(connection, &response),
             Arrival::Disconnected(connection) => self.disconnect(connection),
@@ -246,6 +259,7 @@ impl Driver {
 
     fn welcome(&mut self, Stream { input, output, .. }: Stream, from: String, pass: Option<Pass>) {
         self.last_connection += 1;
+        let (is_visitor, behind_since) = (pass.is_some(), Instant::now());
         let (connection, door, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
         let link = Link::spawn(|backlog| async move {
@@ -258,7 +272,10 @@ impl Driver {
             drop(door.arrivals.send(Arrival::Disconnected(connection)).await);
         });
         let (questions, presence) = Default::default();
-        self.clients.insert(connection, Guest { link, from, questions, presence });
+        self.clients.insert(
+            connection,
+            Guest { link, from, is_visitor, behind_since, questions, presence },
+        );
     }
 
     fn disconnect(&mut self, connection: ConnectionId) {
@@ -299,15 +316,51 @@ impl Driver {
 
     fn respond(&mut self, connection: ConnectionId, response: &Response) {
         let Some(client) = self.clients.get_mut(&connection) else { return };
+        let earlier_bytes = client.link.backlog_bytes();
+        if earlier_bytes == 0 {
+            client.behind_since = Instant::now();
+        }
         if client.link.push(response) {
             self.written.push(connection);
         }
         let backlog_bytes = client.link.backlog_bytes();
+        self.uncounted_bytes += backlog_bytes.saturating_sub(earlier_bytes);
         if backlog_bytes > MAX_BACKLOG_BYTES {
             tracing::warn!(from = client.from, reason = "it does not read", "closed a connection");
             self.disconnect(connection);
         } else if backlog_bytes > CONGESTED_BYTES && self.congested.insert(connection) {
             self.node.handle_congestion(connection, true);
+        }
+        self.keep_to_budgets();
+    }
+
+    fn keep_to_budgets(&mut self) {
+        if self.uncounted_bytes < client_budget::RECOUNT_BYTES {
+            return;
+        }
+        self.uncounted_bytes = 0;
+        let (now, mut unread, mut subscribed) = (Instant::now(), Vec::new(), Vec::new());
+        for (&connection, client) in self.clients.iter().filter(|(_, it)| it.from != LOCAL) {
+            let (is_visitor, bytes) = (client.is_visitor, client.link.backlog_bytes());
+            let blame = bytes as u128 * (now - client.behind_since).as_micros();
+            unread.push(Holding { connection, is_visitor, bytes, blame });
+            let (subscriptions, tags) = self.node.subscriptions_of(connection);
+            let bytes = subscription_bytes(subscriptions, tags);
+            subscribed.push(Holding { connection, is_visitor, bytes, blame: bytes as u128 });
+        }
+        for (holdings, budget_bytes, reason) in [
+            (unread, client_budget::MAX_UNREAD_BYTES, "the node holds too many unread responses"),
+            (
+                subscribed,
+                client_budget::MAX_SUBSCRIPTION_BYTES,
+                "the node has too many subscriptions",
+            ),
+        ] {
+            for connection in client_budget::excess(holdings, budget_bytes) {
+                let Some(client) = self.clients.get(&connection) else { continue };
+                tracing::warn!(from = client.from, reason, "closed a connection");
+                self.disconnect(connection);
+            }
         }
     }
 

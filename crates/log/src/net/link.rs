@@ -24,6 +24,7 @@ pub(super) const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
 /// How long connecting and greeting may take.
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 1024;
+const PILE_BYTES: usize = 16 << 10;
 
 pub(super) type Input = Decoder<Box<dyn AsyncRead + Send + Unpin>>;
 pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
@@ -210,7 +211,11 @@ impl Link {
 
     pub fn flush(&mut self) {
         if self.encoder.len() > 0 {
-            let chunk = self.encoder.take();
+            let mut chunk = self.encoder.take();
+            // Small chunks that pile up must not take many times the memory that is counted.
+            if chunk.capacity() > 2 * chunk.len() && self.backlog.load(Relaxed) > PILE_BYTES {
+                chunk = chunk.as_slice().to_vec();
+            }
             self.backlog.fetch_add(chunk.len(), Relaxed);
             // If the task has ended, it has told the owner in its own way.
             drop(self.chunks.send(chunk));

@@ -1,6 +1,7 @@
 //! The thin layer that gives the cores sockets, threads and a clock.
 
 mod caller_check;
+mod client_budget;
 mod connections;
 mod delayed_ack;
 mod door;

@@ -78,6 +78,10 @@ impl Connection {
     pub fn forget(&mut self, id: RequestId) -> Option<ShardId> {
         let (shard, tags) = self.subscriptions.remove(&id)?;
         self.subscribed_tags -= tags;
+        // Only the subscriptions that it still has are counted against the node's budget.
+        if self.subscriptions.capacity() > 1024.max(8 * self.subscriptions.len()) {
+            self.subscriptions.shrink_to(2 * self.subscriptions.len());
+        }
         Some(shard)
     }
 }

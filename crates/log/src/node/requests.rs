@@ -93,6 +93,12 @@ impl Node {
         }
     }
 
+    /// How many subscriptions a client has, and how many tags they have in all.
+    pub(crate) fn subscriptions_of(&self, connection: ConnectionId) -> (usize, usize) {
+        let connection = self.context.connections.get(&connection);
+        connection.map_or((0, 0), |it| (it.subscriptions.len(), it.subscribed_tags))
+    }
+
     fn inquire(&mut self, connection: ConnectionId, id: RequestId, inquiry: Inquiry) {
         let reply = match inquiry {
             Inquiry::Topology => Reply::Topology(self.context.topology.clone()),

@@ -9,6 +9,7 @@ use tagline_batch::batches;
 
 use super::{Session, Want};
 use crate::Door;
+use crate::api::MAX_BATCH_BYTES;
 use crate::partitions::{Allowance, Standing, read_from};
 
 /// How many partitions' history one fetch reads at a time.
@@ -44,7 +45,8 @@ impl Budget {
 
 /// History goes first. A tail that gets no turn becomes history, so nothing starves.
 pub async fn records(door: &Door, session: &mut Session, max_bytes: usize) {
-    let mut budget = Budget { bytes: max_bytes, is_untouched: true };
+    let mut budget =
+        Budget { bytes: door.answers.fetch_bytes(max_bytes).await, is_untouched: true };
     take_history(door, session, &mut budget).await;
     take_tails(door, &mut session.wants, &mut budget);
 }
@@ -60,8 +62,17 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
             reads.push((index, tag, want.offset, it, max_bytes));
         }
     }
+    if reads.is_empty() {
+        return;
+    }
     let lacking = reads.iter().map(|&(_, _, offset, it, _)| it.likely_bytes_from(offset));
-    let is_little = lacking.fold(0, u64::saturating_add) <= LITTLE_BYTES;
+    let lacking_bytes = lacking.fold(0, u64::saturating_add);
+    // A batch is read whole, however little the client asks for.
+    let most_bytes = budget.bytes.max(reads.len().min(CONCURRENT_READS) * MAX_BATCH_BYTES);
+    let _turn = door.answers.turn_to_read(lacking_bytes.min(most_bytes as u64)).await;
+    budget.bytes = door.answers.fetch_bytes(budget.bytes).await;
+    reads.iter_mut().for_each(|(.., max_bytes)| *max_bytes = budget.bytes.min(*max_bytes));
+    let is_little = lacking_bytes <= LITTLE_BYTES;
     let width = if is_little { CONCURRENT_SMALL_READS } else { CONCURRENT_READS };
     for (_, _, offset, it, max_bytes) in reads.iter_mut().filter(|_| is_little) {
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);

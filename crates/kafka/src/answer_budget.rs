@@ -1,0 +1,127 @@
+//! One budget for the memory of all the answers that a node's Kafka clients have not read yet.
+//!
+//! Nobody waits for a slow reader. While half the budget is taken, fetches get smaller answers. If
+//! it is exceeded all the same, the connections with the oldest unread answers are closed.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+const MAX_UNREAD_BYTES: usize = 512 << 20;
+/// An answer of up to this size is not counted. A connection writes one at a time.
+const SMALL_BYTES: usize = 16 << 10;
+/// The size of a fetch's answer while memory is short. Its first batch may exceed that.
+const SHORT_FETCH_BYTES: usize = 256 << 10;
+/// What all the fetches that are reading from the log may expect to get.
+const MAX_READING_BYTES: u32 = 256 << 20;
+
+pub struct AnswerBudget {
+    state: Mutex<State>,
+    /// Has a permit for each byte. Whoever holds some waits only for the log.
+    reading: Semaphore,
+}
+
+#[derive(Default)]
+struct State {
+    last_id: u64,
+    /// The size of each answer that may stay, oldest first. Dropping its sender evicts it.
+    staying: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
+    staying_bytes: usize,
+    /// Includes the evicted answers that are not dropped yet.
+    held_bytes: usize,
+}
+
+/// An answer's part of the budget, until this is dropped.
+pub struct Unread<'a> {
+    budget: &'a AnswerBudget,
+    id: u64,
+    bytes: usize,
+    eviction: oneshot::Receiver<()>,
+}
+
+impl AnswerBudget {
+    pub fn new() -> Self {
+        Self { state: Mutex::default(), reading: Semaphore::new(MAX_READING_BYTES as usize) }
+    }
+
+    /// Counts an answer that is about to be written, unless it is small.
+    pub fn hold(&self, bytes: usize) -> Option<Unread<'_>> {
+        if bytes <= SMALL_BYTES {
+            return None;
+        }
+        let (mut state, (sender, eviction)) = (self.state.lock(), oneshot::channel());
+        let id = state.last_id + 1;
+        state.last_id = id;
+        state.staying.insert(id, (bytes, sender));
+        state.staying_bytes += bytes;
+        state.held_bytes += bytes;
+        while state.staying_bytes > MAX_UNREAD_BYTES {
+            let (_, (bytes, _)) = state.staying.pop_first().expect("its bytes are counted");
+            state.staying_bytes -= bytes;
+        }
+        Some(Unread { budget: self, id, bytes, eviction })
+    }
+
+    /// How much of `wanted` a fetch may gather now.
+    pub async fn fetch_bytes(&self, wanted: usize) -> usize {
+        loop {
+            let held_bytes = self.state.lock().held_bytes;
+            if held_bytes <= MAX_UNREAD_BYTES / 2 {
+                return wanted;
+            } else if held_bytes <= MAX_UNREAD_BYTES {
+                return wanted.min(SHORT_FETCH_BYTES);
+            }
+            // The excess is of evicted connections, which only need their turn to close.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Waits for a turn to read about so much from the log.
+    pub async fn turn_to_read(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let permits = bytes.min(MAX_READING_BYTES.into()) as u32;
+        self.reading.acquire_many(permits).await.expect("it is never closed")
+    }
+}
+
+/// Ends if the answer's connection must close.
+pub async fn evicted(answer: &mut Option<Unread<'_>>) {
+    match answer {
+        Some(answer) => drop((&mut answer.eviction).await),
+        None => std::future::pending().await,
+    }
+}
+
+impl Drop for Unread<'_> {
+    fn drop(&mut self) {
+        let mut state = self.budget.state.lock();
+        state.held_bytes -= self.bytes;
+        if state.staying.remove(&self.id).is_some() {
+            state.staying_bytes -= self.bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const LARGE: usize = MAX_UNREAD_BYTES / 4;
+
+    #[tokio::test]
+    async fn fetches_shrink_and_then_the_oldest_unread_answer_makes_room() {
+        let budget = AnswerBudget::new();
+        let mut answers = Vec::from_iter((0..4).map(|_| budget.hold(LARGE)));
+        assert_eq!(budget.fetch_bytes(LARGE).await, SHORT_FETCH_BYTES);
+        assert!(answers.iter_mut().all(|it| evicted(it).now_or_never().is_none()));
+
+        answers.push(budget.hold(LARGE));
+        let are_evicted = answers.iter_mut().map(|it| evicted(it).now_or_never().is_some());
+        assert_eq!(Vec::from_iter(are_evicted), [true, false, false, false, false]);
+        assert_eq!(budget.fetch_bytes(LARGE).now_or_never(), None);
+        answers.drain(..3);
+        assert_eq!(budget.fetch_bytes(LARGE).await, LARGE);
+    }
+}
