@@ -20,6 +20,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
 - [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
 - [Commands printed other bytes than were stored](commands-print-other-bytes-than-were-stored.md)
+- [Committed offsets could take all the memory of each coordinator in turn](committed-offsets-crash-each-leader.md)
 - [A key's events from one partition changed order when they took different ways through a job](connect-reorders-one-partitions-events.md)
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
 - [`deploy/cluster start` never finished when it replaced a lost machine](deploy-cannot-replace-a-dead-machine.md)
@@ -52,6 +53,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
 - [A jump of one node's monotonic clock deleted fresh records and groups' offsets](one-monotonic-clock-jumps.md)
+- [One reader could take all of a node's memory, by subscriptions or by slow fetches](one-reader-takes-all-memory.md)
 - [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results](outage-changes-what-timers-do.md)
@@ -92,6 +94,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
+- [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
 - [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
 - [The upgrade that adds `Job::rejects` is refused (open)](upgrade-cannot-add-rejects.md)
