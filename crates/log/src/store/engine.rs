@@ -281,10 +281,9 @@ impl Store {
     }
 
     /// While space is low: how much of each stream that a job waits for may still be taken by one
-    /// shard. Nothing may once half of the room for markers is gone.
+    /// shard.
     pub fn awaited_input_allowance_bytes(&self) -> u64 {
-        let low_bytes = self.config.low_space_bytes;
-        if self.folder.free_bytes(&self.config) > low_bytes / 3 * 2 { low_bytes / 32 } else { 0 }
+        self.config.low_space_bytes / 32
     }
 
     /// Whether writes must wait because the disk has refused them, or the first cut of this

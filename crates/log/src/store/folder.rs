@@ -82,6 +82,7 @@ impl Folder {
     pub fn space(&self, config: &StoreConfig) -> Space {
         match self.free_bytes(config) {
             free if free < config.low_space_bytes / 3 => Space::Critical,
+            free if free < config.low_space_bytes / 3 * 2 => Space::VeryLow,
             free if free < config.low_space_bytes => Space::Low,
             _ => Space::Plenty,
         }

@@ -102,7 +102,7 @@ impl Store {
             (self.folder.used_bytes(), self.folder.free_bytes(&self.config));
         match space {
             Space::Plenty => tracing::info!(used_bytes, free_bytes, "the disk has room again"),
-            Space::Low => {
+            Space::Low | Space::VeryLow => {
                 tracing::warn!(used_bytes, free_bytes, "the disk is full, so producers are refused")
             }
             Space::Critical => {

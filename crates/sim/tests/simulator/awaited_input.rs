@@ -1,6 +1,8 @@
 //! What a disk that is full of unread input still takes from producers.
 
-use tagline_log::{Command, HolderId, ReadSpec, Stamp, Tag, WriterId, WriterSpec};
+use std::time::Duration;
+
+use tagline_log::{Command, HolderId, ReadSpec, Role, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::Fate;
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -65,4 +67,47 @@ fn known_issue_markers_can_use_up_the_room_for_awaited_input() {
     }
     let record = stage.client(task.user).publish_as(true, &[((silent, 1, 100), None)])[0];
     assert!(stage.outcome(record) != Fate::Refused, "the input that a job waits for is refused");
+}
+
+/// Once markers are refused, no job can read on, so nothing is ever trimmed.
+#[test]
+fn awaited_input_leaves_room_for_markers_on_followers_that_are_fuller_than_their_leader() {
+    let mut stage = Stage::group(3);
+    let task = stage.open(WriterSpec { id: WriterId(7), home: HOME, claim: 1, reserved: true });
+    stage.save(task, ORDERS);
+    let followers = Vec::from_iter(stage.nodes().filter(|&it| stage.role(it) != Role::Leader));
+    followers.into_iter().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let (mut space, mut refusals) = (100, 0);
+    stage.wait_for("input to be refused for good", |it| {
+        space += 1;
+        let input = (Tag::local(HOME, space, 0), 1, 2000);
+        let record = it.client(task.user).publish_as(true, &[(input, None)])[0];
+        refusals = if it.outcome(record) == Fate::Refused { refusals + 1 } else { 0 };
+        refusals > 50
+    });
+    let marker = stage.client(task.user).append(task.instance, &[(ORDERS, 1, 100)]);
+    stage.run_for(Duration::from_secs(3));
+    assert!(matches!(stage.fate(marker), Fate::Saved(_)), "input has taken the room for markers");
+}
+
+#[test]
+#[should_panic(expected = "the silent partition is refused with the other")]
+fn known_issue_awaited_input_is_refused_if_it_comes_with_input_that_is_unread() {
+    let mut stage = Stage::group(3);
+    let [silent, unread] = [0, 1].map(|index| Tag::local(HOME, 101, index));
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let user = stage.user();
+    let is_taken = |stage: &mut Stage, tags: &[Tag]| {
+        let items = Vec::from_iter(tags.iter().map(|&tag| ((tag, 1, 1000), None)));
+        let record = stage.client(user).publish_as(true, &items)[0];
+        stage.outcome(record) != Fate::Refused
+    };
+    let mut refusals = 0;
+    stage.wait_for("unread input to be refused for good", |it| {
+        refusals = if is_taken(it, &[unread]) { 0 } else { refusals + 1 };
+        refusals > 50
+    });
+    let is_taken_together = is_taken(&mut stage, &[silent, unread]);
+    assert!(is_taken_together || is_taken(&mut stage, &[silent]), "it is refused even alone");
+    assert!(is_taken_together, "the silent partition is refused with the other");
 }
