@@ -34,7 +34,8 @@ pub async fn serve(
     for (tag, epoch) in questions {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
         searches.push(async move {
-            let end = end_of_epoch(&call.door.host.client, info?, epoch).await?;
+            let is_being_served = call.caller.validations.lock().is_served(info?.tag);
+            let end = end_of_epoch(&call.door.host.client, info?, epoch, is_being_served).await?;
             call.caller.validations.lock().note_check(info?.tag, end);
             Ok(end)
         });

@@ -55,13 +55,17 @@ pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, Respon
 /// If the log has no such batch, a restore has undone it, and the position holds only up to where it
 /// would be. Otherwise any position does. The true end of the epoch would not do then: librdkafka asks
 /// while a fetch is in flight, and compares the answer with where that fetch has taken it meanwhile.
+///
+/// Retention too may have taken the batch. That is assumed only of a consumer that is being served.
 pub async fn end_of_epoch(
     client: &Client,
     info: &TagInfo,
     epoch: i32,
+    is_being_served: bool,
 ) -> Result<u64, ResponseError> {
     let is_passed = |_: &Stamp| info.last.is_some_and(|last| batch_epoch(last.stamp) > epoch);
-    let Some(start) = first_stamp_of(epoch).filter(is_passed) else {
+    let is_expired = |&start: &Stamp| is_being_served && start <= info.trimmed;
+    let Some(start) = first_stamp_of(epoch).filter(|it| is_passed(it) && !is_expired(it)) else {
         return Ok(info.end_offset());
     };
     let first = seek(client, info.tag, Seek::Stamp(start)).await?;

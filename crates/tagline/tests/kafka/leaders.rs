@@ -185,14 +185,48 @@ fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
     }
 }
 
-fn end_of_epoch(cluster: &Cluster, epoch: i32) -> i64 {
+fn ask_end_of_epoch(wire: &mut Wire, epoch: i32) -> Outcome<i64> {
     let partitions = vec![OffsetForLeaderPartition::default().with_leader_epoch(epoch)];
     let asked = OffsetForLeaderTopic::default().with_topic(topic()).with_partitions(partitions);
     let request = OffsetForLeaderEpochRequest::default().with_topics(vec![asked]);
-    cluster.with_leader(|wire| {
-        let answer = wire.call(&request).map_err(lost)?.topics.remove(0).partitions.remove(0);
-        outcome(answer.error_code, answer.end_offset)
-    })
+    let answer = wire.call(&request).map_err(lost)?.topics.remove(0).partitions.remove(0);
+    outcome(answer.error_code, answer.end_offset)
+}
+
+fn end_of_epoch(cluster: &Cluster, epoch: i32) -> i64 {
+    cluster.with_leader(|wire| ask_end_of_epoch(wire, epoch))
+}
+
+/// A partition in which retention has deleted all of an epoch. Gives that epoch, and the end.
+fn with_an_expired_epoch() -> (Cluster, i32, i64) {
+    let cluster = Cluster::start(&["--partition-bytes", "10KiB"]);
+    let (first, after_first) = with_two_epochs(&cluster);
+    let filler = batch(&[&"x".repeat(1000)], None);
+    let offsets = (0..30).map(|_| cluster.with_leader(|wire| wire.produce(filler.clone())));
+    let end = offsets.max().unwrap() + 1;
+    until(|| Ok(cluster.leader().list_offset(EARLIEST)? >= after_first));
+    (cluster, first, end)
+}
+
+#[test]
+fn a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expired() {
+    let (cluster, expired, end) = with_an_expired_epoch();
+    let told = cluster.with_leader(|wire| {
+        let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+        call_in(wire, 3, &hello)?;
+        ask_end_of_epoch(wire, -1)?;
+        fetched(call_in(wire, 12, &fetch([(0, end - 1)], PATIENCE))?).remove(0)?;
+        ask_end_of_epoch(wire, expired)
+    });
+    assert!(told >= end, "it would be told of a truncation");
+}
+
+/// To the new leader, this looks just like a consumer whose epoch a restore has undone.
+#[test]
+#[should_panic(expected = "it would be told of a truncation")]
+fn known_issue_a_consumer_whose_epoch_has_expired_is_sent_back_if_an_old_leader_serves_it_late() {
+    let (cluster, expired, end) = with_an_expired_epoch();
+    assert!(end_of_epoch(&cluster, expired) >= end, "it would be told of a truncation");
 }
 
 /// librdkafka compares the answer with its position after a fetch that was in flight when it asked.

@@ -90,6 +90,7 @@ impl Session {
                 want.tag = want.tag.and_then(|tag| validations.admit(client, tag, want));
             }
         }
+        caller.validations.lock().note_served(session.wants.iter().filter_map(|it| it.tag.ok()));
         Ok(session)
     }
 

@@ -12,7 +12,7 @@
 use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{self, FencedLeaderEpoch};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tagline_log::Tag;
 
 use super::Want;
@@ -31,6 +31,7 @@ const METADATA_TIME: Duration = Duration::from_secs(2);
 pub struct Validations {
     first_fetch: Option<Instant>,
     partitions: FxHashMap<Tag, Progress>,
+    served: FxHashSet<Tag>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,6 +46,16 @@ enum Progress {
 }
 
 impl Validations {
+    /// Notes that fetches of these partitions have been let through.
+    pub(super) fn note_served(&mut self, tags: impl Iterator<Item = Tag>) {
+        self.served.extend(tags);
+    }
+
+    /// Whether the partition is served through this connection. No restore has come since that began.
+    pub fn is_served(&self, tag: Tag) -> bool {
+        self.served.contains(&tag)
+    }
+
     /// Notes that the client has been told where its epoch of this partition ends.
     pub fn note_check(&mut self, tag: Tag, end: u64) {
         if !matches!(self.partitions.get(&tag), Some(Progress::Admitted)) {
