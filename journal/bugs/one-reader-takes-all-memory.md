@@ -8,6 +8,6 @@
 
 **Test.** The case, and the tests in `crates/log/src/net/client_budget.rs` and `crates/kafka/src/answer_budget.rs`.
 
-**Cost.** A node takes about 740,000 subscriptions of one tag each, also if one connection makes them all. While many consumers are slow, all of that node's consumers get smaller answers. Fetches of history from a shard that hangs can delay other fetches of history until they time out. Those two costs were not measured.
+**Cost.** A node takes about 740,000 subscriptions of one tag each, also if one connection makes them all. While many consumers are slow, all of that node's consumers get smaller answers. That was not measured. Fetches of history from a shard that hangs [delay those from other shards](hung-shard-holds-up-other-fetches.md) by a few seconds.
 
 **What remains.** The budgets are fixed, and together they exceed the memory of a small machine. Slices that are queued for subscriptions inside a replica, and fetch sessions, are not counted in them.

@@ -3,9 +3,10 @@
 //! Nobody waits for a slow reader. While half the budget is taken, fetches get smaller answers. If
 //! it is exceeded all the same, the connections with the oldest unread answers are closed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tagline_log::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 const MAX_UNREAD_BYTES: usize = 512 << 20;
@@ -20,6 +21,8 @@ pub struct AnswerBudget {
     state: Mutex<State>,
     /// Has a permit for each byte. Whoever holds some waits only for the log.
     reading: Semaphore,
+    /// The shards on which a read has failed. Nobody keeps a turn while waiting for one of these.
+    pub doubted: Mutex<BTreeSet<ShardId>>,
 }
 
 #[derive(Default)]
@@ -42,7 +45,8 @@ pub struct Unread<'a> {
 
 impl AnswerBudget {
     pub fn new() -> Self {
-        Self { state: Mutex::default(), reading: Semaphore::new(MAX_READING_BYTES as usize) }
+        let reading = Semaphore::new(MAX_READING_BYTES as usize);
+        Self { state: Mutex::default(), reading, doubted: Mutex::default() }
     }
 
     /// Counts an answer that is about to be written, unless it is small.
