@@ -11,7 +11,7 @@
 | Only one of two nodes can dial the other | By reading, they get no link at all. The operations guide says so; the journal did not, and now does. |
 | A copy is started elsewhere while its node is down | By reading, no peer hears it. But it runs and beats until the node is back, so the node can look alive. Not fixed. |
 | A caller that is not in the topology | By reading, it is checked at its first message after it is listed. No harm was found. |
-| A witness lets an empty folder in | **Broken, and fixed.** A fresh seed had two empty folders return in turn, and lost what they had acknowledged. Such a folder now waits for both peers. So `it_may_come_back_empty_if_its_witness_has_all_that_it_had` was replaced by a test that expects the wait; that change is the reviewer's own. |
+| A witness lets an empty folder in | **Broken, and fixed.** A fresh seed had two empty folders return in turn, and lost what they had acknowledged. Such a folder now waits for both peers. So `it_may_come_back_empty_if_its_witness_has_all_that_it_had` was replaced by a test that expects the wait; that change is the reviewer's own, and [was checked by another](limits.md). |
 | Secured clusters | By reading, a caller is called back only after its certificate has been accepted. |
 
 ## Tests that were changed
