@@ -39,6 +39,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A node never started the group coordinator of a shard that its catalog did not have yet](groups-cannot-be-listed-after-a-restart.md)
 - [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
 - [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
+- [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
