@@ -32,6 +32,8 @@ pub struct History {
     pub clocks_were_wild: bool,
     /// The clocks that an operator has accepted, each with the shard that doubted them, and when.
     pub accepted_clocks: Vec<(ShardId, ClockSkew, Duration)>,
+    /// The times to which a replica was seen to set its shard's time back, and when.
+    pub lows: Vec<(ShardId, u64, Duration)>,
 }
 
 macro_rules! index {

@@ -106,6 +106,7 @@ impl Trial {
             Err(Breach { promise: Promise::Invariants, story })
         });
         history.borrow_mut().accepted_clocks = world.accepted_clocks();
+        history.borrow_mut().lows = world.lows.clone();
         let history = history.borrow();
         tally(&mut world, &history);
         Outcome {

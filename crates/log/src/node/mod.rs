@@ -322,6 +322,11 @@ impl Node {
         self.replicas.values().map(Replica::patience_ticks).max().unwrap_or(0)
     }
 
+    /// Each shard's logged time, as of the last entry that this node has applied.
+    pub fn logged_times_ms(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.replicas.iter().map(|(&shard, replica)| (shard, replica.logged_ms()))
+    }
+
     /// The node's state.
     pub fn status(&self) -> NodeStatus {
         let (cx, usage) = (&self.context, self.context.store.usage());

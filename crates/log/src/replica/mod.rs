@@ -246,6 +246,10 @@ impl Replica {
         self.standing.lost
     }
 
+    pub fn logged_ms(&self) -> u64 {
+        self.state.clock.logged_ms()
+    }
+
     /// Whether it has never had an entry.
     pub fn is_empty(&self) -> bool {
         self.log_end().index == 0

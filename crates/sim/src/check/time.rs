@@ -47,16 +47,22 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     for (shard, timeline) in timelines {
         let accepted = history.accepted_clocks.iter().filter(|it| it.0 == shard);
         let accepted = Vec::from_iter(accepted.map(|&(_, skew, when)| (skew, when)));
-        let step = unexcused_step_back(timeline.into_values().collect(), &accepted);
+        let lows = history.lows.iter().filter(|it| it.0 == shard);
+        let lows = Vec::from_iter(lows.map(|&(_, logged_ms, when)| (logged_ms, when)));
+        let step = unexcused_step_back(timeline.into_values().collect(), &accepted, &lows);
         require!(step.is_none(), "time goes back on shard {shard}: {step:?}");
     }
     Ok(())
 }
 
 /// Two neighbours among one shard's records, between which time goes back though nobody set it back.
+///
+/// No record need show how far back it was set. So one of the `lows` that the shard was seen at may
+/// stand in for a record between the two: the step down to it must be excused, and the rest is forward.
 fn unexcused_step_back(
     mut timeline: Vec<Logging>,
     accepted: &[(ClockSkew, Duration)],
+    lows: &[(u64, Duration)],
 ) -> Option<[Logging; 2]> {
     // A record was stored before any later one was acknowledged, and after any earlier one was sent.
     for at in (1..timeline.len()).rev() {
@@ -67,10 +73,14 @@ fn unexcused_step_back(
     }
     let mut pairs = timeline.windows(2).map(|pair| [pair[0], pair[1]]);
     pairs.find(|&[earlier, later]| {
-        let between =
-            accepted.iter().filter(|it| (earlier.earliest..=later.latest).contains(&it.1));
+        let is_excused = |to_ms, until| {
+            let between = accepted.iter().filter(|it| (earlier.earliest..=until).contains(&it.1));
+            was_set_back(earlier.logged_ms, to_ms, between.map(|it| it.0))
+        };
+        let mut passed = lows.iter().filter(|it| it.0 <= later.logged_ms && it.1 <= later.latest);
         later.logged_ms < earlier.logged_ms
-            && !was_set_back(earlier.logged_ms, later.logged_ms, between.map(|it| it.0))
+            && !is_excused(later.logged_ms, later.latest)
+            && !passed.any(|&(low_ms, when)| is_excused(low_ms, when))
     })
 }
 
@@ -114,7 +124,7 @@ mod tests {
     /// Whether it passes, if the time was set from `logged_ms` to `wall_ms` 500 ms into the run.
     fn passes(timeline: &[Logging], logged_ms: u64, wall_ms: u64) -> bool {
         let accepted = [(ClockSkew { wall_ms, logged_ms }, ms(500))];
-        unexcused_step_back(timeline.to_vec(), &accepted).is_none()
+        unexcused_step_back(timeline.to_vec(), &accepted, &[]).is_none()
     }
 
     #[test]
@@ -140,9 +150,9 @@ mod tests {
         let timeline = vec![record(0, STORED, NOW), record(600, STORED, NOW - 900)];
         let back = (ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, ms(400));
         let forth = (ClockSkew { logged_ms: NOW - HOUR, wall_ms: NOW - 1000 }, ms(500));
-        assert!(unexcused_step_back(timeline.clone(), &[back, forth]).is_none());
-        assert!(unexcused_step_back(timeline.clone(), &[back]).is_some());
-        assert!(unexcused_step_back(timeline, &[forth]).is_some());
+        assert!(unexcused_step_back(timeline.clone(), &[back, forth], &[]).is_none());
+        assert!(unexcused_step_back(timeline.clone(), &[back], &[]).is_some());
+        assert!(unexcused_step_back(timeline, &[forth], &[]).is_some());
     }
 
     #[test]
@@ -151,5 +161,20 @@ mod tests {
         assert!(passes(&timeline, NOW + HOUR, NOW - 1000));
         assert!(!passes(&timeline, NOW + HOUR, NOW - HOUR));
         assert!(!passes(&timeline, NOW, NOW - 1000));
+    }
+
+    #[test]
+    fn a_time_that_was_seen_to_be_set_far_back_may_come_forward_without_an_operator() {
+        let timeline = [record(0, STORED, NOW), record(600, STORED, NOW - 900)];
+        let back = [(ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, ms(400))];
+        let passes = |accepted: &[_], low_ms, at_ms| {
+            unexcused_step_back(timeline.to_vec(), accepted, &[(low_ms, ms(at_ms))]).is_none()
+        };
+        assert!(passes(&back, NOW - HOUR, 410));
+        assert!(!passes(&[], NOW - HOUR, 410));
+        assert!(!passes(&back, NOW - HOUR, 390));
+        assert!(!passes(&back, NOW - HOUR, 700));
+        assert!(!passes(&back, NOW - 2 * HOUR, 410));
+        assert!(!passes(&back, NOW - 900, 410));
     }
 }

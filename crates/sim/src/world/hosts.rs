@@ -275,7 +275,7 @@ impl World {
             return;
         };
         node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
-        let mut is_tick = false;
+        let (mut is_tick, times_before) = (false, Vec::from_iter(node.logged_times_ms()));
         for input in inbox.drain(..) {
             match input {
                 Input::Tick => is_tick = true,
@@ -298,6 +298,11 @@ impl World {
             }
         }
         node.flush();
+        for (shard, logged_ms) in node.logged_times_ms() {
+            if times_before.iter().any(|&(it, before_ms)| it == shard && logged_ms < before_ms) {
+                self.lows.push((shard, logged_ms, self.now));
+            }
+        }
 
         while let Some(output) = self.process(id).and_then(|process| process.node.poll_output()) {
             match output {

@@ -86,6 +86,8 @@ pub struct World {
     tuning: Tuning,
     /// Set once an operator accepts all clocks that are doubted: those accepted so far.
     accepted_clocks: Option<Vec<(ShardId, ClockSkew, Duration)>>,
+    /// The times to which a replica was seen to set its shard's time back, and when.
+    pub(crate) lows: Vec<(ShardId, u64, Duration)>,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
     last_serial: u64,
@@ -148,6 +150,7 @@ impl World {
             is_cramped: cramped.is_some(),
             tuning: cramped.unwrap_or_default(),
             accepted_clocks: None,
+            lows: Vec::new(),
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_serial: 0,
