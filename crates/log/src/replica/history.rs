@@ -80,6 +80,15 @@ impl Replica {
         }
     }
 
+    /// Whether its log has the entries whose slices an earlier life kept. If not, those slices may
+    /// be of another history.
+    pub(super) fn has_past(&self) -> bool {
+        let end = self.log_end();
+        self.past.is_none_or(|past| {
+            end.index >= past.end.index && !self.lineage().0.rules_out(end, past)
+        })
+    }
+
     /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
     pub(super) fn check_past(&mut self, cx: &mut Context) {
         let Some(past) = self.past else { return };

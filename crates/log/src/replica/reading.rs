@@ -103,7 +103,7 @@ impl Replica {
         cx: &mut Context,
     ) {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
-        let is_trusted = self.standing.is_cleared() && !self.has_diverged();
+        let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
         let has_all = is_trusted && self.state.last_stamp >= through;
         // The copier would have to apply as much as this replica has lost, which may be endless.
         if !has_all || self.lost() == Some(LogEnd::MAX) || cx.replay_allowance_bytes <= 0 {

@@ -160,7 +160,9 @@ impl Replica {
             feed.push(batch_start, slices, &entry.data);
             cx.store.index(*shard, entry.index, slices[0].tag, slices.iter().map(locate));
         });
+        let mut has_trimmed = false;
         for effect in effects {
+            has_trimmed |= matches!(effect, Effect::Trimmed(..) | Effect::Retired(_));
             match effect {
                 Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
                 Effect::Retired(spaces) => {
@@ -170,6 +172,10 @@ impl Replica {
                 Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
                 Effect::Moved(moved) => feed.forward(moved),
             }
+        }
+        // The store may keep a trim without a cut, and another history may never have made it.
+        if has_trimmed {
+            self.remember_applied(cx);
         }
         self.answer(outcomes, cx);
     }

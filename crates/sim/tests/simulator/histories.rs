@@ -174,3 +174,28 @@ fn known_issue_a_later_disk_that_starts_together_with_the_restored_nodes_wins() 
     let records = stage.replica(NODES[0], HOME).unwrap().counters.records;
     assert!(records == 0, "the undone records are back");
 }
+
+#[test]
+fn slices_of_the_undone_history_are_not_handed_to_a_peer_that_is_catching_up() {
+    let mut stage = Stage::group(5);
+    let disk = restore_after(&mut stage, OLD, |stage| {
+        let writer = stage.writer(HOME);
+        write_in_several_terms(stage, 1);
+        (0..400).for_each(|_| _ = stage.save(writer, ORDERS));
+        stage.kill(writer.user);
+        stage.restart(OLD, MemoryDisk::wipe);
+        stage.step_until(|it| it.node(OLD).unwrap().status().written_bytes > 20_000);
+        stage.run_for(ms(3));
+        assert_eq!(stage.replica(OLD, HOME).unwrap().applied, 0);
+    });
+    let writer = stage.writer(HOME);
+    (0..200).for_each(|_| _ = stage.save(writer, ORDERS));
+
+    stage.restart(OLD, |it| it.restore(&disk));
+    stage.run_for(ms(2000));
+    for node in [NODES[2], OLD] {
+        stage.restart(node, MemoryDisk::wipe);
+        stage.run_for(ms(3000));
+    }
+    stage.finish();
+}
