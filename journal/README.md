@@ -5,6 +5,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has the attacks on their fixes.
 [unreleased-work.md](unreleased-work.md) says what was taken out before them.
+[what-the-fixes-cost.md](what-the-fixes-cost.md) compares speed and recovery before and after the fixes.
 
 **The log**
 
