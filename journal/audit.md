@@ -791,3 +791,9 @@ a frozen twin that wakes, or a consumer that reads through a restore.
 - **E. 353 records were stored twice in seven runs**, each under a new epoch after its producer had timed another out. The judge has excused that since the first round. The list counts it against K1.
 - **F. The first draft of 804 was wrong.** Its long-lived producer got "Unknown topic" from `produce`, which librdkafka says by itself if it has asked for metadata while the topic was deleted.
   It now asks again, and must get through within two minutes. That producer also has a few batches refused in each run, as [kafka.md](../docs/kafka.md#producers-that-a-partition-does-not-know) allows.
+
+### Repeated after the fixes
+
+Runs 610, 631, 650, 707, 801 to 807, 810, 811 and 813 were made again at `bb3845e`, with about 1,190,000 acknowledged records. None was lost, no row was wrong, and A did not show.
+Twelve were right. In 804 and 810 the long-lived producer of the remade topic got a fatal error, which [has since been fixed](bugs/producer-dies-when-topic-is-made-again.md) for changes of leader.
+Those two were then right three times each, and one of these runs stored 87 records again under a new epoch, as in E.

@@ -14,5 +14,11 @@ and the batch follows a stored one or the node has led for six minutes. In all o
 **Cost.** After a restore, or if it comes to a remade topic over a new connection, librdkafka reports one batch as failed after about seven seconds. That batch is not stored.
 The new epoch needed [a fix of its own](new-epoch-doubles-a-retry.md).
 
-**What remains.** A forgotten librdkafka producer whose batch has first failed on another connection, although the leader has not changed for six minutes, still gets a fatal error
-(`known_issue_a_forgotten_librdkafka_dies_if_its_batch_has_failed_on_another_connection`). Nothing is lost or doubled. The alternative is to fail one batch of every forgotten producer.
+**A second fix.** Under changes of leader, the audit's runs 804 and 810 still ended their producer. A batch failed at one node, and came back to the node that had stored the one before it,
+which took that for a first try. A node now forgets what a connection has stored whenever its leads change, or anything is moved. The test is
+`librdkafka_gets_no_fatal_error_from_a_node_that_has_lost_and_regained_its_lead`. Both runs were then right three times in three. The cost is that after any election on that node,
+a producer that was forgotten, or whose topic was made again, has one batch reported as failed after about seven seconds.
+
+**What remains.** librdkafka still gets a fatal error if its batch first failed on another connection, while the leader's own leads did not change. That takes a producer that was forgotten, or
+a topic that was made again, and stale metadata or a move (`known_issue_a_forgotten_librdkafka_dies_if_its_batch_has_failed_on_another_connection`). Nothing is lost or doubled.
+The alternative is to fail one batch of every such producer.

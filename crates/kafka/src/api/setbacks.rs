@@ -100,7 +100,13 @@ impl Setbacks {
         let excuses = if has_changed { IN_FLIGHT } else { 0 };
         if self.leading != *leading || self.moves != moves {
             (self.leading, self.moves) = (leading.clone(), moves);
-            self.partitions.values_mut().for_each(|it| it.excuses = it.excuses.max(excuses));
+            for partition in self.partitions.values_mut() {
+                partition.excuses = partition.excuses.max(excuses);
+                // The batch after a stored one may have failed at another leader in between.
+                if matches!(partition.last, Last::Stored(_)) {
+                    partition.last = Last::Failed;
+                }
+            }
         }
         let mut numbers = numbers.iter().copied();
         for topic in &mut response.responses {
@@ -284,6 +290,17 @@ mod tests {
         assert_eq!([connection.told(0, 0), connection.told(1, ELSEWHERE)], [0, ELSEWHERE]);
         connection.space += 1;
         assert_eq!(connection.told(1, GAP), AGAIN);
+    }
+
+    #[test]
+    fn librdkafka_gets_no_fatal_error_from_a_node_that_has_lost_and_regained_its_lead() {
+        for (spaces_on, code) in [(1, GAP), (1, ELSEWHERE), (0, UNKNOWN)] {
+            let mut connection = Connection::of_librdkafka();
+            connection.told(0, 0);
+            // Meanwhile the next batch may have failed at the other leader.
+            (connection.term, connection.space) = (2, spaces_on);
+            assert_ne!(connection.told(1, code), UNKNOWN);
+        }
     }
 
     #[test]
