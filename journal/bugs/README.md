@@ -11,6 +11,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A stopped job could be refused its restart for good](a-stopped-job-resumes.md)
 - [`job upgrade --wait 500000000000y` panicked](a-very-long-wait-panics.md)
 - [`clock accept` took clocks that had gone back since the operator saw them](accept-takes-clocks-that-went-back.md)
+- [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
 - [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
 - [A bad sector in one copy of the manifest kept the node from ever starting](bad-sector-in-one-manifest.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
@@ -71,6 +72,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Repairs after failed reads fill a node's disk, and producers are then refused (open)](repairs-fill-the-disk.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
+- [After an undone disk has come back, replicas can stay "catching up" for good (open)](replicas-stay-catching-up.md)
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
@@ -90,6 +92,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
 - [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
+- [The simulator's time checker missed that time had been set far back between two records](the-time-checker-missed-a-low-between-two-records.md)
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)

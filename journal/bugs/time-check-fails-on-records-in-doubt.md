@@ -14,3 +14,6 @@ later steps. A step of under ten seconds is excused only if that acceptance came
 has each shape as a unit test, beside the nearest shapes that must still fail.
 
 **Cost.** None.
+
+**A later review.** The check was changed once more, to let a time that a replica was seen at stand in for a record. An independent review found that one excused step could then hide a second.
+Now every step back between the two records must be excused, and a unit test shows it. Neither version checks that producers are refused while the clocks are in doubt.

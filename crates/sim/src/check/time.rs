@@ -78,9 +78,13 @@ fn unexcused_step_back(
             was_set_back(earlier.logged_ms, to_ms, between.map(|it| it.0))
         };
         let mut passed = lows.iter().filter(|it| it.0 <= later.logged_ms && it.1 <= later.latest);
+        let is_low_excused = |&(low_ms, when): &(u64, Duration)| is_excused(low_ms, when);
+        // One that is excused must not hide another step back.
+        let mut between =
+            lows.iter().filter(|it| (earlier.latest..=later.earliest).contains(&it.1));
         later.logged_ms < earlier.logged_ms
             && !is_excused(later.logged_ms, later.latest)
-            && !passed.any(|&(low_ms, when)| is_excused(low_ms, when))
+            && !(passed.any(is_low_excused) && between.all(is_low_excused))
     })
 }
 
@@ -176,5 +180,7 @@ mod tests {
         assert!(!passes(&back, NOW - HOUR, 700));
         assert!(!passes(&back, NOW - 2 * HOUR, 410));
         assert!(!passes(&back, NOW - 900, 410));
+        let then_unaccepted = [(NOW - HOUR, ms(410)), (NOW - 900, ms(550))];
+        assert!(unexcused_step_back(timeline.to_vec(), &back, &then_unaccepted).is_some());
     }
 }
