@@ -797,3 +797,5 @@ a frozen twin that wakes, or a consumer that reads through a restore.
 Runs 610, 631, 650, 707, 801 to 807, 810, 811 and 813 were made again at `bb3845e`, with about 1,190,000 acknowledged records. None was lost, no row was wrong, and A did not show.
 Twelve were right. In 804 and 810 the long-lived producer of the remade topic got a fatal error, which [has since been fixed](bugs/producer-dies-when-topic-is-made-again.md) for changes of leader.
 Those two were then right three times each, and one of these runs stored 87 records again under a new epoch, as in E.
+
+At `c5186b5`, after the last fix, all fourteen were right, with about 1,110,000 acknowledged records. Two of them stored 117 records again under a new epoch, as in E.
