@@ -1,10 +1,14 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Expiring, Out, Packed, Process, Queues, Side, State, Time, Timers};
+use tagline_stream::{Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, Timers};
 
 use crate::events::{Click, Id, Impression};
 use crate::repeats::Repeats;
+use crate::waiting::{Waiting, WaitingClicks};
+
+/// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
+const RELEASE_CLICKS: usize = 256;
 
 /// A click that is to be charged.
 #[derive(Serialize, Deserialize)]
@@ -41,24 +45,17 @@ struct Held {
     charged: bool,
 }
 
-/// A click that has not been charged, with its reason as things stand.
-#[derive(Serialize, Deserialize)]
-struct Waiting {
-    click_id: Id,
-    ts: Time,
-    reason: Reason,
-}
-
 pub struct Join {
     attribution: Time,
     /// Kept until *both* watermarks are past the attribution. By then no click that could match is
     /// still waiting, so an impression that is sent again later cannot be charged again.
     held: Expiring<Packed, Held>,
-    /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
-    waiting: Queues<Id, Waiting>,
+    waiting: WaitingClicks,
     /// These follow the watermark of `impressions` alone.
     deadlines: Timers<Id>,
     repeats: Repeats,
+    /// The ids that may have more clicks to release, each with the watermark that made them due.
+    releases: Chores<Id>,
 }
 
 impl Join {
@@ -67,9 +64,10 @@ impl Join {
             attribution,
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: state.expiring("impressions").without_read_back().on_demand(),
-            waiting: state.queues("waiting clicks"),
+            waiting: WaitingClicks::new(state),
             deadlines: state.timers_on("click deadlines", Side::Left),
             repeats: Repeats::new(state),
+            releases: state.chores("unfinished releases"),
         }
     }
 
@@ -92,38 +90,41 @@ impl Join {
         }
         let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
         // Rule 6: a click that the watermark has passed stays `no_impression`.
-        let matching = out.time().max(self.deadlines.watermark())..=expiry;
-        self.waiting
-            .retain(id, |it| !(matching.contains(&it.ts) && charge(id, &mut held, it, out)));
-        self.held.insert(&key, &held, expiry);
-        if held.charged {
-            self.release(id, out);
+        let watermark = self.deadlines.watermark();
+        if let Some(click) = self.waiting.charge_first(id, out.time().max(watermark)..=expiry) {
+            charge(id, &mut held, click, out);
+            self.release(id, watermark, out);
         }
+        self.held.insert(&key, &held, expiry);
     }
 
     fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
-        let mut click = Waiting { click_id, ts: out.time(), reason: Reason::NoImpression };
-        let key = pack(id);
-        if let Some((mut held, expiry)) = self.held(&key, out)
-            && (expiry - self.attribution..=expiry).contains(&click.ts)
-            && charge(id, &mut held, &mut click, out)
-        {
-            return self.held.insert(&key, &held, expiry);
-        }
-        if click.reason == Reason::NoImpression {
-            self.deadlines.set(id, click.ts + 1);
+        let mut click = Waiting { click_id, ts: out.time(), reason: Some(Reason::NoImpression) };
+        let (key, ts, attribution) = (pack(id), click.ts, self.attribution);
+        let matches = |&(_, expiry): &(Held, Time)| (expiry - attribution..=expiry).contains(&ts);
+        match self.held(&key, out).filter(matches) {
+            Some((held, _)) if held.charged => click.reason = Some(Reason::Duplicate),
+            Some((mut held, expiry)) => {
+                charge(id, &mut held, click, out);
+                return self.held.insert(&key, &held, expiry);
+            }
+            None => self.deadlines.set(id, ts + 1),
         }
         self.waiting.push(id, click);
-        self.release(id, out);
+        self.release(id, self.deadlines.watermark(), out);
     }
 
-    /// Writes the impression's `unbilled` rows, in order, up to the first that is not due.
-    fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        let watermark = self.deadlines.watermark();
-        let is_due = |it: &Waiting| it.reason == Reason::Duplicate || watermark > it.ts;
-        while let Some(Waiting { click_id, ts, reason }) = self.waiting.pop_if(id, is_due) {
-            out.emit_at(ts, Either::Right(Unbilled { click_id, impression_id: *id, reason, ts }));
+    /// Writes the impression's `unbilled` rows, in order, up to the first that is not due at this
+    /// watermark. A click's reason is final once it is due, so it does not matter when that is finished.
+    fn release(&mut self, id: &Id, watermark: Time, out: &mut Out<'_, Outcome>) {
+        for _ in 0..RELEASE_CLICKS {
+            let Some(click) = self.waiting.pop_due(id, watermark) else { return };
+            if let Waiting { click_id, ts, reason: Some(reason) } = click {
+                let row = Unbilled { click_id, impression_id: *id, reason, ts };
+                out.emit_at(ts, Either::Right(row));
+            }
         }
+        self.releases.add(id, watermark);
     }
 }
 
@@ -131,20 +132,14 @@ fn pack(id: &Id) -> Packed {
     Packed::new(id).expect("an id has 1 to 64 bytes")
 }
 
-/// Charges a matching click if it is the impression's first, and says whether it was.
-fn charge(id: &Id, held: &mut Held, click: &mut Waiting, out: &mut Out<'_, Outcome>) -> bool {
-    if held.charged {
-        click.reason = Reason::Duplicate;
-        return false;
-    }
+fn charge(id: &Id, held: &mut Held, click: Waiting, out: &mut Out<'_, Outcome>) {
     held.charged = true;
     let (advertiser, amount) = (held.advertiser.text(), held.cpc);
-    let Waiting { click_id, ts, .. } = *click;
+    let Waiting { click_id, ts, .. } = click;
     out.emit_at(
         ts,
         Either::Left(Billable { click_id, impression_id: *id, advertiser, amount, ts }),
     );
-    true
 }
 
 impl Process for Join {
@@ -164,6 +159,10 @@ impl Process for Join {
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        self.release(id, out);
+        self.release(id, self.deadlines.watermark(), out);
+    }
+
+    fn on_chore(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        self.release(id, out.time(), out);
     }
 }

@@ -15,6 +15,7 @@ mod json;
 mod ledger;
 mod repeats;
 mod spend;
+mod waiting;
 
 use std::time::Duration;
 

@@ -26,8 +26,8 @@ mod worker;
 
 pub use encoding::{Data, Key};
 pub use flow::{
-    Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject, Sessions, Side,
-    Sink, Source, State, Stream, Timers, Window, Windowed,
+    Chores, Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject,
+    Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
 };
 pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};

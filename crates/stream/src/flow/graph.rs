@@ -111,6 +111,11 @@ pub(crate) trait Operator {
     /// Does the one thing that [`Operator::poll`] has just named.
     fn fire(&mut self, _step: &mut Step) {}
 
+    /// Does one of its [chores](crate::Chores), if it has any and the turn allows. Says whether it did.
+    fn do_chore(&mut self, _step: &mut Step) -> bool {
+        false
+    }
+
     /// At the end of a turn, does what no event has to wait for, as far as [`Step::spend`] allows.
     fn advance(&mut self, step: &mut Step);
 }

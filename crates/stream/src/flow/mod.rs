@@ -1,6 +1,7 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
 mod anatomy;
+mod chores;
 mod deferred;
 mod definition;
 mod graph;
@@ -19,6 +20,7 @@ mod stored_type;
 mod stream;
 mod window;
 
+pub use chores::Chores;
 pub(crate) use deferred::Deferred;
 pub use definition::{Definition, Params};
 pub(crate) use graph::{Due, Feed, Graph, Inlet, NamedStore, Output, Step, Timing};

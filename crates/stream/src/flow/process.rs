@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use super::chores::Chores;
 use super::graph::{Due, Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::time::Clock;
@@ -10,6 +11,8 @@ use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
 
 /// The fuel that dropping one block of expiring state takes.
 const BLOCK_FUEL: usize = 16;
+/// The fuel that one chore takes.
+const CHORE_FUEL: usize = 128;
 
 /// Logic that runs for each event of a [`Keyed`] stream, and when its timers fire.
 ///
@@ -33,6 +36,9 @@ pub trait Process: 'static {
 
     /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
     fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Does one of its [`Chores`].
+    fn on_chore(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
 
     /// Announces the keys that handling this event will use in maps and tables that are
     /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
@@ -120,6 +126,7 @@ pub struct State<K> {
     followed: Vec<Clock>,
     firing: Rc<Cell<Option<Time>>>,
     timers: Vec<Timers<K>>,
+    chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     evictors: Vec<Evictor>,
 }
@@ -170,6 +177,14 @@ impl<K: Key> State<K> {
         self.timers_by(name, clock.clone())
     }
 
+    /// The keys for which the process has put work off, so that no one call does too much.
+    pub fn chores(&mut self, name: &str) -> Chores<K> {
+        let agenda = Rc::new(RefCell::new(Agenda::new()));
+        self.keep::<K, ()>("chores", name, agenda.clone(), Agenda::view(agenda.clone()));
+        self.chores.push(Chores(agenda.clone()));
+        Chores(agenda)
+    }
+
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         self.followed.push(clock.clone());
@@ -200,6 +215,7 @@ impl<K: Key> State<K> {
 struct Running<P: Process> {
     process: P,
     timers: Vec<Timers<P::Key>>,
+    chores: Vec<Chores<P::Key>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
     is_all_here: bool,
@@ -267,6 +283,16 @@ impl<P: Process> Operator for Running<P> {
         self.firing.set(None);
     }
 
+    fn do_chore(&mut self, step: &mut Step) -> bool {
+        let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
+        let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
+        let (key, ()) = chores.0.borrow_mut().pop();
+        step.time = time;
+        let (outlet, input) = (&self.outlet, &self.input);
+        self.process.on_chore(&key, &mut Out { step, outlet, input, firing: None });
+        true
+    }
+
     fn advance(&mut self, step: &mut Step) {
         for arena in &self.arenas {
             while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
@@ -322,12 +348,22 @@ impl<K: Key, T: Data> Keyed<K, T> {
     {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
-        let (followed, firing, timers, arenas, evictors) = Default::default();
+        let (followed, firing, timers, chores, arenas, evictors) = Default::default();
         let clock = input.clone();
-        let mut state =
-            State { graph, stage, clock, sides, followed, firing, timers, arenas, evictors };
+        let mut state = State {
+            graph,
+            stage,
+            clock,
+            sides,
+            followed,
+            firing,
+            timers,
+            chores,
+            arenas,
+            evictors,
+        };
         let process = make(&mut state);
-        let State { graph, followed, firing, timers, arenas, evictors, .. } = state;
+        let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
         followed.iter().for_each(|clock| clock.demand(1));
         // Any process may ask for `Out::watermark`.
         input.observe();
@@ -338,6 +374,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let running = Running {
             process,
             timers,
+            chores,
             arenas,
             is_all_here: false,
             evictors,

@@ -3,7 +3,7 @@
 //! A queue that was one value of a [`Table`] would be logged whole with every item, so a hot key
 //! would cost the square of its length.
 
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 
 use super::View;
 use crate::{Data, Pulse, Table};
@@ -53,6 +53,27 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
         }
         Pulse::beat();
         self.items.remove(&front)
+    }
+
+    /// The numbers of the key's items, from the front. An item keeps its number until it leaves or
+    /// [`Queues::retain`] is called. A queue that has been emptied starts from zero again.
+    pub fn numbers(&mut self, key: &K) -> Range<u64> {
+        self.spans.get(key).map_or(0..0, |span| span.clone())
+    }
+
+    /// The key's item that has this [number](Queues::numbers).
+    pub fn get(&mut self, key: &K, number: u64) -> Option<impl Deref<Target = V> + use<'_, K, V>> {
+        Pulse::beat();
+        self.items.get::<(K, u64)>(&(key.clone(), number))
+    }
+
+    /// The same item, to be changed.
+    pub fn get_mut(
+        &mut self,
+        key: &K,
+        number: u64,
+    ) -> Option<impl DerefMut<Target = V> + use<'_, K, V>> {
+        self.items.get_mut::<(K, u64)>(&(key.clone(), number))
     }
 
     /// Visits the key's items in order.

@@ -79,6 +79,12 @@ impl Lane {
         }
     }
 
+    /// Does one chore, if there is one and the turn allows. Says whether it did.
+    pub fn do_chore(&self, step: &mut Step) -> bool {
+        let mut operators = self.graph.operators.iter();
+        !step.is_deferring() && operators.any(|(_, it)| it.borrow_mut().do_chore(step))
+    }
+
     /// Pushes on the events of a shuffled slice, or gives them to their sorter: those from number `skip`
     /// until `admit` says no or the turn is over. Gives how many that was.
     pub fn receive(

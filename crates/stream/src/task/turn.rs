@@ -71,7 +71,7 @@ impl Task {
                 step.wake_at(now);
             }
             if takes_input || !step.is_deferring() {
-                settle(&lane.graph, step);
+                while settle(&lane.graph, step) && lane.do_chore(step) {}
             }
             // Otherwise every lane is woken when the state comes.
             if !step.is_deferring() {

@@ -32,6 +32,15 @@ impl Pulse {
         OWN.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.advance()));
     }
 
+    /// How many events and items of queues `work` goes through, for tests that must not use a clock.
+    #[doc(hidden)]
+    pub fn beats_during(work: impl FnOnce()) -> u64 {
+        let pulse = Arc::<Self>::default();
+        pulse.attach_to_thread();
+        work();
+        pulse.read().0
+    }
+
     fn advance(&self) {
         self.count.store(self.count.load(Relaxed) + 1, Relaxed);
     }
