@@ -170,13 +170,9 @@ impl Context {
         if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
     }
 
-    /// How much room there is for an append, which needs this disk and most of `group`'s.
-    pub fn space(&self, group: &[NodeId]) -> Space {
-        let own = self.store.space();
-        let of = |node| self.peers.get(node).map_or(own, |peer| peer.space);
-        let mut spaces: Vec<_> = group.iter().map(of).collect();
-        spaces.sort_unstable();
-        spaces.get(spaces.len() / 2).map_or(own, |&median| own.max(median))
+    /// How much room a peer has, as it last said.
+    pub fn space_of(&self, peer: NodeId) -> Space {
+        self.peers.get(&peer).map_or(Space::Plenty, |peer| peer.space)
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: Letter) {

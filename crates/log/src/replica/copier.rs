@@ -198,11 +198,20 @@ impl Replica {
         }
     }
 
+    /// Whether a snapshot is on offer for whose slices the disk has no room.
+    pub(super) fn is_copy_out_of_room(&self, cx: &Context) -> bool {
+        let is_voter = |offer: &Offer| offer.state.members.voters.contains(&cx.me);
+        self.copier.offer.as_ref().is_some_and(|it| !self.has_room_to_catch_up(is_voter(it), cx))
+    }
+
     /// Asks for the next page, if one is wanted and the last is done with.
     pub(super) fn copy(&mut self, cx: &mut Context) {
         let copier = &self.copier;
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
+        if want.damaged_after.is_none() && self.is_copy_out_of_room(cx) {
+            return;
+        }
         // Damage is small, and readers may be waiting for it to be mended.
         if want.damaged_after.is_none() && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask() {
             return;

@@ -14,13 +14,12 @@ use super::awaited_input::AwaitedInput;
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
 use super::follower_lag::FollowerLag;
+use super::room::takes_room;
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
-use crate::{
-    Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning, WriterId,
-};
+use crate::{Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning};
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
@@ -106,9 +105,9 @@ impl Leadership {
         operation: &Operation,
         shard: ShardId,
         state: &ShardState,
+        space: Space,
         cx: &Context,
     ) -> bool {
-        let space = cx.space(&state.members.voters);
         if space == Space::Plenty {
             self.awaited_input.reset();
         }
@@ -138,12 +137,12 @@ impl Replica {
         cx: &mut Context,
     ) {
         let leader = self.leader().filter(|&leader| leader != cx.me);
-        let lacks_milestone = self.lacks_milestone();
+        let (lacks_milestone, space) = (self.lacks_milestone(), self.group_space(cx));
         let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
             None => Refusal::NotLeader(leader),
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(leadership) => {
-                if leadership.admit(&operation, self.shard, &self.state, cx) {
+                if leadership.admit(&operation, self.shard, &self.state, space, cx) {
                     let weight = weight(&operation, run_bytes, &cx.tuning);
                     leadership.queued_bytes += weight;
                     return leadership.queue.push_back((asker, operation, weight));
@@ -156,8 +155,24 @@ impl Replica {
         cx.answer(asker, Err(refusal.into()));
     }
 
+    /// What was admitted while there was room can be more than a small reserve holds.
+    fn refuse_queued_if_full(&mut self, cx: &mut Context) {
+        let has_queued = self.leadership.as_ref().is_some_and(|it| !it.queue.is_empty());
+        let is_full = has_queued && self.group_space(cx) >= Space::Critical;
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_full) else { return };
+        leadership.queue.retain(|(asker, operation, weight)| {
+            let stays = fits(operation, self.shard, Space::Critical);
+            if !stays {
+                leadership.queued_bytes -= weight;
+                cx.answer(*asker, Err(Refusal::DiskFull.into()));
+            }
+            stays
+        });
+    }
+
     pub(super) fn propose(&mut self, cx: &mut Context) {
         self.follow_role(cx);
+        self.refuse_queued_if_full(cx);
         let is_confirmed = self.is_confirmed();
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_confirmed) else { return };
         while leadership.has_work()
@@ -301,11 +316,10 @@ impl Replica {
 /// Producers are refused first and markers next, so that there is room for what leads to trimming.
 fn fits(operation: &Operation, shard: ShardId, space: Space) -> bool {
     match operation {
-        Operation::Command(Command::Append(append)) if append.reserved => {
-            space < Space::Critical
-                || (shard, append.writer) == (ShardId::CONTROL, WriterId::CONTROL)
-        }
-        Operation::Command(Command::Append(_) | Command::Publish(_)) => space < Space::Low,
+        Operation::Command(command) if takes_room(command, shard) => match command {
+            Command::Append(append) if append.reserved => space < Space::Critical,
+            _ => space < Space::Low,
+        },
         _ => true,
     }
 }

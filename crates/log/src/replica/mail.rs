@@ -72,6 +72,7 @@ impl Replica {
                 self.handle_keepalive(from, (term, commit), period_ticks, cx)
             }
             Message::Wake => self.wake(),
+            Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {
                 if let Some(message) = message.unpack(from, cx.me) {
                     if message.msg_type == MessageType::MsgHeartbeatResponse {

@@ -99,6 +99,8 @@ pub(crate) enum Message {
     WhichLife(NodeId),
     /// The life in which the third replica last heard that node.
     LifeOf(NodeId, Option<Life>),
+    /// To a follower that is short of [room](super::room): commits wait for it to catch up.
+    Needed,
 }
 
 impl Letter {

@@ -3,7 +3,8 @@
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
 //! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`], [`history`] and
-//! [`halt`] deal with things going wrong, and [`quiescence`] with nothing going on.
+//! [`halt`] deal with things going wrong, [`room`] with full disks, and [`quiescence`] with nothing
+//! going on.
 
 mod audience;
 mod awaited_input;
@@ -26,6 +27,7 @@ mod quiescence;
 mod reading;
 mod ready;
 mod relief;
+mod room;
 mod standing;
 mod steering;
 mod stopwatch;
@@ -49,6 +51,7 @@ use patience::Patience;
 use quiescence::Quiescence;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
+use room::Room;
 use standing::Standing;
 use tail::Tail;
 use thrift::Thrift;
@@ -88,6 +91,7 @@ pub(crate) struct Replica {
     leadership: Option<Leadership>,
     feed: Feed,
     copier: Copier,
+    room: Room,
     comparison: Comparison,
     halted: Option<Halted>,
     /// How often it has halted and been mended since the node started.
@@ -148,6 +152,7 @@ impl Replica {
             leadership: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),
+            room: Room::default(),
             comparison: Comparison::new(cx),
             halted: None,
             mends: 0,
@@ -190,7 +195,8 @@ impl Replica {
         self.time_followers(cx);
         self.copier.handle_tick();
         self.shrink_tail(cx);
-        self.ask_for_trims(cx);
+        self.remind_needed(cx);
+        self.tick_relief(cx);
     }
 
     /// Does all that the input so far has made possible.

@@ -56,9 +56,13 @@ impl Replica {
         let (is_leader, has_ballot) =
             (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
         let mut letters = Vec::new();
-        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+        for mut message in ready.take_messages().into_iter().chain(ready.take_persisted_messages())
+        {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
             let is_append = message.msg_type == MessageType::MsgAppend;
+            if is_append {
+                self.fit_append(&mut message, cx);
+            }
             if message.msg_type == MessageType::MsgHeartbeat {
                 self.thrift.note_heartbeat(NodeId(message.to as u32), cx);
             }

@@ -1,8 +1,9 @@
-//! The way out for a follower whose disk has no room at all.
+//! The way out for a follower that has no room for the entries before a trim.
 //!
-//! A shard takes appends while most of its disks have room, so one of them can fill to the brim.
-//! That replica cannot store the entries that carry trims, and so would never apply them. Instead
-//! it asks for the leader's trim points, which are committed, and gives its store those at once.
+//! A shard takes appends while a majority has [room](super::room), so a follower can be left behind,
+//! and other programs can fill its disk to the brim. That replica would never apply the trims that
+//! free it. Instead it gets the leader's trim points, which are committed, and gives its store those
+//! at once.
 
 use super::Replica;
 use super::message::Message;
@@ -10,13 +11,18 @@ use crate::node::Context;
 use crate::store::LogEnd;
 use crate::{NodeId, Spaces, Stamp, Tag};
 
-/// How often a replica asks, while its disk refuses writes.
-const ASK_TICKS: u64 = 100;
+/// How often trim points are asked for, or sent unasked.
+const PERIOD_TICKS: u64 = 100;
 
 impl Replica {
-    pub(super) fn ask_for_trims(&self, cx: &mut Context) {
-        if cx.store.is_stuck()
-            && cx.ticks.is_multiple_of(ASK_TICKS)
+    pub(super) fn tick_relief(&mut self, cx: &mut Context) {
+        if !cx.ticks.is_multiple_of(PERIOD_TICKS) {
+            return;
+        }
+        for follower in std::mem::take(&mut self.room.left_behind) {
+            self.serve_trims(follower, cx);
+        }
+        if (cx.store.is_stuck() || self.is_copy_out_of_room(cx))
             && let Some(leader) = self.leader().filter(|&leader| leader != cx.me)
         {
             self.send(leader, Message::WantTrims, cx);

@@ -277,7 +277,20 @@ impl Store {
 
     /// How much room there is. Refusing writes in good time is up to the owner.
     pub fn space(&self) -> Space {
-        if self.is_stuck() { Space::Critical } else { self.folder.space(&self.config) }
+        if self.is_stuck() {
+            return Space::Critical;
+        }
+        self.folder.space(self.unwritten_bytes(), &self.config)
+    }
+
+    /// Whether a copy of another shard may grow, and still leave some room for producers.
+    pub fn has_room_for_new_replicas(&self) -> bool {
+        let kept_bytes = self.config.low_space_bytes / 2 * 3 + self.unwritten_bytes();
+        !self.is_stuck() && self.folder.free_bytes(&self.config) >= kept_bytes
+    }
+
+    fn unwritten_bytes(&self) -> u64 {
+        self.logs.all().map(|log| log.queued_bytes.saturating_sub(log.synced_bytes)).sum()
     }
 
     /// While space is low: how much of each stream that a job waits for may still be taken by one

@@ -79,8 +79,10 @@ impl Folder {
         capacity_bytes.saturating_sub(self.used_bytes - self.spare_bytes)
     }
 
-    pub fn space(&self, config: &StoreConfig) -> Space {
-        match self.free_bytes(config) {
+    /// How much room there will be once `unwritten_bytes` more are on the disk.
+    pub fn space(&self, unwritten_bytes: u64, config: &StoreConfig) -> Space {
+        match self.free_bytes(config).saturating_sub(unwritten_bytes) {
+            free if free < config.low_space_bytes / 6 => Space::Exhausted,
             free if free < config.low_space_bytes / 3 => Space::Critical,
             free if free < config.low_space_bytes / 3 * 2 => Space::VeryLow,
             free if free < config.low_space_bytes => Space::Low,

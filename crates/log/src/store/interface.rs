@@ -121,6 +121,8 @@ pub enum Space {
     VeryLow,
     /// All but trims and the catalog should be refused, to leave room for the store's own rewrites.
     Critical,
+    /// What is left is for those rewrites, so not even a replica that is needed should catch up.
+    Exhausted,
 }
 
 /// Figures for an operator. The counters start from zero at each opening.

@@ -105,7 +105,7 @@ impl Store {
             Space::Low | Space::VeryLow => {
                 tracing::warn!(used_bytes, free_bytes, "the disk is full, so producers are refused")
             }
-            Space::Critical => {
+            Space::Critical | Space::Exhausted => {
                 tracing::warn!(used_bytes, free_bytes, "the disk is full, so even jobs must wait")
             }
         }

@@ -1,0 +1,144 @@
+//! Which replicas take bytes when disks are short of room.
+//!
+//! Every node keeps a reserve for what frees room. A trim is in the same log as the records before
+//! it, so a follower that a commit needs must never turn those away. The leader therefore picks the
+//! majority that it counts on, admits only what the fullest of those has room for, and sends them all
+//! that it has admitted. Any other replica is left behind before its reserve is gone, which keeps
+//! that reserve for the shards that do count on its node. It is told of trims
+//! [by another way](super::relief), and catches up when they have made room.
+//!
+//! To Raft all of this is only a link that loses entries, so safety does not depend on it.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb;
+
+use super::Replica;
+use super::entry::{self, Decoded, Payload};
+use super::message::Message;
+use crate::node::Context;
+use crate::store::Space;
+use crate::{Command, NodeId, ShardId, WriterId};
+
+/// A voter that owes an answer is no longer counted on after so long a silence.
+const ABSENCE_TICKS: u64 = 100;
+/// How often a leader tells a full follower that it is needed, and for how long that holds.
+const REMINDER_TICKS: u64 = 10;
+const NEEDED_TICKS: u64 = 50;
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// The followers from which this leader has kept entries since it last told them of trims.
+    pub left_behind: BTreeSet<NodeId>,
+    /// Until this tick, the leader's commits wait for this follower.
+    needed_until_tick: u64,
+}
+
+/// Whether a command is refused when there is no room. The catalog is not, since it decides what is
+/// deleted.
+pub(super) fn takes_room<B>(command: &Command<B>, shard: ShardId) -> bool {
+    match command {
+        Command::Append(append) => (shard, append.writer) != (ShardId::CONTROL, WriterId::CONTROL),
+        other => matches!(other, Command::Publish(_)),
+    }
+}
+
+impl Replica {
+    /// The followers that make up a majority with this leader, and have the best chance to take what
+    /// comes next. A full one that lacks committed entries may have no room to catch up.
+    fn counted_on(&self, cx: &Context) -> Vec<NodeId> {
+        let (raft, voters) = (&self.raft.raft, &self.state.members.voters);
+        let mut followers = Vec::from_iter(voters.iter().copied().filter(|&it| it != cx.me));
+        followers.sort_by_key(|&node| {
+            let matched = raft.prs().get(node.0.into()).map_or(0, |it| it.matched);
+            let is_absent =
+                cx.silence_ticks(node) > ABSENCE_TICKS && matched < raft.raft_log.last_index();
+            let (space, lacking) =
+                (cx.space_of(node), raft.raft_log.committed.saturating_sub(matched));
+            (is_absent, if space >= Space::VeryLow { lacking } else { 0 }, space)
+        });
+        followers.truncate(voters.len() / 2);
+        followers
+    }
+
+    /// How much room there is for an append at this leader.
+    pub(super) fn group_space(&self, cx: &Context) -> Space {
+        let own = cx.store.space();
+        if self.state.members.voters.iter().all(|&node| cx.space_of(node) <= own) {
+            return own;
+        }
+        self.counted_on(cx).into_iter().map(|node| cx.space_of(node)).fold(own, Space::max)
+    }
+
+    /// Cuts an append short at the first entry for which its receiver has no room. What is left still
+    /// finds out how far the receiver's log goes.
+    pub(super) fn fit_append(&mut self, append: &mut eraftpb::Message, cx: &Context) {
+        let follower = NodeId(append.to as u32);
+        let space = cx.space_of(follower);
+        if space < Space::VeryLow {
+            return;
+        }
+        let is_counted_on = self.counted_on(cx).contains(&follower);
+        let withheld_through = match space {
+            // It fell behind while others were counted on. Its last room is for rewrites.
+            Space::Exhausted if is_counted_on => self.raft.raft.raft_log.committed,
+            _ if is_counted_on => return,
+            Space::VeryLow if self.group_space(cx) >= space => return,
+            _ => u64::MAX,
+        };
+        let is_withheld =
+            |it: &eraftpb::Entry| it.index <= withheld_through && self.has_records(it);
+        if let Some(first) = append.entries.iter().position(is_withheld) {
+            append.entries.truncate(first);
+            self.room.left_behind.insert(follower);
+        }
+    }
+
+    fn has_records(&self, entry: &eraftpb::Entry) -> bool {
+        let Some(Decoded::Payload(
+            Payload::Proposal(proposal)
+            | Payload::Values(_, proposal)
+            | Payload::ColdStart(proposal),
+        )) = entry::decode(entry)
+        else {
+            return false;
+        };
+        proposal.commands.iter().any(|command| takes_room(command, self.shard))
+    }
+
+    /// Lets the full followers that this leader counts on use their reserve to copy what they lack.
+    pub(super) fn remind_needed(&self, cx: &mut Context) {
+        let is_full = |node: &NodeId| cx.space_of(*node) >= Space::VeryLow;
+        if self.leadership.is_none()
+            || !cx.ticks.is_multiple_of(REMINDER_TICKS)
+            || !self.state.members.voters.iter().any(is_full)
+        {
+            return;
+        }
+        let raft = &self.raft.raft;
+        let is_behind = |node: &NodeId| {
+            raft.prs().get(node.0.into()).is_some_and(|it| it.matched < raft.raft_log.committed)
+        };
+        for node in
+            Vec::from_iter(self.counted_on(cx).into_iter().filter(is_full).filter(is_behind))
+        {
+            self.send(node, Message::Needed, cx);
+        }
+    }
+
+    pub(super) fn handle_needed(&mut self, cx: &Context) {
+        self.room.needed_until_tick = cx.ticks + NEEDED_TICKS;
+    }
+
+    /// Whether this replica may copy more of a snapshot's slices. A newcomer stops while its node
+    /// still serves producers, since its shard has a majority without it.
+    pub(super) fn has_room_to_catch_up(&self, is_voter: bool, cx: &Context) -> bool {
+        match cx.store.space() {
+            // Beside data shards, the control shard has little more than the catalog.
+            _ if self.shard == ShardId::CONTROL && cx.topology.shards.len() > 1 => true,
+            space if cx.ticks < self.room.needed_until_tick => space < Space::Exhausted,
+            space if is_voter => space < Space::VeryLow,
+            _ => cx.store.has_room_for_new_replicas(),
+        }
+    }
+}

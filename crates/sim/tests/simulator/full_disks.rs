@@ -1,0 +1,140 @@
+//! Disks of unequal sizes that fill: who stops taking bytes, and that a trim always gets through.
+
+use tagline_log::store::Disk;
+use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
+use tagline_sim::{ClientId, Fate, Shape, Stop, User, ms};
+
+use crate::stage::{NODES, Stage};
+
+const SMALL_BYTES: u64 = 400 << 10;
+/// Space is low below 96 KiB. Half of that must be left wherever nobody needs the bytes.
+const RESERVE_BYTES: u64 = 48 << 10;
+
+/// Four nodes. Shard 1 is on nodes 2, 3 and 4, and shard 2 on nodes 3, 4 and 1.
+fn cluster() -> Stage {
+    Stage::new(Shape { nodes: 4, shards: 3, replicas: 3 }, None)
+}
+
+fn bulk(shard: u16) -> Tag {
+    Tag::local(ShardId(shard), 100, 0)
+}
+
+fn is_taken(stage: &mut Stage, user: ClientId<User>, tag: Tag) -> bool {
+    let record = stage.client(user).publish(&[((tag, 1, 1000), None)])[0];
+    matches!(stage.outcome(record), Fate::Published(_))
+}
+
+#[track_caller]
+fn pour(stage: &mut Stage, user: ClientId<User>, tags: &[Tag], rounds: usize) {
+    for &tag in tags.iter().cycle().take(rounds * tags.len()) {
+        assert!(is_taken(stage, user, tag), "a majority has room");
+    }
+}
+
+fn trim(stage: &mut Stage, user: ClientId<User>, tag: Tag) {
+    stage.client(user).call(tag.anchor(), Command::Trim(vec![(tag, Stamp::MAX)]));
+    stage.wait_for("the trim", |it| it.client(user).is_settled());
+}
+
+#[track_caller]
+fn assert_has_reserve(stage: &Stage, node: NodeId) {
+    let free_bytes = stage.disk(node).free_bytes().unwrap();
+    assert!(free_bytes >= RESERVE_BYTES, "node {node} has only {free_bytes} bytes left");
+}
+
+fn is_level(stage: &Stage, shard: ShardId, node: NodeId) -> bool {
+    let applied = |node| stage.replica(node, shard).map(|it| it.applied);
+    stage.leader(shard).is_some_and(|leader| applied(leader) == applied(node))
+}
+
+#[test]
+fn a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_partial_trim() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let (user, tags) = (stage.user(), [0, 1, 2, 3].map(|it| Tag::local(ShardId(1), 100, it)));
+    pour(&mut stage, user, &tags, 150);
+    stage.run_for(ms(3000));
+    assert_has_reserve(&stage, small);
+
+    tags[1..].iter().for_each(|&tag| trim(&mut stage, user, tag));
+    stage.wait_for("the follower to catch up", |it| is_level(it, ShardId(1), small));
+    stage.finish();
+}
+
+#[test]
+fn followers_that_other_shards_have_filled_still_commit_a_trim() {
+    let mut stage = cluster();
+    stage.move_to(&[NODES[1], NODES[2], NODES[0]]);
+    stage.wait_for("node 2 to lead", |it| it.leader(ShardId(0)) == Some(NODES[1]));
+    let small = [NODES[0], NODES[3]];
+    small.into_iter().for_each(|node| stage.disk(node).set_capacity(SMALL_BYTES));
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(2)], 200);
+    pour(&mut stage, user, &[bulk(0), bulk(1)], 400);
+    assert!(!is_taken(&mut stage, user, bulk(2)), "both of its followers are full");
+
+    let spec = WriterSpec { id: WriterId(7), home: ShardId(2), claim: 1, reserved: true };
+    let task = stage.open(spec);
+    stage.save(task, Tag::local(ShardId(2), 101, 0));
+    [2, 1, 0].into_iter().for_each(|shard| trim(&mut stage, user, bulk(shard)));
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(2)));
+    stage.finish();
+}
+
+#[test]
+fn a_new_replica_copies_nothing_that_would_get_the_producers_of_its_node_refused() {
+    let (mut stage, small) = (cluster(), NODES[0]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    let operator = stage.operator.clone();
+    operator.move_shard(&mut stage, ShardId(1), vec![NODES[1], NODES[2], small]);
+    let end = stage.now() + ms(10_000);
+    stage.wait_for("the copy to get as far as it can", |it| it.now() > end);
+    assert_has_reserve(&stage, small);
+    assert!(is_taken(&mut stage, user, bulk(0)), "the copy has locked producers out");
+
+    trim(&mut stage, user, bulk(1));
+    stage.finish();
+}
+
+#[test]
+fn a_follower_that_was_left_behind_uses_its_reserve_once_commits_need_it() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 300);
+    // A full node first frees its waste.
+    for _ in 0..3 {
+        stage.disk(small).set_capacity(stage.disk(small).used_bytes() + RESERVE_BYTES);
+        stage.run_for(ms(5000));
+    }
+    // Records that are soon trimmed leave it a snapshot behind, with little to copy.
+    let churn = Tag::local(ShardId(1), 101, 0);
+    pour(&mut stage, user, &[churn], 100);
+    trim(&mut stage, user, churn);
+    pour(&mut stage, user, &[bulk(1)], 5);
+    stage.run_for(ms(3000));
+    assert!(!is_level(&stage, ShardId(1), small));
+
+    stage.stop(NODES[2], Stop::PowerCut);
+    trim(&mut stage, user, bulk(1));
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
+    assert_eq!(stage.replica(small, ShardId(1)).unwrap().role, Role::Follower);
+    stage.start(NODES[2]).unwrap();
+    stage.finish();
+}
+
+#[test]
+fn room_is_judged_without_a_follower_that_is_gone() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    stage.stop(NODES[2], Stop::PowerCut);
+    let user = stage.user();
+    stage.wait_for("the producer to be refused", |it| !is_taken(it, user, bulk(1)));
+    assert_has_reserve(&stage, small);
+
+    trim(&mut stage, user, bulk(1));
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
+    stage.start(NODES[2]).unwrap();
+    stage.finish();
+}
