@@ -1,9 +1,14 @@
-# After an undone disk has come back, replicas can stay "catching up" for good (open)
+# After an undone disk had come back, replicas could stay "catching up" for good
 
-**How it showed.** `simulate restore --seed 176052644156344` fails its check of progress. It was one of 9,000 fresh seeds, and CI runs 100, so it can fail about one run of CI in a hundred.
-After the undone disk is wiped, two replicas stay catching up, although they have applied all that their leader has.
+**How it showed.** `simulate restore --seed 176052644156344` failed its check of progress, as one of 9,000 fresh seeds did. After the undone disk was wiped, two replicas stayed
+catching up, although they had applied all that their leader had.
 
-**Cause.** Not found. The index that they wait for, `Replica::needed`, is beyond the end of the log. The seed passed before [the ballot named trims](an-undone-disk-leaked-slices-and-trims.md),
-but that changed the course of every seed with a trim, so it may not be the cause.
+**Cause.** A page of a copy says how far its receiver must apply before it may serve, because the sender leaves out what it has trimmed. The sender gave the index that it was itself waiting for,
+which includes the best log that its last poll had reported. An empty replica cannot tell that a reported log is of an undone history. Its next poll corrected that, but the replicas that
+had copied from it meanwhile kept the number, and it was of a term that the shard had not reached.
 
-**Test.** `known_issue_replicas_can_stay_catching_up_after_an_undone_disk_has_come_back`, in `crates/sim/tests/simulator/sample.rs`.
+**Fix.** A page names only a committed entry: the later of what the sender has applied and what [its ballot names](an-undone-disk-leaked-slices-and-trims.md) (`Replica::newest_effect`).
+
+**Test.** `the_end_of_an_undone_log_is_not_handed_on_as_one_that_a_copier_must_reach` in `crates/sim/tests/simulator/histories.rs`.
+
+**Cost.** None beyond that of the other fix.

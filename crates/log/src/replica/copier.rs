@@ -168,7 +168,6 @@ impl Replica {
         }
         let Some(page) = page else { return copier.fail() };
         (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
-        copier.trusted_from = copier.trusted_from.max(page.applied);
         if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
             let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
@@ -185,6 +184,7 @@ impl Replica {
         let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
         self.remember_applied(cx);
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
+        self.expect_entry(page.applied, cx);
         let copier = &mut self.copier;
         cx.store.import(page.slices);
         copier.imported = [copier.imported[1], cx.store.written()];
@@ -223,7 +223,8 @@ impl Replica {
         peers.dedup();
         if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
             let (id, tags, through) = (copier.last_id + 1, want.tags.clone(), want.through);
-            self.send(peers[copier.turn % peers.len()], Message::Copy { id, tags, through }, cx);
+            let request = Message::Copy { id, tags, through, past: self.past };
+            self.send(peers[copier.turn % peers.len()], request, cx);
             self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
             (self.copier.request, self.copier.last_id) = (Some(id), id);
         }

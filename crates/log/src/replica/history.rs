@@ -5,9 +5,11 @@
 //! the rest of that life. Neither copies from the other, because it may be the majority that was
 //! rolled back, and the minority that has the only copy of acknowledged records.
 //!
-//! A disk can also hold slices that its log does not account for, as in the middle of a copy. So the
-//! ballot names the last entry behind those, and the next life serves nothing until it has applied
-//! that very entry. If the shard turns out to have another, the replica has diverged.
+//! A disk can also hold slices and trims that its log does not account for, as in the middle of a
+//! copy. So the ballot names the last entry behind those, and the next life serves nothing until it
+//! has applied that very entry. If the shard turns out to have another, the replica has diverged.
+//! Until then it takes slices and trims only from a peer whose log has the entry, so that a later
+//! name always includes the one that it replaces.
 //!
 //! If all of a shard's replicas are rolled back, none can tell. Their nodes' owner may, though. It keeps
 //! a *milestone* for each shard, and a leader whose log lacks that entry serves no call.
@@ -16,6 +18,7 @@ use raft::StateRole;
 
 use super::Replica;
 use super::entry::{self, Payload};
+use super::message::Message;
 use crate::node::Context;
 use crate::shard::{Lineage, Outline};
 use crate::store::Committed;
@@ -80,13 +83,48 @@ impl Replica {
         }
     }
 
+    /// Notes that the store is about to lack what was trimmed by the entries up to a peer's `entry`.
+    pub(super) fn expect_entry(&mut self, entry: Committed, cx: &mut Context) {
+        self.copier.trusted_from = self.copier.trusted_from.max(entry.end);
+        self.remember(entry, cx);
+    }
+
+    /// The last entry whose trims the store may have acted on. Unlike the end of a log that was
+    /// reported in a poll, it has committed, so whoever waits for it does not wait in vain.
+    pub(super) fn newest_effect(&self) -> Committed {
+        let named = self.ballot.0.committed.filter(|it| it.end.index > self.applied.index);
+        named.unwrap_or_else(|| self.state.lineage.name(self.applied))
+    }
+
     /// Whether its log has the entries whose slices an earlier life kept. If not, those slices may
     /// be of another history.
     pub(super) fn has_past(&self) -> bool {
+        self.past.is_none_or(|past| self.has_entry(past))
+    }
+
+    fn has_entry(&self, entry: Committed) -> bool {
         let end = self.log_end();
-        self.past.is_none_or(|past| {
-            end.index >= past.end.index && !self.lineage().0.rules_out(end, past)
-        })
+        end.index >= entry.end.index && !self.lineage().0.rules_out(end, entry)
+    }
+
+    /// Whether its log has the entry that `peer`'s earlier life named. Tells it if it never will.
+    pub(super) fn confirms_past(
+        &self,
+        peer: NodeId,
+        past: Option<Committed>,
+        cx: &mut Context,
+    ) -> bool {
+        let Some(past) = past else { return true };
+        if self.is_caught_up() && self.state.lineage.rules_out(self.applied, past) {
+            self.send(peer, Message::RuledOut(past), cx);
+        }
+        self.has_entry(past)
+    }
+
+    pub(super) fn handle_ruled_out(&mut self, entry: Committed, cx: &mut Context) {
+        if self.past == Some(entry) {
+            self.halt(Halt::Diverged { index: entry.end.index }, cx);
+        }
     }
 
     /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
@@ -102,6 +140,7 @@ impl Replica {
     /// Gives up entries that damage has taken from too many replicas.
     pub(super) fn forget_past(&mut self, cx: &mut Context) {
         (self.past, self.ballot.0.committed) = (None, None);
+        self.ballot.0.losses += 1;
         cx.store.set_ballot(self.shard, self.ballot.0);
     }
 

@@ -44,13 +44,18 @@ impl Replica {
                 self.standing.handle_report(from, round, *report);
                 self.conclude_poll(cx);
             }
-            Message::Copy { id, tags, through } => self.serve_copy(from, id, tags, through, cx),
+            Message::Copy { id, past, .. } if !self.confirms_past(from, past, cx) => {
+                self.send(from, Message::Copied { id, page: None }, cx)
+            }
+            Message::Copy { id, tags, through, .. } => self.serve_copy(from, id, tags, through, cx),
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::WhichLife(node) => {
                 self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
             }
             Message::LifeOf(node, life) => self.witness.note_third(node, life, cx.time()),
-            Message::WantTrims => self.serve_trims(from, cx),
+            Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
+            Message::WantTrims { .. } => self.serve_trims(from, cx),
+            Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),
             Message::Trims { applied, trims, retired } => {
                 self.handle_trims(applied, trims, &retired, cx)
             }

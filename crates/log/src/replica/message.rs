@@ -4,7 +4,7 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::{Members, Outline};
-use crate::store::{Checkpoint, Entry, LogEnd};
+use crate::store::{Checkpoint, Committed, Entry, LogEnd};
 use crate::vetting::MAX_COUNT;
 use crate::{NodeId, Slice, Spaces, Stamp, Tag};
 
@@ -45,6 +45,8 @@ pub(crate) enum Message {
         id: u64,
         tags: Vec<(Tag, Stamp)>,
         through: Stamp,
+        /// An entry that the receiver's log must have: see [`history`](super::history).
+        past: Option<Committed>,
     },
     /// None if the sender cannot serve the request at present.
     Copied {
@@ -54,10 +56,12 @@ pub(crate) enum Message {
     /// Tells the sender's life to a peer that addressed another.
     Introduce,
     /// From a replica whose disk is too full to take the entries that would trim it.
-    WantTrims,
+    WantTrims {
+        past: Option<Committed>,
+    },
     /// Each tag's trim point, as of `applied`.
     Trims {
-        applied: LogEnd,
+        applied: Committed,
         trims: Vec<(Tag, Stamp)>,
         retired: Spaces,
     },
@@ -101,6 +105,8 @@ pub(crate) enum Message {
     LifeOf(NodeId, Option<Life>),
     /// To a follower that is short of [room](super::room): commits wait for it to catch up.
     Needed,
+    /// To a replica that asked for slices or trims: the shard has gone on without this entry.
+    RuledOut(Committed),
 }
 
 impl Letter {
@@ -128,8 +134,10 @@ impl Message {
             Self::Keepalive { term: 0, .. } => return false,
             Self::Keepalive { term, commit, .. } => Some(*term.max(commit)),
             Self::Copied { page: Some(page), .. } => {
-                page.slices.iter().map(|slice| slice.mark.offset.max(slice.mark.bytes_before)).max()
+                let marks = page.slices.iter().map(|it| it.mark.offset.max(it.mark.bytes_before));
+                marks.chain([page.applied.end.term]).max()
             }
+            Self::Trims { applied, .. } => Some(applied.end.term),
             Self::Poll { least_term, .. } => Some(*least_term),
             Self::Report { report, .. } => Some(report.term).max(report.stop.map(|it| it.term)),
             Self::Stopping { record, .. } => Some(record.term),
@@ -172,7 +180,7 @@ pub(crate) struct CopiedPage {
     /// The page has all that the sender retains up to here.
     pub through: Stamp,
     /// What the sender left out was trimmed by entries up to here.
-    pub applied: LogEnd,
+    pub applied: Committed,
     /// All the bytes that the shard has ever saved, which shows how fast it grows.
     pub shard_bytes: u64,
     /// Whether the sender's commits are slower than usual.

@@ -120,6 +120,8 @@ impl Replica {
 
         let mut ballot = disk.ballot;
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
+        // If the entry that it names is of another history, this makes the shard pass that term.
+        ballot.term = ballot.term.max(ballot.committed.map_or(0, |entry| entry.end.term));
         let entries = disk.entries.into_iter().map(message::from_stored).collect();
         let tail = Tail::new(applied, ballot, &state.members, entries);
         let config =
@@ -232,7 +234,9 @@ impl Replica {
     }
 
     /// Tells the store of every trim in a state that it has not seen come about.
-    fn trim_store(&self, cx: &mut Context) {
+    fn trim_store(&mut self, cx: &mut Context) {
+        self.check_past(cx);
+        self.remember_applied(cx);
         self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
         cx.store.retire(self.shard, self.state.tags.retired());
     }

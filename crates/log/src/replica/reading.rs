@@ -105,7 +105,7 @@ impl Replica {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
         let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
         let has_all = is_trusted && self.state.last_stamp >= through;
-        // The copier would have to apply as much as this replica has lost, which may be endless.
+        // A store that has lost track may have lost its ballot too.
         if !has_all || self.lost() == Some(LogEnd::MAX) || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
@@ -143,7 +143,7 @@ impl Replica {
                 let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
-                    let applied = self.applied.max(self.needed());
+                    let applied = self.newest_effect();
                     let shard_bytes = self.state.counters.bytes;
                     let is_strained = cx.copy_pacer.serve(cx.ticks);
                     CopiedPage {

@@ -8,7 +8,7 @@
 use super::Replica;
 use super::message::Message;
 use crate::node::Context;
-use crate::store::LogEnd;
+use crate::store::Committed;
 use crate::{NodeId, Spaces, Stamp, Tag};
 
 /// How often trim points are asked for, or sent unasked.
@@ -25,7 +25,7 @@ impl Replica {
         if (cx.store.is_stuck() || self.is_copy_out_of_room(cx))
             && let Some(leader) = self.leader().filter(|&leader| leader != cx.me)
         {
-            self.send(leader, Message::WantTrims, cx);
+            self.send(leader, Message::WantTrims { past: self.past }, cx);
         }
     }
 
@@ -33,18 +33,19 @@ impl Replica {
         let points = self.state.tags.extents().map(|(tag, trimmed, _)| (tag, trimmed));
         let trims = points.filter(|&(_, trimmed)| trimmed > Stamp::ZERO).collect();
         let retired = self.state.tags.retired().clone();
-        self.send(peer, Message::Trims { applied: self.applied, trims, retired }, cx);
+        let applied = self.state.lineage.name(self.applied);
+        self.send(peer, Message::Trims { applied, trims, retired }, cx);
     }
 
     /// The store is then ahead of the state, just as after copying from a peer that has trimmed.
     pub(super) fn handle_trims(
         &mut self,
-        applied: LogEnd,
+        applied: Committed,
         trims: Vec<(Tag, Stamp)>,
         retired: &Spaces,
         cx: &mut Context,
     ) {
-        self.copier.trusted_from = self.copier.trusted_from.max(applied);
+        self.expect_entry(applied, cx);
         trims.into_iter().for_each(|(tag, through)| cx.store.trim(self.shard, tag, through));
         cx.store.retire(self.shard, retired);
     }

@@ -55,7 +55,7 @@ impl Lineage {
 
     /// Whether a state with this lineage, as of `applied`, neither includes `entry` nor ever will.
     pub fn rules_out(&self, applied: LogEnd, entry: Committed) -> bool {
-        if applied.index < entry.end.index {
+        if applied.index < entry.end.index && applied.term != entry.end.term {
             return applied.term > entry.end.term;
         }
         self.0.iter().rfind(|start| start.index <= entry.end.index).is_some_and(|&start| {

@@ -249,7 +249,7 @@ impl Store {
     }
 
     /// Gives up a tag's slices at or below a stamp. A restart may forget a trim, but not one that
-    /// has been acted on.
+    /// has been acted on. One that is kept is kept with the entry that the ballot names by then.
     pub fn trim(&mut self, shard: ShardId, tag: Tag, through: Stamp) {
         if self.shards.admit(shard).trim(tag, through) {
             self.shards.trims_version += 1;

@@ -37,8 +37,20 @@ pub struct Ballot {
     pub term: u64,
     /// Whom it voted for in that term, or zero.
     pub vote: u64,
-    /// The newest entry whose slices may be here although no checkpoint covers it.
+    /// The newest entry whose slices or trims may be here although no checkpoint covers it.
     pub committed: Option<Committed>,
+    /// How often the replica has given up the entry that it named, on an operator's word.
+    pub losses: u32,
+}
+
+impl Ballot {
+    /// Takes the entry that `other` names, if that was named later.
+    pub(super) fn catch_up_with(&mut self, other: Self) {
+        let order = |it: &Self| (it.losses, it.committed.map(|entry| entry.end.index));
+        if order(&other) > order(self) {
+            (self.losses, self.committed) = (other.losses, other.committed);
+        }
+    }
 }
 
 /// Names a committed entry in a way that no other history of its shard shares.

@@ -128,6 +128,10 @@ fn recover(
 
     let mut recovered = Recovered { topology: shards.topology.clone(), shards: BTreeMap::new() };
     for (&id, shard) in &mut shards.present {
+        let trims = manifest.trims.0.get(&shard.tenancy);
+        if let Some(trims) = trims.filter(|_| manifest.cut.includes(shard.tenancy)) {
+            shard.log.ballot.catch_up_with(trims.ballot);
+        }
         recovered.shards.insert(id, read_log(&pages, &mut shard.log)?);
     }
     let on_disk = files.range(FileName::Table(0)..).map(|(file, _)| file.number());

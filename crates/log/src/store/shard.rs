@@ -167,6 +167,8 @@ pub(super) struct Trims(pub BTreeMap<Tenancy, ShardTrims>);
 pub(super) struct ShardTrims {
     pub points: FxHashMap<Tag, Stamp>,
     pub retired: Spaces,
+    /// It names the entry behind these trims. Its own frame may never reach the disk.
+    pub ballot: Ballot,
 }
 
 impl Trims {
@@ -222,7 +224,8 @@ impl Shards {
         let of_shard = |shard: &Shard| {
             let trimmed = shard.tails.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
             let points = trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect();
-            (shard.tenancy, ShardTrims { points, retired: shard.retired.clone() })
+            let (retired, ballot) = (shard.retired.clone(), shard.log.ballot);
+            (shard.tenancy, ShardTrims { points, retired, ballot })
         };
         Trims(self.all().map(of_shard).collect())
     }

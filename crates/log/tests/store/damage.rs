@@ -11,7 +11,7 @@ use crate::rig::{Rig, SHARD, damage, entry, identity, slice, tag};
 #[test]
 fn a_damaged_entry_leaves_the_prefix_the_ballot_and_how_far_the_log_reached() {
     let disk = MemoryDisk::new(0);
-    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 5, vote: 2, committed: None });
+    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 5, vote: 2, ..Ballot::default() });
     for (index, text) in (1..).zip(["one", "two", "three"]) {
         rig.store.append(SHARD, vec![entry(1, index, text)]);
         if text == "two" {
@@ -93,7 +93,7 @@ fn a_removed_shard_that_damage_brought_back_reports_what_it_loses_next() {
     rig.store.remove_shard(SHARD);
     rig.store.append(ShardId(2), vec![entry(1, 1, "beside the removal")]);
     rig.drain();
-    rig.store.set_ballot(SHARD, Ballot { term: 2, vote: 0, committed: None });
+    rig.store.set_ballot(SHARD, Ballot { term: 2, vote: 0, ..Ballot::default() });
     rig.drain();
     disk.set_capacity(disk.used_bytes());
 
@@ -112,7 +112,7 @@ fn a_disk_with_no_byte_free_opens_and_vouches_for_its_last_write_whatever_the_ma
         rig.wait(Duration::from_millis(100));
         rig.store.import(vec![slice(tag(0), 1, 10)]);
         rig.store.append(SHARD, vec![entry(1, 1, "last")]);
-        rig.store.set_ballot(SHARD, Ballot { term: u64::MAX, vote: 1, committed: None });
+        rig.store.set_ballot(SHARD, Ballot { term: u64::MAX, vote: 1, ..Ballot::default() });
         rig.drain();
         disk.set_capacity(disk.used_bytes());
         drop(Rig::on(&disk));

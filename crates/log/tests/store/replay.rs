@@ -38,11 +38,11 @@ fn a_value_log_does_not_give_a_missing_segments_number_to_another() {
 #[test]
 fn a_last_write_whose_value_is_torn_counts_for_nothing_even_behind_a_damaged_write() {
     let disk = MemoryDisk::new(0);
-    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 1, vote: 1, committed: None });
+    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 1, vote: 1, ..Ballot::default() });
     rig.store.set_ballot(SHARD, ballot);
     rig.store.append(SHARD, vec![entry(1, 1, "first"), entry(1, 2, "second")]);
     rig.drain();
-    rig.store.set_ballot(SHARD, Ballot { term: 2, vote: 2, committed: None });
+    rig.store.set_ballot(SHARD, Ballot { term: 2, vote: 2, ..Ballot::default() });
     rig.store.append_to_value_log(SHARD, entry(2, 1, "never synced"), 1);
     rig.drain();
     remove_last_value_segment(&disk);

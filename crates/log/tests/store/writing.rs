@@ -10,7 +10,7 @@ use crate::rig::{Rig, SHARD, entry, identity, slice, tag};
 #[test]
 fn synced_entries_ballots_and_topology_survive_a_power_cut() {
     let disk = MemoryDisk::new(0);
-    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 2, vote: 3, committed: None });
+    let (mut rig, ballot) = (Rig::on(&disk), Ballot { term: 2, vote: 3, ..Ballot::default() });
     rig.store.set_topology("three nodes".into());
     rig.store.append(SHARD, vec![entry(1, 1, "a"), entry(1, 2, "b"), entry(1, 3, "c")]);
     rig.store.set_ballot(SHARD, ballot);

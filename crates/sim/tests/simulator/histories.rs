@@ -1,7 +1,7 @@
 //! After all nodes are restored from a backup, a disk of the history that this undid is kept out.
 
 use tagline_log::store::{DiskSnapshot, MemoryDisk};
-use tagline_log::{NodeId, Role, WriterId, WriterSpec};
+use tagline_log::{Command, NodeId, Role, Stamp, WriterId, WriterSpec};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -198,4 +198,99 @@ fn slices_of_the_undone_history_are_not_handed_to_a_peer_that_is_catching_up() {
         stage.run_for(ms(3000));
     }
     stage.finish();
+}
+
+/// An empty replica cannot tell that a log in its poll is undone, so for a while it waits for that one.
+#[test]
+fn the_end_of_an_undone_log_is_not_handed_on_as_one_that_a_copier_must_reach() {
+    let (mut stage, [_, source, undone, fourth, fifth]) = (Stage::group(5), NODES);
+    let disk = restore_after(&mut stage, undone, |it| write_in_several_terms(it, 5));
+    let writer = stage.writer(HOME);
+    (0..400).for_each(|_| _ = stage.save(writer, ORDERS));
+    let end = stage.replica(NODES[0], HOME).unwrap().applied;
+    let has_copied = |it: &Stage, node| it.replica(node, HOME).unwrap().applied >= end;
+
+    stage.stop(undone, Stop::Kill);
+    stage.restart(source, MemoryDisk::wipe);
+    stage.step_until(|it| it.role(source) != Role::Returning);
+    // It is still copying when it polls again. The polls after that get too few answers to end.
+    stage.slow_disk(source, ms(200));
+    stage.restart(undone, |it| it.restore(&disk));
+    stage.run_for(ms(800));
+    stage.slow_disk(source, ms(0));
+    [fourth, fifth].into_iter().for_each(|node| stage.cut(node, source));
+    stage.wait_for("the first copy", |it| has_copied(it, source));
+    assert_eq!(stage.role(source), Role::CatchingUp);
+
+    stage.restart(undone, MemoryDisk::wipe);
+    stage.wait_for("the second copy", |it| has_copied(it, undone));
+    stage.finish();
+}
+
+fn trim_orders(stage: &mut Stage) {
+    let user = stage.user();
+    stage.client(user).call(HOME, Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    while !stage.client(user).is_settled() {
+        stage.step();
+    }
+    stage.kill(user);
+}
+
+/// Brings back a disk whose log has only what both histories share, and checks every replica's slices.
+fn finish_with(mut stage: Stage, disk: &DiskSnapshot) {
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.restart(OLD, |it| it.restore(disk));
+    stage.wait_for("it to catch up", |it| it.role(OLD) == Role::Follower);
+    // The audit takes a replica that has been mended for a sign of a bug.
+    stage.run_for(ms(2000));
+    stage.restart(OLD, |_| {});
+    stage.finish();
+}
+
+#[test]
+fn a_full_disk_does_not_keep_an_undone_trim_that_it_took_from_its_leader() {
+    let mut stage = Stage::group(3);
+    stage.disk(OLD).set_capacity(400 << 10);
+    let writer = stage.writer(HOME);
+    let applied = |it: &Stage, node| it.replica(node, HOME).unwrap().applied;
+    while applied(&stage, NODES[0]) < applied(&stage, OLD) + 500 {
+        stage.save(writer, ORDERS);
+    }
+    stage.kill(writer.user);
+    let disk = restore_after(&mut stage, OLD, |stage| {
+        let used_bytes = stage.disk(OLD).used_bytes();
+        trim_orders(stage);
+        stage.step_until(|it| it.disk(OLD).used_bytes() < used_bytes * 3 / 4);
+        stage.stop(OLD, Stop::PowerCut);
+        stage.disk(OLD).set_capacity(u64::MAX / 2);
+    });
+    finish_with(stage, &disk);
+}
+
+#[test]
+fn a_copy_does_not_keep_the_holes_that_an_undone_trim_of_its_source_left() {
+    let (mut stage, [leader, _, source, ..]) = (Stage::group(3), NODES);
+    let writer = stage.writer(HOME);
+    (0..400).for_each(|_| _ = stage.save(writer, ORDERS));
+    stage.kill(writer.user);
+    stage.run_for(ms(100));
+    let disk = restore_after(&mut stage, OLD, |stage| {
+        stage.restart(OLD, MemoryDisk::wipe);
+        stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
+        stage.isolate(OLD);
+        trim_orders(stage);
+        stage.run_for(ms(100));
+        stage.heal();
+        stage.cut(leader, OLD);
+        stage.wait_for("the copy", |it| it.replica(OLD, HOME).unwrap().applied > 0);
+        assert!(
+            stage.replica(OLD, HOME).unwrap().applied
+                < stage.replica(source, HOME).unwrap().applied
+        );
+        stage.run_for(ms(50));
+        stage.stop(OLD, Stop::PowerCut);
+        stage.heal();
+    });
+    finish_with(stage, &disk);
 }

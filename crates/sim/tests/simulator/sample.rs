@@ -72,14 +72,6 @@ fn the_log_keeps_every_promise_when_a_disk_comes_back_from_a_history_that_a_rest
     passes_and_reaches(Subject::Restore, 30, &branches);
 }
 
-/// A change to the log can give this seed another course. That is no sign that the bug has gone.
-#[test]
-#[should_panic(expected = "promise: Progress")]
-fn known_issue_replicas_can_stay_catching_up_after_an_undone_disk_has_come_back() {
-    let trial = Trial { subject: Subject::Restore, ..Trial::new(176_052_644_156_344) };
-    assert_eq!(trial.run().breaches, []);
-}
-
 #[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);

@@ -21,7 +21,7 @@ impl Run {
             if self.replicas.contains_key(&shard) { self.random.random_range(0..400) } else { 0 };
         match choice {
             0..8 => {
-                let ballot = Ballot { term: self.random.random(), vote: 2, committed: None };
+                let ballot = Ballot { term: self.random.random(), vote: 2, ..Ballot::default() };
                 self.store.set_ballot(shard, ballot);
                 self.replicas.entry(shard).or_default();
                 self.record(|written| written.shards.entry(shard).or_default().0 = ballot);
