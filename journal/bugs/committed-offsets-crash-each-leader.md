@@ -6,8 +6,10 @@
 
 **Fix.** The offsets of a shard's groups may take 256 MiB, by an estimate of their memory. A commit that would add more gets `INVALID_COMMIT_OFFSET_SIZE`. One that only moves existing offsets is always taken, and the last quarter is kept for small groups. A snapshot is written in pieces of about 4 MiB, with commits served between them, and the log is trimmed only after the last piece.
 
+Members' metadata and assignments had the same flaw, with a limit for each group only, and now share another 256 MiB.
+
+One user could still use up any of these limits, or the number of groups, and so shut all others out. The journal now records who founded each group, and a user who holds under a sixteenth of a limit may go beyond it. All such users together get a quarter more.
+
 **Test.** `crates/kafka/src/groups/size_tests.rs`.
 
-**Cost.** A shard holds about 1,200,000 offsets of large groups. The format is unchanged.
-
-**What remains.** The limit is for each shard and not for each user, so one user can take the room that others' new offsets need, until its groups are deleted. One group is never split between pieces. Members' metadata and assignments have a limit for each group but none for all groups together, which `known_issue_the_members_of_all_groups_have_no_limit_together` shows.
+**Cost.** A shard holds about 1,200,000 offsets of large groups, and about 200,000 ordinary members. The journal has one more kind of change, in format 17. Five users who act together can still use up the room, as can any client of a cluster that is not secured. One group is never split between pieces.

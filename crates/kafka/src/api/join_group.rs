@@ -52,6 +52,7 @@ async fn join(call: &Call<'_>, request: &JoinGroupRequest) -> Result<Admission, 
             rebalance_timeout: millis(rebalance_timeout_ms),
             protocols: protocols.collect(),
         },
+        user: call.caller.user(),
     };
     let seat = call.caller.seat(&request.group_id)?;
     seat.eventually(|coordinator, now| coordinator.join(now, &request.group_id, join)).await

@@ -57,6 +57,7 @@ async fn commit(
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id_or_member_epoch,
     };
-    let seat = call.caller.seat(&request.group_id)?;
-    seat.surely(|coordinator, now| coordinator.commit(now, &request.group_id, who, offsets)).await?
+    let (group, user) = (&request.group_id, call.caller.user());
+    let seat = call.caller.seat(group)?;
+    seat.surely(|coordinator, now| coordinator.commit(now, group, user, who, offsets)).await?
 }

@@ -10,10 +10,16 @@ use uuid::Uuid;
 use super::Caller;
 use crate::door::Found;
 use crate::groups::Seat;
+use crate::producer_ids::ANONYMOUS_OWNER;
 
 impl Caller<'_> {
     pub(super) fn may(&self, right: Right, name: &str) -> bool {
         self.login.as_ref().is_none_or(|login| login.may(right, name))
+    }
+
+    /// Whose share of a limit its producers and groups take.
+    pub(super) fn user(&self) -> u64 {
+        self.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner())
     }
 
     pub(super) fn may_see(&self, name: &str) -> bool {

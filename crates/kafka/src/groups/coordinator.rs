@@ -13,12 +13,10 @@ use tokio::sync::oneshot;
 
 use super::group::Group;
 use super::member::answer;
+use super::room::{MAX_OFFSET_BYTES, Resource, Room};
 use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
 
-const MAX_GROUPS: usize = 50_000;
-/// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
-pub const MAX_OFFSET_BYTES: usize = 256 << 20;
-/// The part of that which is kept for groups of up to [`SMALL_GROUP_BYTES`].
+/// The part of [`MAX_OFFSET_BYTES`] which is kept for groups of up to [`SMALL_GROUP_BYTES`].
 const RESERVED_BYTES: usize = MAX_OFFSET_BYTES / 4;
 const SMALL_GROUP_BYTES: usize = 16 << 10;
 /// For a group, a protocol, its type and an instance. Each must fit in the short strings of any
@@ -44,6 +42,7 @@ pub struct Coordinator {
     /// Includes `changes`.
     ledger: Ledger,
     changes: Vec<Change>,
+    room: Room,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
 }
@@ -54,13 +53,18 @@ impl Coordinator {
         let resume =
             |(name, it): (&String, &Roster)| (name.clone(), Group::resume(now, it.clone()));
         let groups = ledger.rosters().map(resume).collect();
-        Self { instance, joins: 0, groups, ledger, changes: Vec::new(), last_uptime: None }
+        let (changes, room) = Default::default();
+        let mut this =
+            Self { instance, joins: 0, groups, ledger, changes, room, last_uptime: None };
+        this.count_all();
+        this
     }
 
     pub fn join(&mut self, now: Duration, name: &str, join: Join) -> Pending<Admission> {
         let (reply, pending) = oneshot::channel();
         self.joins += 1;
         let fresh_id = format!("{:.100}-{}-{}", join.profile.client_id, self.instance, self.joins);
+        let room_bytes = self.room_for(name, join.user, Resource::MemberBytes, 0);
         let group = if !SESSION_TIMEOUTS.contains(&join.profile.session_timeout) {
             Err(InvalidSessionTimeout)
         } else if join.profile.protocols.len() > MAX_PROTOCOLS {
@@ -68,12 +72,12 @@ impl Coordinator {
         } else if join.names().any(|name| name.len() > MAX_NAME_BYTES) {
             Err(InvalidRequest)
         } else if join.member.is_empty() {
-            self.find_or_found(now, name)
+            self.find_or_found(now, name, join.user)
         } else {
             self.find(name)
         };
         match group {
-            Ok(group) => group.join(now, join, fresh_id, reply),
+            Ok(group) => group.join(now, join, fresh_id, room_bytes, reply),
             Err(error) => answer(reply, Err(error)),
         }
         self.collect_roster(name);
@@ -88,8 +92,10 @@ impl Coordinator {
         assignments: BTreeMap<String, Bytes>,
     ) -> Pending<Bytes> {
         let (reply, pending) = oneshot::channel();
+        let founder = self.ledger.founder(name);
+        let room_bytes = self.room.left(founder, Resource::MemberBytes, 0);
         match self.find(name) {
-            Ok(group) => group.sync(now, who, assignments, reply),
+            Ok(group) => group.sync(now, who, assignments, room_bytes, reply),
             Err(error) => answer(reply, Err(error)),
         }
         self.collect_roster(name);
@@ -121,19 +127,21 @@ impl Coordinator {
         &mut self,
         now: Duration,
         name: &str,
+        user: u64,
         who: Identity<'_>,
         offsets: Vec<(Partition, Committed)>,
     ) -> Result<(), ResponseError> {
         let growth = self.ledger.growth(name, &offsets);
         let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
-        let limit = MAX_OFFSET_BYTES - if is_small { 0 } else { RESERVED_BYTES };
-        if growth > 0 && self.ledger.offset_bytes() + growth > limit {
+        let reserved = if is_small { 0 } else { RESERVED_BYTES };
+        if growth > self.room_for(name, user, Resource::OffsetBytes, reserved) {
             return Err(InvalidCommitOffsetSize);
         }
         let group =
-            if who.generation < 0 { self.find_or_found(now, name) } else { self.find(name) };
+            if who.generation < 0 { self.find_or_found(now, name, user) } else { self.find(name) };
         group?.allow_commit(now, who)?;
         Change::committing(name, offsets).for_each(|change| self.record(change));
+        self.count(name);
         Ok(())
     }
 
@@ -158,20 +166,20 @@ impl Coordinator {
     /// Forgets the offsets in streams that are gone.
     pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
         self.ledger.forget_spaces(is_dead);
+        self.count_all();
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        let (mut rosters, mut expired) = (Vec::new(), Vec::new());
+        let (mut changed, mut expired) = (Vec::new(), Vec::new());
         for (name, group) in &mut self.groups {
-            group.handle_tick(now);
-            rosters.extend(group.take_unsaved().map(|it| Change::Roster(name.clone(), it)));
+            changed.extend(group.handle_tick(now).then(|| name.clone()));
             let is_vacant = || self.ledger.offsets(name).is_none_or(BTreeMap::is_empty);
             let unused = group.unused_for(now).unwrap_or_default();
             if unused > VACANT_RETENTION && is_vacant() {
                 expired.push(name.clone());
             }
         }
-        rosters.into_iter().for_each(|change| self.record(change));
+        changed.iter().for_each(|name| self.collect_roster(name));
         expired.into_iter().for_each(|name| self.remove(name));
     }
 
@@ -210,18 +218,45 @@ impl Coordinator {
         self.groups.get_mut(name).ok_or(UnknownMemberId)
     }
 
-    fn find_or_found(&mut self, now: Duration, name: &str) -> Result<&mut Group, ResponseError> {
+    fn find_or_found(
+        &mut self,
+        now: Duration,
+        name: &str,
+        user: u64,
+    ) -> Result<&mut Group, ResponseError> {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(InvalidGroupId);
         }
-        if self.groups.len() >= MAX_GROUPS && !self.groups.contains_key(name) {
-            return Err(GroupMaxSizeReached);
+        if !self.groups.contains_key(name) {
+            if self.room.left(user, Resource::Groups, 0) == 0 {
+                return Err(GroupMaxSizeReached);
+            }
+            self.groups.insert(name.into(), Group::resume(now, Roster::default()));
+            Change::founding(name, user).into_iter().for_each(|change| self.record(change));
+            self.count(name);
         }
-        Ok(self.groups.entry(name.into()).or_insert_with(|| Group::resume(now, Roster::default())))
+        self.find(name)
+    }
+
+    /// How much more a group may take, which `user` founds if it does not exist.
+    fn room_for(&self, name: &str, user: u64, resource: Resource, reserved: usize) -> usize {
+        let founder = if self.groups.contains_key(name) { self.ledger.founder(name) } else { user };
+        self.room.left(founder, resource, reserved)
+    }
+
+    fn count(&mut self, name: &str) {
+        let Some(group) = self.groups.get(name) else { return };
+        let amounts = [1, self.ledger.offset_bytes_of(name), group.member_bytes()];
+        self.room.count(name, self.ledger.founder(name), amounts);
+    }
+
+    fn count_all(&mut self) {
+        Vec::from_iter(self.groups.keys().cloned()).iter().for_each(|name| self.count(name));
     }
 
     fn remove(&mut self, name: String) {
         self.groups.remove(&name);
+        self.room.forget(&name);
         self.record(Change::Deleted(name));
     }
 
@@ -229,6 +264,7 @@ impl Coordinator {
         if let Some(roster) = self.groups.get_mut(name).and_then(Group::take_unsaved) {
             self.record(Change::Roster(name.into(), roster));
         }
+        self.count(name);
     }
 
     fn record(&mut self, change: Change) {

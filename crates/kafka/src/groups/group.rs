@@ -17,6 +17,7 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 
 use super::consumer_protocol::{assigned_partitions, subscribed_topics};
+use super::ledger::MEMBER_OVERHEAD_BYTES;
 use super::member::{Member, Reply, answer, is_issued_after};
 use super::{Admission, Identity, Join, Joined, MemberView, Roster};
 
@@ -81,13 +82,20 @@ impl Group {
         }
     }
 
-    /// `fresh_id` is used if the member has none.
-    pub fn join(&mut self, now: Duration, join: Join, fresh_id: String, reply: Reply<Admission>) {
-        let former = match self.check_join(&join) {
+    /// `fresh_id` is used if the member has none. The group may grow by `room_bytes`.
+    pub fn join(
+        &mut self,
+        now: Duration,
+        join: Join,
+        fresh_id: String,
+        room_bytes: usize,
+        reply: Reply<Admission>,
+    ) {
+        let former = match self.check_join(&join, room_bytes) {
             Ok(former) => former,
             Err(error) => return answer(reply, Err(error)),
         };
-        let Join { member, takes_invitation, protocol_type, profile } = join;
+        let Join { member, takes_invitation, protocol_type, profile, .. } = join;
         if member.is_empty() && takes_invitation && profile.instance.is_none() {
             self.invited.insert(fresh_id.clone(), now + profile.session_timeout);
             return answer(reply, Ok(Admission::Invited(fresh_id)));
@@ -149,7 +157,7 @@ impl Group {
     }
 
     /// Gives the id under which the joiner is a member already, if it is one.
-    fn check_join(&self, join: &Join) -> Result<Option<String>, ResponseError> {
+    fn check_join(&self, join: &Join, room_bytes: usize) -> Result<Option<String>, ResponseError> {
         let instance = join.profile.instance.as_deref();
         let former = if join.member.is_empty() {
             self.holder_of(instance)
@@ -165,7 +173,9 @@ impl Group {
             && (self.members.is_empty() || join.protocol_type == self.protocol_type)
             && join.profile.protocols.iter().any(|(name, _)| all_speak(name));
         let weight: usize = others().map(|(id, other)| id.len() + other.profile.weight()).sum();
+        let freed = former.map_or(0, |id| self.members[id].profile.memory_bytes());
         let is_full = weight + join.profile.weight() > MAX_ROSTER_PART_BYTES
+            || join.profile.memory_bytes() > freed + room_bytes / 2
             || join.member.is_empty() && others().count() + self.invited.len() >= MAX_MEMBERS;
         match (is_compatible, is_full) {
             (false, _) => Err(InconsistentGroupProtocol),
@@ -179,9 +189,12 @@ impl Group {
         now: Duration,
         who: Identity<'_>,
         assignments: BTreeMap<String, Bytes>,
+        room_bytes: usize,
         reply: Reply<Bytes>,
     ) {
         let phase = self.phase;
+        let assigned: usize = self.members.values().map(|it| it.assignment.len()).sum();
+        let max_bytes = MAX_ROSTER_PART_BYTES.min(assigned + room_bytes / 2);
         let is_outdated = phase == Phase::Stable
             && who.member == self.leader
             && self.has_other_partitions(&assignments);
@@ -198,7 +211,7 @@ impl Group {
             Phase::Stable => answer(reply, Ok(member.assignment.clone())),
             Phase::Syncing { .. } => {
                 member.interrupt(RebalanceInProgress);
-                if assignments.values().map(Bytes::len).sum::<usize>() > MAX_ROSTER_PART_BYTES {
+                if assignments.values().map(Bytes::len).sum::<usize>() > max_bytes {
                     return answer(reply, Err(GroupMaxSizeReached));
                 }
                 member.syncing = Some(reply);
@@ -240,7 +253,9 @@ impl Group {
         if matches!(self.phase, Phase::Syncing { .. }) { Err(RebalanceInProgress) } else { Ok(()) }
     }
 
-    pub fn handle_tick(&mut self, now: Duration) {
+    /// Says whether the group may have shrunk.
+    pub fn handle_tick(&mut self, now: Duration) -> bool {
+        let size = (self.invited.len(), self.members.len());
         self.invited.retain(|_, lapses| now < *lapses);
         let is_overdue = matches!(
             self.phase,
@@ -248,6 +263,15 @@ impl Group {
         );
         self.dismiss(now, |_, it| !it.is_waiting() && (is_overdue || it.is_silent(now)));
         self.start_generation_if_ready(now);
+        self.is_unsaved || size != (self.invited.len(), self.members.len())
+    }
+
+    /// About how much memory its members take. Each counts twice, since it is or will be saved.
+    pub fn member_bytes(&self) -> usize {
+        let present: usize = self.members.values().map(Member::memory_bytes).sum();
+        present
+            + present.max(self.settled.member_bytes())
+            + self.invited.len() * MEMBER_OVERHEAD_BYTES
     }
 
     /// Has the partitions dealt again, if a member reads `topic`.

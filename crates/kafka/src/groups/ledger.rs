@@ -10,10 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::producer_ids::ANONYMOUS_OWNER;
+
 /// Offsets in one change. With the limit on their metadata, this keeps a change to about a MiB.
 const OFFSETS_PER_CHANGE: usize = 256;
 /// About what an offset takes in memory, besides its topic's name and its metadata.
 const OFFSET_OVERHEAD_BYTES: usize = 160;
+/// About what a member or an invitation takes in memory, besides its profile and its assignment.
+pub const MEMBER_OVERHEAD_BYTES: usize = 384;
 /// A piece of a snapshot takes no further group once it has about this size in memory.
 const PIECE_BYTES: usize = 4 << 20;
 
@@ -46,6 +50,11 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// About how much memory its members take.
+    pub fn member_bytes(&self) -> usize {
+        self.members.values().map(|(profile, share)| profile.memory_bytes() + share.len()).sum()
+    }
+
     /// Gives a static member's place to the process with this id. Says whether another had it.
     pub fn hand_over(&mut self, instance: Option<&str>, id: &str) -> bool {
         let is_former = |former: &String, (profile, _): &mut (Profile, Bytes)| {
@@ -81,6 +90,11 @@ impl Profile {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
     }
 
+    /// About how much memory a member with this profile takes, without its assignment.
+    pub fn memory_bytes(&self) -> usize {
+        MEMBER_OVERHEAD_BYTES + 64 * self.protocols.len() + self.weight()
+    }
+
     /// About how many bytes it takes in the log.
     pub fn weight(&self) -> usize {
         let protocols = self.protocols.iter().map(|(name, data)| name.len() + data.len() + 8);
@@ -97,9 +111,16 @@ pub enum Change {
     Deleted(String),
     /// The group has not been used since the shard had this uptime. Any other change undoes that.
     Unused(String, Duration),
+    /// This user founded the group, and it counts as theirs.
+    Founder(String, u64),
 }
 
 impl Change {
+    /// The change that says who founded a group, if one is needed.
+    pub fn founding(group: &str, user: u64) -> Option<Self> {
+        (user != ANONYMOUS_OWNER).then(|| Self::Founder(group.into(), user))
+    }
+
     /// Changes of bounded size that together commit all these offsets.
     pub fn committing(
         group: &str,
@@ -119,6 +140,7 @@ struct Account {
     offsets: BTreeMap<Partition, Committed>,
     offset_bytes: usize,
     unused_since: Option<Duration>,
+    founder: Option<u64>,
 }
 
 /// Consecutive groups of a snapshot, each of them whole.
@@ -157,6 +179,7 @@ impl Ledger {
                 self.offset_bytes -= self.accounts.remove(&group).map_or(0, |it| it.offset_bytes);
             }
             Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
+            Change::Founder(group, user) => self.touch(group).founder = Some(user),
         }
     }
 
@@ -169,6 +192,11 @@ impl Ledger {
     /// See [`Change::Unused`].
     pub fn unused_since(&self, group: &str) -> Option<Duration> {
         self.accounts.get(group)?.unused_since
+    }
+
+    /// See [`Change::Founder`]. Without one, the group counts for the user of an open cluster.
+    pub fn founder(&self, group: &str) -> u64 {
+        self.accounts.get(group).and_then(|account| account.founder).unwrap_or(ANONYMOUS_OWNER)
     }
 
     pub fn rosters(&self) -> impl Iterator<Item = (&String, &Roster)> {
@@ -224,6 +252,7 @@ impl Ledger {
             bytes += members.map(|(profile, share)| profile.weight() + share.len()).sum::<usize>();
             bytes += size_of::<Change>() + group.len() + account.offset_bytes;
             changes.push(Change::Roster(group.clone(), account.roster.clone()));
+            changes.extend(account.founder.and_then(|user| Change::founding(group, user)));
             changes.extend(Change::committing(group, account.offsets.clone()));
             changes.extend(account.unused_since.map(|since| Change::Unused(group.clone(), since)));
         }

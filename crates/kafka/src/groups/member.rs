@@ -44,6 +44,8 @@ pub struct Join {
     pub takes_invitation: bool,
     pub protocol_type: String,
     pub profile: Profile,
+    /// Who asks. A group that this founds counts as theirs.
+    pub user: u64,
 }
 
 impl Join {
@@ -98,6 +100,11 @@ pub struct Member {
 impl Member {
     pub fn new(now: Duration, profile: Profile, assignment: Bytes) -> Self {
         Self { profile, assignment, heard: now, joining: None, syncing: None }
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.profile.memory_bytes() + self.assignment.len()
     }
 
     /// A member that is waiting for an answer sends no heartbeats, and is not expected to.

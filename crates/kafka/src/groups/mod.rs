@@ -10,6 +10,7 @@ mod group;
 mod journal;
 mod ledger;
 mod member;
+mod room;
 mod seat;
 #[cfg(test)]
 mod size_tests;

@@ -17,8 +17,9 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::coordinator::{MAX_OFFSET_BYTES, Pending};
+use super::coordinator::Pending;
 use super::journal::{Journal, JournalError};
+use super::room::MAX_OFFSET_BYTES;
 use super::{Coordinator, shard_of};
 use crate::Host;
 

@@ -2,16 +2,33 @@
 
 use std::time::Duration;
 
-use kafka_protocol::ResponseError::{self, InvalidCommitOffsetSize};
+use bytes::Bytes;
+use kafka_protocol::ResponseError::{self, GroupMaxSizeReached, InvalidCommitOffsetSize};
 
-use super::coordinator::MAX_OFFSET_BYTES;
+use super::coordinator::Pending;
+use super::group::GATHERING;
+use super::room::{MAX_GROUPS, MAX_MEMBER_BYTES, MAX_OFFSET_BYTES};
 use super::*;
+use crate::producer_ids::ANONYMOUS_OWNER;
 
 const NOW: Duration = Duration::ZERO;
+const SESSION: Duration = Duration::from_secs(1800);
+const ANN: u64 = 10;
+const BOB: u64 = 11;
 const SPACE: u32 = 64;
 
 /// Commits about 4 KiB for each partition.
 fn commit(
+    to: &mut Coordinator,
+    group: &str,
+    partitions: i32,
+    offset: i64,
+) -> Result<(), ResponseError> {
+    commit_as(ANONYMOUS_OWNER, to, group, partitions, offset)
+}
+
+fn commit_as(
+    user: u64,
     to: &mut Coordinator,
     group: &str,
     partitions: i32,
@@ -22,6 +39,7 @@ fn commit(
     to.commit(
         NOW,
         group,
+        user,
         Identity { member: "", instance: None, generation: -1 },
         offsets.collect(),
     )
@@ -73,20 +91,87 @@ fn the_log_from_a_snapshots_first_piece_on_rebuilds_groups_that_changed_between_
     assert!(&rebuilt == coordinator.ledger());
 }
 
-#[test]
-#[should_panic(expected = "members took 3 GiB")]
-fn known_issue_the_members_of_all_groups_have_no_limit_together() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+/// Gives the wait for the group's first generation, unless the newcomer is refused at once.
+fn join_as(
+    user: u64,
+    to: &mut Coordinator,
+    group: &str,
+    metadata: &Bytes,
+) -> Result<Pending<Admission>, ResponseError> {
+    let protocols = vec![("range".into(), metadata.clone())];
     let profile = Profile {
-        session_timeout: Duration::from_secs(1800),
-        protocols: vec![("range".into(), vec![0; 2 << 20].into())],
+        session_timeout: SESSION,
+        rebalance_timeout: SESSION,
+        protocols,
         ..Profile::default()
     };
-    let is_refused = (0..1536).any(|group: u32| {
-        let (member, protocol_type) = (String::new(), "other".into());
-        let join =
-            Join { member, takes_invitation: false, protocol_type, profile: profile.clone() };
-        matches!(coordinator.join(NOW, &group.to_string(), join).try_recv(), Ok(Err(_)))
+    let (member, protocol_type) = (String::new(), "other".into());
+    let join = Join { member, takes_invitation: false, protocol_type, profile, user };
+    let mut pending = to.join(NOW, group, join);
+    pending.try_recv().map_or(Ok(pending), |answer| Err(answer.unwrap_err()))
+}
+
+#[test]
+fn the_members_of_all_groups_share_a_limit_and_those_that_go_make_room() {
+    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let large = Bytes::from(vec![0; 2 << 20]);
+    let mut join = |group: usize| join_as(ANN, &mut coordinator, &group.to_string(), &large).err();
+    let refused = (0..MAX_MEMBER_BYTES / large.len()).find_map(&mut join);
+    assert_eq!(refused, Some(GroupMaxSizeReached));
+    assert!(join_as(BOB, &mut coordinator, "bob", &large).is_ok());
+    coordinator.handle_tick(GATHERING);
+    coordinator.handle_tick(2 * SESSION);
+    assert!(join_as(ANN, &mut coordinator, "again", &large).is_ok());
+}
+
+#[test]
+fn the_assignments_of_all_groups_count_towards_that_limit() {
+    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let large = Bytes::from(vec![0; 2 << 20]);
+    let refused = (0..MAX_MEMBER_BYTES / large.len()).find_map(|group| {
+        let group = group.to_string();
+        let mut pending = join_as(ANN, &mut coordinator, &group, &Bytes::new()).unwrap();
+        coordinator.handle_tick(GATHERING);
+        let Ok(Ok(Admission::Joined(it))) = pending.try_recv() else { panic!("it has gathered") };
+        let who = Identity { member: &it.member, instance: None, generation: it.generation };
+        let shares = [(it.member.clone(), large.clone())].into();
+        coordinator.sync(GATHERING, &group, who, shares).try_recv().unwrap().err()
     });
-    assert!(is_refused, "members took 3 GiB");
+    assert_eq!(refused, Some(GroupMaxSizeReached));
+}
+
+/// The coordinator that takes over from a snapshot.
+fn successor(of: &Coordinator) -> Coordinator {
+    let (mut ledger, mut next) = (Ledger::default(), Some(String::new()));
+    while let Some(piece) = next.map(|group| of.ledger().piece(&group)) {
+        piece.changes.into_iter().for_each(|change| ledger.apply(change));
+        next = piece.next;
+    }
+    Coordinator::resume(NOW, 2, ledger)
+}
+
+#[test]
+fn a_user_who_has_used_up_the_offsets_or_the_groups_shuts_nobody_else_out() {
+    for (partitions, refusal) in [(3, InvalidCommitOffsetSize), (1, GroupMaxSizeReached)] {
+        let mut first = Coordinator::resume(NOW, 1, Ledger::default());
+        let refused = (0..=MAX_GROUPS).find_map(|group| {
+            first.take_changes();
+            commit_as(ANN, &mut first, &group.to_string(), partitions, 1).err()
+        });
+        assert_eq!(refused, Some(refusal));
+        for mut it in [successor(&first), first] {
+            assert_eq!(commit_as(ANN, &mut it, "more", partitions, 1), Err(refusal));
+            assert_eq!(commit_as(BOB, &mut it, "bob", 1000, 1), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn many_users_together_exceed_a_limit_by_a_quarter_at_most() {
+    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    for user in 1..200 {
+        coordinator.take_changes();
+        _ = commit_as(user, &mut coordinator, &user.to_string(), 1000, 1);
+    }
+    assert!(coordinator.ledger().offset_bytes() <= MAX_OFFSET_BYTES / 4 * 5);
 }

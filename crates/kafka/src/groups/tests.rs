@@ -9,6 +9,7 @@ use kafka_protocol::ResponseError::{self, *};
 use super::coordinator::{OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
 use super::*;
+use crate::producer_ids::ANONYMOUS_OWNER;
 
 const SESSION: Duration = Duration::from_secs(10);
 const REBALANCE: Duration = Duration::from_secs(60);
@@ -35,6 +36,7 @@ fn request(member: &str, instance: Option<&str>, protocols: &[&str]) -> Join {
         takes_invitation: false,
         protocol_type: "consumer".into(),
         profile,
+        user: ANONYMOUS_OWNER,
     }
 }
 
@@ -84,7 +86,13 @@ impl Scene {
 
     fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
         let committed = Committed { space: 64, offset, metadata: "note".into() };
-        self.coordinator.commit(self.now, GROUP, who, vec![(("clicks".into(), 0), committed)])
+        self.coordinator.commit(
+            self.now,
+            GROUP,
+            ANONYMOUS_OWNER,
+            who,
+            vec![(("clicks".into(), 0), committed)],
+        )
     }
 
     fn offset(&self) -> Option<i64> {
@@ -220,7 +228,7 @@ fn an_outsider_commits_or_deletes_only_once_the_members_have_left() {
 fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     let (mut scene, leader, _) = Scene::with_pair([None, None]);
     let stray = (("bids".into(), 0), Committed { space: 65, offset: 1, metadata: String::new() });
-    scene.coordinator.commit(scene.now, "gone", OUTSIDER, vec![stray]).unwrap();
+    scene.coordinator.commit(scene.now, "gone", ANONYMOUS_OWNER, OUTSIDER, vec![stray]).unwrap();
     scene.fail_over();
     scene.commit(who(&leader), 9).unwrap();
     scene.coordinator.delete(scene.now, "gone").unwrap();

@@ -1,0 +1,69 @@
+//! What the groups of one shard may take together, and each user's part of that.
+//!
+//! Whoever comes first may use up a limit. So that this shuts nobody else out, a user who holds
+//! little may go somewhat beyond it. A group counts for the user who founded it.
+
+use rustc_hash::FxHashMap;
+
+pub const MAX_GROUPS: usize = 50_000;
+/// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
+pub const MAX_OFFSET_BYTES: usize = 256 << 20;
+/// The memory for their members, with metadata and assignments.
+pub const MAX_MEMBER_BYTES: usize = 256 << 20;
+/// A user who holds under this fraction of a limit may exceed the limit.
+const LITTLE: usize = 16;
+/// All such users together may exceed it by this fraction.
+const EXCESS: usize = 4;
+
+/// What is limited.
+#[derive(Clone, Copy, Debug)]
+pub enum Resource {
+    Groups,
+    OffsetBytes,
+    MemberBytes,
+}
+
+/// An amount of each [`Resource`].
+pub type Amounts = [usize; 3];
+
+#[derive(Debug, Default)]
+pub struct Room {
+    total: Amounts,
+    by_user: FxHashMap<u64, Amounts>,
+    by_group: FxHashMap<String, (u64, Amounts)>,
+}
+
+impl Room {
+    /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
+    pub fn left(&self, user: u64, resource: Resource, reserved: usize) -> usize {
+        let limit = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES][resource as usize];
+        let total = self.total[resource as usize];
+        let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
+        let excess = (limit + limit / EXCESS).saturating_sub(total);
+        limit.saturating_sub(total + reserved).max(excess.min((limit / LITTLE).saturating_sub(own)))
+    }
+
+    /// Notes what a group takes now.
+    pub fn count(&mut self, group: &str, user: u64, amounts: Amounts) {
+        if self.by_group.get(group) != Some(&(user, amounts)) {
+            self.forget(group);
+            self.by_group.insert(group.into(), (user, amounts));
+            self.adjust(user, |sum, at| sum + amounts[at]);
+        }
+    }
+
+    pub fn forget(&mut self, group: &str) {
+        if let Some((user, amounts)) = self.by_group.remove(group) {
+            self.adjust(user, |sum, at| sum - amounts[at]);
+        }
+    }
+
+    fn adjust(&mut self, user: u64, change: impl Fn(usize, usize) -> usize) {
+        let own = self.by_user.entry(user).or_default();
+        *own = std::array::from_fn(|at| change(own[at], at));
+        self.total = std::array::from_fn(|at| change(self.total[at], at));
+        if *own == Amounts::default() {
+            self.by_user.remove(&user);
+        }
+    }
+}
