@@ -4,10 +4,10 @@
 
 **Cause.** Both had a limit for each connection only.
 
-**Fix.** Subscriptions share 768 MiB, by an estimate of their memory, and beyond that the connections that have most are closed. Unread Kafka answers share 512 MiB. From half of that, a fetch gets 256 KiB or one batch, and beyond all of it the connections with the oldest answers are closed. Fetches also take turns to read from the log, for about 256 MiB at a time.
+**Fix.** Subscriptions share 768 MiB, by an estimate of their memory, and beyond that the connections that have most lose theirs, with the error `TooManyTags`. Unread Kafka answers share 512 MiB. From half of that, a fetch gets 256 KiB or one batch, and beyond all of it the connections with the oldest answers are closed. Fetches also take turns to read from the log, for about 256 MiB at a time.
 
-**Test.** The case, and the tests in `crates/log/src/net/client_budget.rs` and `crates/kafka/src/answer_budget.rs`.
+Three more things of that kind were found by reading. In the case `waiting-requests-take-all-memory`, 80 fetch sessions took a node past 2.5 GiB, and so did 335 padded JoinGroup requests that waited for a rebalance. They now share 512 MiB, beyond which the connections that hold most are closed, and the same loads take a node to about 320 and 190 MiB. And a shard copied each new entry for all its subscribers at once, before any budget could be applied. It now copies 64 MiB at a time, and the other subscribers read from the store in turn.
 
-**Cost.** A node takes about 740,000 subscriptions of one tag each, also if one connection makes them all. While many consumers are slow, all of that node's consumers get smaller answers. That was not measured. Fetches of history from a shard that hangs [delay those from other shards](hung-shard-holds-up-other-fetches.md) by a few seconds.
+**Test.** The two cases, `crates/log/tests/cluster/crowds.rs`, and the tests in `crates/log/src/net/client_budget.rs`, `crates/kafka/src/answer_budget.rs` and `crates/kafka/src/request_budget.rs`.
 
-**What remains.** The budgets are fixed, and together they exceed the memory of a small machine. Slices that are queued for subscriptions inside a replica, and fetch sessions, are not counted in them.
+**Cost.** A node takes about 740,000 subscriptions of one tag each, also if one connection makes them all. While many consumers are slow, all of that node's consumers get smaller answers. That was not measured. The budgets are fixed, and together they exceed the memory of a small machine. Kafka's protocol has no way to tell a client why its connection is closed, so the reason is only in the node's log.

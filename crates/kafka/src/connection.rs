@@ -15,6 +15,7 @@ use tokio::time::{Instant, interval_at, timeout};
 
 use crate::answer_budget::{AnswerBudget, evicted};
 use crate::api::{self, Caller};
+use crate::request_budget::Share;
 
 const LENGTH_BYTES: usize = 4;
 /// Large enough that an oversized batch gets its error rather than a closed connection.
@@ -43,6 +44,8 @@ pub enum Hangup {
     Evicted,
     #[error("its answer had been unread the longest, and the node has no memory for more")]
     Unread,
+    #[error("its request or fetch session was the largest, and the node has no memory for more")]
+    Largest,
     #[error("it must first log in, by SASL with SCRAM or PLAIN")]
     NoLogin,
     #[error(transparent)]
@@ -72,6 +75,7 @@ impl Hangup {
             NoLogin
                 | Denied(_)
                 | Unread
+                | Largest
                 | TooLarge(_)
                 | TooWide(_)
                 | Unsupported { .. }
@@ -91,17 +95,21 @@ struct Inbox {
 struct Frame {
     len: usize,
     is_produce: bool,
+    /// About how much memory it takes while it waits, unless the accumulator counts that.
+    waiting_bytes: usize,
 }
 
 impl Inbox {
     /// The next request, once its start is here.
     fn peek(&self) -> Result<Option<Frame>, Hangup> {
         let Some(mut start) = self.bytes.get(..LENGTH_BYTES + 2) else { return Ok(None) };
-        let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
+        let (len, key) = (start.get_u32() as usize, start.get_i16());
+        let is_produce = key == api::PRODUCE;
         if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
             return Err(Hangup::TooLarge(len));
         }
-        Ok(Some(Frame { len, is_produce }))
+        let waiting_bytes = if is_produce { 0 } else { api::waiting_bytes(key, len) };
+        Ok(Some(Frame { len, is_produce, waiting_bytes }))
     }
 
     /// The request, once all of it is here.
@@ -127,6 +135,7 @@ pub async fn serve(
     slot: Slot,
     caller: &Caller<'_>,
     answers: &AnswerBudget,
+    mut share: Share<'_>,
 ) -> Result<std::convert::Infallible, Hangup> {
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
@@ -143,6 +152,9 @@ pub async fn serve(
                 break true;
             }
             let Some(request) = inbox.take(&frame) else { break false };
+            if !frame.is_produce {
+                share.set(caller.session_bytes() + frame.waiting_bytes);
+            }
             let answer = api::start(caller, request).await?;
             in_flight.push_back(answer.map(move |answer| (frame.len, answer)));
             (bytes_in_flight, only_produces) = (bytes_in_flight + frame.len, frame.is_produce);
@@ -150,12 +162,16 @@ pub async fn serve(
         };
         tokio::select! {
             biased;
+            () = share.evicted() => return Err(Hangup::Largest),
             Some(first) = in_flight.next() => {
                 let (mut output, mut next) = (BytesMut::new(), Some(first));
                 while let Some((len, answer)) = next {
                     bytes_in_flight -= len;
                     output.unsplit(answer?);
                     next = in_flight.next().now_or_never().flatten();
+                }
+                if !only_produces {
+                    share.set(caller.session_bytes());
                 }
                 let mut unread = answers.hold(output.len());
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
@@ -164,6 +180,7 @@ pub async fn serve(
                     written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| Hangup::Idle)??,
                     error = inbox.reader.overdue() => return Err(error.into()),
                     () = evicted(&mut unread) => return Err(Hangup::Unread),
+                    () = share.evicted() => return Err(Hangup::Largest),
                 }
             }
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {

@@ -20,6 +20,7 @@ use crate::connection::{self, Hangup};
 use crate::groups::Seats;
 use crate::partitions::{Tails, TimeSearch};
 use crate::producer_ids::ProducerIds;
+use crate::request_budget::RequestBudget;
 use crate::scout::Scout;
 
 /// How long the log gets to answer a question, before the client is told to look elsewhere.
@@ -47,6 +48,7 @@ pub struct Door {
     pub(crate) host: Host,
     pub(crate) accumulator: Accumulator,
     pub(crate) answers: AnswerBudget,
+    requests: RequestBudget,
     pub(crate) scout: Scout,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
@@ -66,6 +68,7 @@ impl Door {
         let door = Arc::new(Self {
             accumulator: Accumulator::new(host.node, &host.client),
             answers: AnswerBudget::new(),
+            requests: RequestBudget::default(),
             scout: Scout::new(host.clone()),
             ended_terms: Mutex::default(),
             leads_changed: Instant::now().into(),
@@ -114,7 +117,7 @@ impl Door {
         tokio::select! {
             biased;
             Some(()) = revoked => Err(Hangup::Revoked),
-            ending = connection::serve(socket, slot, &caller, &self.answers) => ending,
+            ending = connection::serve(socket, slot, &caller, &self.answers, self.requests.share()) => ending,
         }
     }
 

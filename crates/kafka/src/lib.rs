@@ -17,6 +17,7 @@ mod groups;
 mod leader_epoch;
 mod partitions;
 mod producer_ids;
+mod request_budget;
 mod scout;
 mod search;
 mod topic_id;

@@ -100,7 +100,8 @@ pub enum End {
     Trimmed(Tag),
     /// The client is a visitor, and its pass does not allow this.
     Forbidden,
-    /// With it, the connection would have more than [`MAX_SUBSCRIBED_TAGS`].
+    /// With it, the connection would have more than [`MAX_SUBSCRIBED_TAGS`]. Or the node has too
+    /// many subscriptions, and this connection had the most.
     TooManyTags,
 }
 

@@ -110,6 +110,11 @@ impl<'a> Caller<'a> {
             setbacks,
         }
     }
+
+    /// About how much memory its fetch session takes, between two requests.
+    pub fn session_bytes(&self) -> usize {
+        self.fetch_session.lock().as_ref().map_or(0, fetch::Session::memory_bytes)
+    }
 }
 
 /// One request, apart from its body.
@@ -203,6 +208,12 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         }
         _ => start_plain(call, frame),
     }
+}
+
+/// About how much memory a request of this length takes, while it waits for its answer.
+pub fn waiting_bytes(key: i16, len: usize) -> usize {
+    // A request keeps the buffer that it came in, beside what was decoded from that.
+    len * if key == FetchRequest::KEY { 10 } else { 4 }
 }
 
 fn is_served(key: i16, version: i16) -> bool {

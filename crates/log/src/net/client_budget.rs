@@ -1,7 +1,7 @@
 //! A node's budgets for what all its clients make it hold: unread responses, and subscriptions.
 //!
-//! When one is exceeded, the connections that are most to blame are closed. Refusing the newcomer
-//! instead would let whoever came first keep everybody else out.
+//! When one is exceeded, the connections that are most to blame are closed, or lose their
+//! subscriptions. Refusing the newcomer instead would let whoever came first keep all others out.
 
 use crate::ConnectionId;
 

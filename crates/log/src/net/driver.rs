@@ -348,19 +348,15 @@ impl Driver {
             let bytes = subscription_bytes(subscriptions, tags);
             subscribed.push(Holding { connection, is_visitor, bytes, blame: bytes as u128 });
         }
-        for (holdings, budget_bytes, reason) in [
-            (unread, client_budget::MAX_UNREAD_BYTES, "the node holds too many unread responses"),
-            (
-                subscribed,
-                client_budget::MAX_SUBSCRIPTION_BYTES,
-                "the node has too many subscriptions",
-            ),
-        ] {
-            for connection in client_budget::excess(holdings, budget_bytes) {
-                let Some(client) = self.clients.get(&connection) else { continue };
-                tracing::warn!(from = client.from, reason, "closed a connection");
-                self.disconnect(connection);
-            }
+        for connection in client_budget::excess(subscribed, client_budget::MAX_SUBSCRIPTION_BYTES) {
+            let from = &self.clients[&connection].from;
+            tracing::warn!(from, "ended a client's subscriptions, since the node has too many");
+            self.node.refuse_subscriptions(connection);
+        }
+        for connection in client_budget::excess(unread, client_budget::MAX_UNREAD_BYTES) {
+            let reason = "the node holds too many unread responses";
+            tracing::warn!(from = self.clients[&connection].from, reason, "closed a connection");
+            self.disconnect(connection);
         }
     }
 

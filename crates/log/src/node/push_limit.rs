@@ -21,6 +21,8 @@ use crate::protocol::{RequestId, Response};
 const BURST_PACKETS: u32 = 4;
 /// This much is worth a packet at any time, so a reader that is catching up is not slowed.
 const FULL_BYTES: usize = 32 << 10;
+/// A link that has sent keeps room for so many.
+const SPARE_RESPONSES: usize = 256;
 /// A longer silence would make the client ping.
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,6 +57,10 @@ impl PushLimiter {
     pub fn forget_subscription(&mut self, connection: ConnectionId, id: RequestId) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.intervals.remove(&id);
+            // Only the subscriptions that it still has are counted against the node's budget.
+            if link.intervals.capacity() > 1024.max(8 * link.intervals.len()) {
+                link.intervals.shrink_to_fit();
+            }
         }
     }
 
@@ -90,6 +96,7 @@ impl PushLimiter {
             link.held_bytes = 0;
             outputs
                 .extend(link.held.drain(..).map(|response| Output::Respond(connection, response)));
+            link.held.shrink_to(SPARE_RESPONSES);
             false
         });
     }

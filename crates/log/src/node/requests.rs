@@ -81,6 +81,18 @@ impl Node {
         }
     }
 
+    /// Ends all of a client's subscriptions, and tells it that the node has too many.
+    pub fn refuse_subscriptions(&mut self, connection: ConnectionId) {
+        let Some(state) = self.context.connections.get(&connection) else { return };
+        let subscriptions = Vec::from_iter(state.subscriptions.iter().map(|(&id, it)| (id, it.0)));
+        for (id, shard) in subscriptions {
+            if let Some(replica) = self.replicas.get_mut(&shard) {
+                replica.unsubscribe(Asker { connection, id });
+            }
+            self.context.end_subscription(Asker { connection, id }, End::TooManyTags);
+        }
+    }
+
     /// Notes whether a client has stopped reading its socket. If so, it is sent no more slices,
     /// whatever credit it has given.
     pub fn handle_congestion(&mut self, connection: ConnectionId, is_congested: bool) {

@@ -20,6 +20,9 @@ use crate::{Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;
+/// How much all subscribers together take of applied entries, between two flushes. Each has a copy
+/// of its own, so those who come after that fall behind, and are served from the store in turn.
+const MAX_GATHERED_BYTES: i64 = 64 << 20;
 
 pub(super) struct Feed {
     shard: ShardId,
@@ -32,6 +35,7 @@ pub(super) struct Feed {
     /// Subscribers that are behind and have credit, in turn.
     hungry: VecDeque<Asker>,
     reads: usize,
+    gathered_bytes: i64,
 }
 
 struct Subscriber {
@@ -80,7 +84,7 @@ enum Pace {
 impl Feed {
     pub fn new(shard: ShardId) -> Self {
         let (subscribers, listeners, due, nudged, hungry) = Default::default();
-        Self { shard, subscribers, listeners, due, nudged, hungry, reads: 0 }
+        Self { shard, subscribers, listeners, due, nudged, hungry, reads: 0, gathered_bytes: 0 }
     }
 
     pub fn subscribe(&mut self, asker: Asker, wish: Subscription, state: &ShardState) {
@@ -179,7 +183,9 @@ impl Feed {
             let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
             let wanted = between(slices, after, it.through);
             if !wanted.is_empty() && it.pace != Pace::Behind && it.live_through.is_none() {
-                it.offer(batch_start, wanted, entry);
+                let (before, has_room) = (it.live_bytes, self.gathered_bytes < MAX_GATHERED_BYTES);
+                it.offer(batch_start, wanted, entry, has_room);
+                self.gathered_bytes += (it.live_bytes - before).max(0);
                 it.fall_due(asker, &mut self.due);
             }
         }
@@ -241,6 +247,7 @@ impl Feed {
 
     /// Sends what is due, and starts reads for those who are behind.
     pub fn flush(&mut self, frontier: Stamp, state: &ShardState, cx: &mut Context) {
+        self.gathered_bytes = 0;
         while let Some(&(stamp, asker)) = self.nudged.first()
             && stamp <= frontier
         {
@@ -290,9 +297,9 @@ impl Feed {
 
 impl Subscriber {
     #[inline]
-    /// Only a single record may overdraw the credit. If more would, all that was taken of their
-    /// batch is given back, and is read from the store later.
-    fn offer(&mut self, batch_start: Stamp, slices: &[Stored], entry: &Bytes) {
+    /// Only a single record may overdraw the credit. If more would, or the feed has no room, all
+    /// that was taken of their batch is given back, and is read from the store later.
+    fn offer(&mut self, batch_start: Stamp, slices: &[Stored], entry: &Bytes, has_room: bool) {
         let (first, last) = (slices[0].mark.stamp, slices[slices.len() - 1].mark.stamp);
         if self.share.batch_start != batch_start {
             let (end, record) = (self.live.end(), Some(first));
@@ -301,7 +308,8 @@ impl Subscriber {
         let Share { end, bytes: taken, record, .. } = &mut self.share;
         record.take_if(|stamp| (*stamp, *stamp) != (first, last));
         let bytes = slices.iter().map(|slice| Slice::weight_of(slice.data) as i64).sum::<i64>();
-        if bytes <= self.credit_bytes || record.is_some() && self.credit_bytes + *taken > 0 {
+        let may_overdraw = record.is_some() && self.credit_bytes + *taken > 0;
+        if has_room && (bytes <= self.credit_bytes || may_overdraw) {
             *taken += bytes;
             self.credit_bytes -= bytes;
             self.live_bytes += bytes;

@@ -1,5 +1,6 @@
 //! The log as a client sees it, over real sockets and files.
 
+mod crowds;
 mod failures;
 mod forged;
 mod halts;

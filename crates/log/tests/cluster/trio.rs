@@ -144,6 +144,10 @@ impl Trio {
         id
     }
 
+    pub fn node(&mut self, node: NodeId) -> &mut Node {
+        self.nodes.get_mut(&node).unwrap()
+    }
+
     pub fn inquire(&mut self, node: NodeId, inquiry: Inquiry) {
         self.request(node, |id| Request::Inquire(id, inquiry));
     }

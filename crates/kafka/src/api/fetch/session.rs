@@ -1,8 +1,8 @@
 //! The partitions that a fetch is about.
 //!
 //! A client may open a session, after which requests name only the partitions whose offsets have
-//! moved, and answers only those with news. A session belongs to its connection, so there is no
-//! cache to size or evict: a client that connects again is told to start another.
+//! moved, and answers only those with news. A session belongs to its connection, and counts in
+//! that connection's [share](crate::request_budget). A client that connects again starts another.
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
@@ -94,6 +94,14 @@ impl Session {
         Ok(session)
     }
 
+    /// About how much memory it takes. The names of real topics are shared by their partitions.
+    pub fn memory_bytes(&self) -> usize {
+        let unknown = self.wants.iter().filter(|it| it.tag.is_err()).count();
+        self.wants.capacity() * size_of::<Want>()
+            + self.places.capacity() * size_of::<((Topic, i32), usize)>()
+            + unknown * MAX_NAME_BYTES
+    }
+
     pub(super) fn is_lasting(&self) -> bool {
         self.next_epoch.is_some()
     }
@@ -103,7 +111,8 @@ impl Session {
     }
 
     fn topic(&self, name: &TopicName, id: Uuid) -> Topic {
-        if self.has_ids { Topic::Id(id) } else { Topic::Name(name.clone()) }
+        // A name is copied, so that the session does not keep each request's buffer in memory.
+        if self.has_ids { Topic::Id(id) } else { Topic::Name(TopicName(name.to_string().into())) }
     }
 
     fn note(&mut self, topic: &Topic, stream: &Found, asked: &FetchPartition) {

@@ -1,0 +1,87 @@
+//! Very many subscriptions to one tag. A driver can keep to its budgets only between two flushes,
+//! so no single flush may give them all a copy of the tag's slices.
+
+use tagline_log::protocol::{End, Request, RequestId, Response, Subscription};
+use tagline_log::*;
+
+use crate::trio::{NODES, SHARD, TAG, Trio};
+
+const CLIENT: ConnectionId = ConnectionId(2);
+const SUBSCRIBERS: usize = 80_000;
+const SLICES: usize = 10;
+const SLICE_BYTES: usize = 250;
+
+fn ask(trio: &mut Trio, request: Request) {
+    trio.node(NODES[0]).handle_request(CLIENT, request).unwrap();
+}
+
+fn subscribe(trio: &mut Trio, count: usize) {
+    let wish = Subscription {
+        shard: SHARD,
+        tags: vec![(TAG, None)],
+        through: Stamp::MAX,
+        leader_only: true,
+        window_bytes: 8 << 20,
+        push_interval_us: 0,
+    };
+    (1..=count as u64).for_each(|id| ask(trio, Request::Subscribe(RequestId(id), wish.clone())));
+}
+
+fn publication() -> Command {
+    Command::Publish(vec![Item::new(TAG, 1, None, vec![0; SLICE_BYTES].into()); SLICES])
+}
+
+/// Flushes each node once, as a driver does, and gives the responses.
+fn flush(trio: &mut Trio) -> Vec<Response> {
+    let mut responses = Vec::new();
+    for from in NODES {
+        trio.node(from).flush();
+        for output in Vec::from_iter(std::iter::from_fn(|| trio.node(from).poll_output())) {
+            match output {
+                Output::Job(job) => trio.node(from).handle_done(job.run()),
+                Output::Send { to, envelope, .. } => trio.node(to).handle_envelope(from, envelope),
+                Output::Respond(_, response) => responses.push(response),
+                Output::Failed(_) | Output::Question(..) => unreachable!(),
+            }
+        }
+    }
+    responses
+}
+
+fn expect_all_slices_a_part_at_a_time(trio: &mut Trio) {
+    let slices_in = |response| match response {
+        Response::Deliver(_, delivery) => delivery.slices.unpack(SHARD).unwrap().len(),
+        _ => 0,
+    };
+    let mut due = SUBSCRIBERS * SLICES;
+    for _ in 0..SUBSCRIBERS {
+        let slices: usize = flush(trio).into_iter().map(slices_in).sum();
+        assert!(slices * SLICE_BYTES < 128 << 20, "one flush copied {slices} slices");
+        due -= slices;
+        if due == 0 {
+            return;
+        }
+    }
+    panic!("{due} slices never came");
+}
+
+#[test]
+fn a_new_entry_is_not_copied_for_all_its_subscribers_at_once() {
+    let mut trio = Trio::new();
+    trio.call(Command::Advance(Stamp::ZERO));
+    subscribe(&mut trio, SUBSCRIBERS);
+    flush(&mut trio);
+    ask(&mut trio, Request::Call(RequestId(0), SHARD, publication().into()));
+    expect_all_slices_a_part_at_a_time(&mut trio);
+}
+
+#[test]
+fn a_client_whose_subscriptions_are_refused_is_told_why() {
+    let mut trio = Trio::new();
+    trio.call(publication());
+    subscribe(&mut trio, 3);
+    trio.node(NODES[0]).refuse_subscriptions(CLIENT);
+    let responses = flush(&mut trio);
+    assert!(responses.iter().all(|it| matches!(it, Response::Ended(_, End::TooManyTags))));
+    assert_eq!(responses.len(), 3);
+}
