@@ -38,4 +38,7 @@ pub enum Capacity {
          been silent for 15 minutes; keep producers for longer, or add shards and rebalance"
     )]
     Producers,
+    /// The offsets or the bytes of one tag. Only forged counts get that far.
+    #[error("a tag has used up its offsets; write to another")]
+    Offsets,
 }

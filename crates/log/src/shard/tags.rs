@@ -45,6 +45,11 @@ struct TagState {
 }
 
 impl TagState {
+    /// What is left below [`MAX_COUNT`] is far more than one entry can add.
+    fn is_used_up(&self) -> bool {
+        self.last.offset.max(self.total_bytes) >= MAX_COUNT / 2
+    }
+
     fn ties(&self) -> usize {
         self.holds.len() + self.guests.len()
     }
@@ -204,6 +209,8 @@ impl Tags {
     pub(super) fn check_write(&self, tag: Tag, shard: ShardId) -> Result<(), Refusal> {
         if self.retired.has(tag) {
             return Err(Refusal::Retired(tag));
+        } else if self.states.get(&tag).is_some_and(TagState::is_used_up) {
+            return Err(Refusal::NoRoom(Capacity::Offsets));
         } else if let Some(stay) = self.stays.get(tag) {
             return stay.check();
         } else if tag.anchor() == shard {
@@ -304,8 +311,7 @@ mod tests {
 
     /// Only a member of the cluster can send a handover, and no honest one comes near this offset.
     #[test]
-    #[should_panic(expected = "no replica could start from this state")]
-    fn known_issue_a_write_after_a_forged_handover_leaves_a_state_that_no_replica_loads() {
+    fn a_write_after_a_forged_handover_leaves_a_state_that_replicas_load() {
         let (shard, mut tags) = (ShardId(1), Tags::default());
         let tag = Tag::local(shard, 100, 0);
         let last = Mark { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..Mark::default() };
