@@ -88,9 +88,9 @@ impl Screen {
         }
     }
 
-    /// How far the user may push a shard's stamps. One with no rights has no reader that needs to.
+    /// How far the user may push a shard's stamps. Only a reader of several shards needs to.
     fn horizon(&self) -> Stamp {
-        if self.account.grants.is_empty() {
+        if self.account.grants.iter().all(|it| it.right == Right::Write) {
             return Stamp::ZERO;
         }
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -179,8 +179,9 @@ mod tests {
     }
 
     #[test]
-    fn a_user_with_no_rights_cannot_push_stamps_ahead() {
+    fn a_user_who_may_read_nothing_cannot_push_stamps_ahead() {
         assert_eq!(pushes(&[]), [false; 2]);
+        assert_eq!(pushes(&[Grant { right: Right::Write, prefix: "ads.".into() }]), [false; 2]);
         assert_eq!(pushes(&[Grant { right: Right::Read, prefix: "ads.".into() }]), [true; 2]);
     }
 }
