@@ -1,5 +1,11 @@
-# Nothing warns before certificates expire (open)
+# Nothing warned before certificates expired
 
-Neither `status` nor a node's log mentions a certificate that has one day left. Those that were made together expire together, by default after two years, and no new connection can then be made. No fix was tried.
+**How it showed.** It was found by reading, and has no case. Certificates that were made together expire together, by default after two years, and no new connection can then be made. `status` did not mention one that had a day left.
 
-**Test.** `known_issue_a_certificate_with_one_day_left_causes_no_warning` in `tagline/tests/security/expiry.rs`.
+**Cause.** Nobody looked at the date.
+
+**Fix.** Each node and worker reports when the certificate that it runs with expires, and `status` warns from 60 days before. A folder that was renewed without a restart is therefore still reported.
+
+**Test.** `status_warns_of_a_certificate_with_one_day_left` in `crates/tagline/tests/security/expiry.rs`, and the test in `crates/control/src/status/certificates.rs`.
+
+**Cost.** A node's status and a worker's description each have one more field.

@@ -91,6 +91,8 @@ fn unrest(status: &Status) -> Vec<String> {
     // This one can last for hours, and makes no restart less safe.
     let harmless = crate::status::clock_notice(&status.shards);
     reasons.retain(|reason| Some(reason) != harmless.as_ref());
+    // Restarts are the cure for this one.
+    reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));
     for node in status.nodes.iter().filter(|it| !it.up && !it.draining) {
         reasons.push(format!("{0} is down; if that is for good, `tagline remove {0}`", node.id));

@@ -22,6 +22,8 @@ pub struct NodeStatus {
     pub written_bytes: u64,
     /// Why it avoids leading, if it is doing much worse than its peers or was a moment ago.
     pub symptom: Option<Symptom>,
+    /// When the certificate that it runs with expires, in seconds since 1970.
+    pub certificate_expiry_s: Option<u64>,
 }
 
 /// What a node finds wrong with itself, and not with most of its peers.

@@ -64,4 +64,6 @@ pub struct Worker {
     pub dir: String,
     /// The jobs that it can run.
     pub codes: Vec<Code>,
+    /// When the certificate that it runs with expires, in seconds since 1970.
+    pub certificate_expiry_s: Option<u64>,
 }

@@ -1,5 +1,6 @@
 //! A cluster's state now, as `tagline status --json` prints it.
 
+pub(crate) mod certificates;
 mod halts;
 mod stalls;
 mod survey;

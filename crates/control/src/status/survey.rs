@@ -4,7 +4,7 @@
 //! are slow, that is more likely load than death, so they are given longer.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::future::join;
@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, halts};
+use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts};
 use crate::protocol::Sightings;
 use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
@@ -357,7 +357,15 @@ impl Survey {
             warnings
                 .extend(failure.map(|it| format!("the rollout of job {name} has halted: {it}")));
         }
+        warnings.extend(self.certificate_warning());
         warnings
+    }
+
+    fn certificate_warning(&self) -> Option<String> {
+        let nodes = self.nodes.iter().map(|(id, it)| (id.0, it.certificate_expiry_s));
+        let running = self.catalog.workers.iter().filter(|it| self.beats.contains_key(&it.1.name));
+        let workers = running.map(|(id, it)| (id.0, it.certificate_expiry_s));
+        certificates::warning(nodes.chain(workers), UNIX_EPOCH.elapsed().ok()?.as_secs())
     }
 }
 

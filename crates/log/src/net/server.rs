@@ -86,8 +86,9 @@ impl Server {
     ) -> Result<Self, StartError> {
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
-        let node =
+        let mut node =
             Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
+        node.certificate_expiry_s = membership.as_ref().and_then(Membership::expiry_s);
 
         let (door, local) = mpsc::unbounded_channel();
         let (offered, offers) = watch::channel(Topology::default());

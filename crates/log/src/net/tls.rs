@@ -6,12 +6,15 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
+use rustls::CertificateError::ExpiredContext;
 use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -43,6 +46,7 @@ pub struct Membership {
     client: Arc<ClientConfig>,
     /// Trusts the same authority, but shows no certificate.
     anonymous: Arc<ClientConfig>,
+    expiry_s: Option<u64>,
 }
 
 impl Membership {
@@ -62,6 +66,7 @@ impl Membership {
             let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider())
                 .allow_unauthenticated()
                 .build()?;
+            let expiry_s = expiry_s(&*verifier, &chain);
             let mut server = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier)
@@ -69,11 +74,15 @@ impl Membership {
             // Connections are long-lived, so each may as well prove itself afresh.
             server.session_storage = Arc::new(NoServerSessionStorage {});
             server.send_tls13_tickets = 0;
-            Ok(Self { server: Arc::new(server), client: Arc::new(client), anonymous })
+            Ok(Self { server: Arc::new(server), client: Arc::new(client), anonymous, expiry_s })
         })
     }
 
-    /// For connecting as a member.
+    /// When its certificate expires, in seconds since 1970.
+    pub fn expiry_s(&self) -> Option<u64> {
+        self.expiry_s
+    }
+
     /// What a member shows to the nodes that it dials.
     pub fn credentials(&self) -> Credentials {
         Credentials { tls: Some(Arc::clone(&self.client)), login: None }
@@ -179,6 +188,18 @@ fn member_name() -> ServerName<'static> {
 fn is_member(certificate: &CertificateDer) -> bool {
     ParsedCertificate::try_from(certificate)
         .is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &member_name()).is_ok())
+}
+
+/// The verifier tells when a certificate expired, if it is asked long after that.
+fn expiry_s(verifier: &dyn ClientCertVerifier, chain: &[CertificateDer]) -> Option<u64> {
+    let (own, intermediates) = chain.split_first()?;
+    let last_day = UnixTime::since_unix_epoch(Duration::from_secs(u64::MAX / 2));
+    match verifier.verify_client_cert(own, intermediates, last_day) {
+        Err(rustls::Error::InvalidCertificate(ExpiredContext { not_after, .. })) => {
+            Some(not_after.as_secs())
+        }
+        _ => None,
+    }
 }
 
 type Fallible<T> = Result<T, Box<dyn std::error::Error>>;

@@ -103,6 +103,8 @@ pub enum StartError {
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     context: Context,
+    /// See [`NodeStatus::certificate_expiry_s`]. Only the driver knows of certificates.
+    pub(crate) certificate_expiry_s: Option<u64>,
 }
 
 impl Node {
@@ -155,7 +157,7 @@ impl Node {
                     .insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
             }
         }
-        let mut node = Self { replicas, context };
+        let mut node = Self { replicas, context, certificate_expiry_s: None };
         node.follow_topology();
         Ok(node)
     }
@@ -338,6 +340,7 @@ impl Node {
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,
+            certificate_expiry_s: self.certificate_expiry_s,
         }
     }
 }

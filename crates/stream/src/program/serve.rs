@@ -95,6 +95,7 @@ impl WorkerArgs {
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
             codes: definitions.iter().map(Definition::code).collect(),
+            certificate_expiry_s: membership.as_ref().and_then(Membership::expiry_s),
         };
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);

@@ -20,8 +20,7 @@ impl Drop for Node {
 }
 
 #[test]
-#[should_panic(expected = "nothing warns of the expiry")]
-fn known_issue_a_certificate_with_one_day_left_causes_no_warning() {
+fn status_warns_of_a_certificate_with_one_day_left() {
     let (home, address) =
         (TempDir::new().unwrap(), format!("127.0.0.1:{}", free_ports(1).unwrap()));
     let authority = Authority::open(&home.path().join("tls")).unwrap();
