@@ -90,6 +90,8 @@ pub enum ClockNotice {
     CatchingUp(ClockSkew),
     /// A batch was refused lately, since its producer's clock is far ahead of the logged time.
     ProducerAhead(ClockSkew),
+    /// The nodes' clocks have gone back from a time that was believed, and that watermarks may have kept.
+    WentBack(ClockSkew),
 }
 
 impl fmt::Display for ClockNotice {
@@ -106,6 +108,13 @@ impl fmt::Display for ClockNotice {
                 f,
                 "records for a job are refused for now, because their timestamps are {} ahead of \
                  the log's time. Put the producer's clock right, or the nodes' clocks",
+                skew.distance()
+            ),
+            Self::WentBack(skew) => write!(
+                f,
+                "the nodes' clocks have gone back, and event time may be {} ahead of them. If producers' \
+                 clocks were ahead too, jobs take new events for late until that has passed, and billing \
+                 may leave clicks unbilled. Check what the jobs have written since",
                 skew.distance()
             ),
         }
@@ -127,6 +136,10 @@ pub(crate) struct Clock {
     wall_lead_ns: u64,
     /// The last producer that was refused for its clock, and the uptime then.
     producer_ahead: Option<(ClockSkew, u64)>,
+    /// The wall clocks, when they were last believed.
+    wall_ns: u64,
+    /// The latest time that both they and the logged time have shown, since an operator last spoke.
+    peak_ns: u64,
 }
 
 impl Clock {
@@ -161,7 +174,11 @@ impl Clock {
         let wall_ms = self.steady_ns.saturating_add(self.wall_lead_ns) / MILLISECOND_NS;
         let behind = ClockSkew { wall_ms, logged_ms: self.steady_ns / MILLISECOND_NS };
         let catching_up = (self.wall_lead_ns > 0).then_some(ClockNotice::CatchingUp(behind));
-        catching_up.or(producer.map(ClockNotice::ProducerAhead)).filter(|_| self.skew().is_none())
+        let [wall_ms, logged_ms] = [self.wall_ns, self.peak_ns].map(|it| it / MILLISECOND_NS);
+        let went_back = (self.peak_ns > self.wall_ns.saturating_add(MAX_JUMP_NS))
+            .then_some(ClockNotice::WentBack(ClockSkew { wall_ms, logged_ms }));
+        let notice = catching_up.or(went_back).or(producer.map(ClockNotice::ProducerAhead));
+        notice.filter(|_| self.skew().is_none())
     }
 
     /// Whether a job's input can be logged now, given the time by its producer's clock.
@@ -197,6 +214,8 @@ impl Clock {
                 approach(from_ns, wall_ns, doubled_ns, jump_ns).max(slowest(self.steady_ns));
             self.wall_lead_ns = wall_ns.saturating_sub(self.steady_ns);
             self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns)));
+            self.wall_ns = wall_ns;
+            self.peak_ns = self.peak_ns.max(self.logged_ns.min(wall_ns));
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
             self.steady_ns = self.steady_ns.saturating_add(elapsed_ns);
@@ -229,6 +248,7 @@ impl Clock {
             (self.steady_ns, self.wall_lead_ns) = (wall_ns, 0);
             // Only clocks that were in doubt can set the logged time back.
             self.set(self.doubted_ns.unwrap_or(self.logged_ns.max(wall_ns)));
+            (self.wall_ns, self.peak_ns) = (wall_ns, wall_ns);
         }
     }
 

@@ -163,6 +163,8 @@ pub(crate) struct Inlet {
     /// What `clock` would show, if a leap of the clocks did not hold it back.
     pub uncapped: Clock,
     pub lateness: Time,
+    /// Whether its records wait after a leap of the clocks, until that is believed or taken back.
+    pub has_probation: bool,
     pub push: Intake,
     pub peek: Peek,
     /// See [`Source::with_notices`](crate::Source::with_notices).

@@ -54,13 +54,15 @@ pub(crate) struct Cap {
     suspect_lead: Time,
     /// No time after this was read off a clock that has leapt along with the nodes'.
     suspect_until: Time,
+    /// Whether the leap has been taken back, so that it holds for a source that is not steady too.
+    is_disproved: bool,
 }
 
 impl Cap {
     /// The cap of a record that was logged at this time, if no leap is in doubt.
     #[inline]
     fn plain(logged: Time) -> Self {
-        Self { steady: logged, suspect_lead: 0, suspect_until: Time::MAX }
+        Self { steady: logged, suspect_lead: 0, suspect_until: Time::MAX, is_disproved: false }
     }
 
     /// The cap of a record in this slice, which has this Kafka timestamp.
@@ -76,13 +78,20 @@ impl Cap {
             0 => Time::MAX,
             _ => steady.saturating_add(wall_lead.max(logged_lead) + SHARED_CLOCK_SPREAD_MS),
         };
-        Self { steady, suspect_lead: wall_lead.max(own_lead), suspect_until }
+        let is_disproved = logged_lead > wall_lead + CLOCK_TOLERANCE_MS;
+        Self { steady, suspect_lead: wall_lead.max(own_lead), suspect_until, is_disproved }
+    }
+
+    /// The same, with what later records have shown of the leap.
+    #[inline]
+    pub fn disproved(self, is_disproved: bool) -> Self {
+        Self { is_disproved: self.is_disproved || is_disproved, ..self }
     }
 }
 
 impl<T> Decoded<T> {
     fn timing(&self, cap: Cap, lateness: Time) -> Timing {
-        let Cap { steady, suspect_lead, suspect_until } = cap;
+        let Cap { steady, suspect_lead, suspect_until, .. } = cap;
         let (time, counts_as, is_heartbeat) = match *self {
             Self::Event(_, time) => (time, time.min(steady), false),
             // The leap does not explain it, so it is ahead on purpose.
@@ -117,6 +126,10 @@ type Decoder<T> = Box<dyn FnMut(&Message<'_>) -> Result<Decoded<T>, String>>;
 /// this an event counts as no later than when it was logged, so one producer with a fast clock
 /// cannot close everyone's windows. There is no idleness timeout: a quiet partition holds event
 /// time back until it gets an event or a heartbeat.
+///
+/// A leap of the nodes' clocks may be an outage or an error. A record that would carry the watermark over
+/// one waits for up to 30 s, and is capped like those of a [steady](Source::steady) source if the clocks
+/// go back in that time.
 pub struct Source<T> {
     stream: String,
     decode: Decoder<T>,
@@ -124,6 +137,8 @@ pub struct Source<T> {
     feed: Feed,
     priority: Option<Priority>,
     is_steady: bool,
+    /// Whether each event's time is when it was logged, which never goes back.
+    is_timed_by_log: bool,
     notice: Option<fn(T, u64) -> T>,
 }
 
@@ -140,6 +155,7 @@ impl<T: 'static> Source<T> {
             feed: Feed::Ordered,
             priority: None,
             is_steady: false,
+            is_timed_by_log: false,
             notice: None,
         }
     }
@@ -149,10 +165,11 @@ impl<T: 'static> Source<T> {
     where
         T: DeserializeOwned,
     {
-        Self::new(stream, |message| {
+        let source = Self::new(stream, |message| {
             let event = serde_json::from_slice(message.value.ok_or("the value is null")?);
             Ok(Decoded::Event(event.map_err(|error| error.to_string())?, message.logged))
-        })
+        });
+        Self { is_timed_by_log: true, ..source }
     }
 
     /// Takes each event's time from the event.
@@ -165,7 +182,7 @@ impl<T: 'static> Source<T> {
             }
             heartbeat => Ok(heartbeat),
         });
-        Self { decode, ..self }
+        Self { decode, is_timed_by_log: false, ..self }
     }
 
     /// How far behind the latest event of its partition an event may be, and still be waited for.
@@ -209,9 +226,11 @@ impl<T: 'static> Source<T> {
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, decode, lateness, feed, priority, is_steady, notice } = self;
-        let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap| {
-            decoded.timing(if is_steady { cap } else { Cap::plain(message.logged) }, lateness)
+        let Self { stream, decode, lateness, feed, priority, is_steady, is_timed_by_log, notice } =
+            self;
+        let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap: Cap| {
+            let is_capped = is_steady || (cap.is_disproved && !is_timed_by_log);
+            decoded.timing(if is_capped { cap } else { Cap::plain(message.logged) }, lateness)
         };
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
@@ -260,6 +279,7 @@ impl<T: 'static> Source<T> {
             clock,
             uncapped,
             lateness,
+            has_probation: !(is_steady || is_timed_by_log),
             push: Box::new(push),
             peek: Box::new(peek),
             notify,

@@ -18,6 +18,7 @@ mod on_demand;
 mod outbox;
 mod pacing;
 mod pins;
+mod probation;
 mod sorter;
 mod trail;
 mod turn;
@@ -43,6 +44,7 @@ pub(crate) use outbox::Outbox;
 use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
+use probation::Probation;
 use sorter::Sorter;
 pub(crate) use trail::Trail;
 use watermarks::{Announcer, Gatherer, stagger};
@@ -116,6 +118,7 @@ pub(crate) struct Task {
     cadence: Cadence,
     pinning: Pinning,
     catch_up: CatchUp,
+    probation: Probation,
     meter: Meter,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
@@ -204,6 +207,7 @@ impl Task {
             markers: Markers::new(wiring.changelog(index)),
             cadence: Cadence::new(lanes[0].graph.marker_interval),
             catch_up: CatchUp::default(),
+            probation: Probation::default(),
             meter: Meter::default(),
             suspect: None,
             wiring,

@@ -194,11 +194,17 @@ impl Task {
         let inlet = &lane.graph.inlets[paced.inlet];
         lane.enter(paced.lane, step);
         lane.show_source_clocks(step);
-        peek(inlet, slice, backlog.offsets.end, unpacker, |message, timing| {
-            backlog.push(timing, horizon);
-            inlet.notify.iter().for_each(|notify| notify(step, message, backlog.offsets.start));
-            true
-        })?;
+        peek(
+            inlet,
+            (slice, self.probation.is_disproved(slice)),
+            backlog.offsets.end,
+            unpacker,
+            |message, timing| {
+                backlog.push(timing, horizon);
+                inlet.notify.iter().for_each(|notify| notify(step, message, backlog.offsets.start));
+                true
+            },
+        )?;
         Ok(Admission::Passed { decoded: slice.mark.count as usize })
     }
 
@@ -218,13 +224,19 @@ impl Task {
         let inlet = self.inlet(paced);
         let (mut watermark, is_large) =
             (inlet.clock.get(), self.lane_bytes(paced) > paced.state_bytes);
-        let end = peek(inlet, slice, start, unpacker, |_, timing| {
-            let Some(timing) = timing else { return true };
-            watermark = watermark.max(timing.watermark);
-            is_large
-                && self.excess_lead(paced.reversed(), watermark) > 0
-                && timing.time.saturating_add(paced.reach) < earliest_late
-        })?;
+        let end = peek(
+            inlet,
+            (slice, self.probation.is_disproved(slice)),
+            start,
+            unpacker,
+            |_, timing| {
+                let Some(timing) = timing else { return true };
+                watermark = watermark.max(timing.watermark);
+                is_large
+                    && self.excess_lead(paced.reversed(), watermark) > 0
+                    && timing.time.saturating_add(paced.reach) < earliest_late
+            },
+        )?;
         if end > start {
             return Ok(Some(end));
         }
@@ -340,9 +352,9 @@ impl Task {
 
 /// Shows `accept` each of a slice's records from offset `start`, with its timing, and gives the offset
 /// of the first that it does not accept.
-fn peek(
+pub(super) fn peek(
     inlet: &Inlet,
-    slice: &Slice,
+    (slice, is_disproved): (&Slice, bool),
     start: u64,
     unpacker: &mut Unpacker,
     mut accept: impl FnMut(&Message<'_>, Option<Timing>) -> bool,
@@ -356,7 +368,7 @@ fn peek(
     for offset in mark.offset..mark.end_offset() {
         let record = records.next().ok_or(Fault::Lost(tag))??;
         let message = Message { key: record.key, value: record.value, partition, offset, logged };
-        let cap = Cap::new(&mark, record.timestamp_ms);
+        let cap = Cap::new(&mark, record.timestamp_ms).disproved(is_disproved);
         if offset >= start && !accept(&message, (inlet.peek)(&message, cap)) {
             return Ok(offset);
         }

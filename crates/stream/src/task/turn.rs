@@ -37,6 +37,10 @@ impl Task {
                 && !self.is_blocked()
                 && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
             {
+                if self.is_on_probation(feed, &slice, unpacker)? {
+                    self.step.fuel -= 1;
+                    continue;
+                }
                 let (done, is_finished) = match self.admit(feed, &slice, unpacker)? {
                     Admission::Before(limit) => self.consume(&slice, limit, unpacker)?,
                     Admission::Passed { decoded } => (decoded, true),
@@ -52,6 +56,7 @@ impl Task {
             }
         }
         self.step.origin = None;
+        self.end_probations();
         self.regroup_if_needed();
         // If the events have filled a marker with state, it goes out before timers add to it.
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
@@ -90,7 +95,10 @@ impl Task {
         match (self.is_blocked() || self.step.is_deferring(), self.has_work()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
-            (false, false) => self.lanes.iter().filter_map(|lane| lane.wake).min(),
+            (false, false) => {
+                let wakes = self.lanes.iter().filter_map(|lane| lane.wake);
+                wakes.chain(self.probation.deadline()).min()
+            }
         }
     }
 
@@ -143,7 +151,7 @@ impl Task {
         let allowance = TURN_FUEL + 4 * end.saturating_sub(start) as usize;
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
-        let mut uncapped = None;
+        let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
         step.origin = Some(Origin { tag, shard, offset });
         match input {
             Input::Source { inlet, .. } => {
@@ -159,7 +167,7 @@ impl Task {
                     step.origin = Some(Origin { tag, shard, offset });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
-                    let cap = Cap::new(&mark, record.timestamp_ms);
+                    let cap = Cap::new(&mark, record.timestamp_ms).disproved(is_disproved);
                     (graph.inlets[inlet].push)(
                         step,
                         &Message { key, value, partition, offset, logged },

@@ -37,11 +37,60 @@ fn clocks_that_were_ahead_make_no_event_of_a_steady_source_late() {
     assert!(is_late_after_a_leap(define, NOW - 1));
 }
 
+/// The late events of a plain source, if each of these is sent at its own time, with these leads.
+fn late_of(events: &[(Time, Time, [u32; 2])], crashes: bool) -> Vec<Time> {
+    let mut job = rehearse(|job| late_events(job, Source::json("events")), 1, 1);
+    for &(time, logged, [logged_s, wall_s]) in events {
+        job.set_log_time(logged);
+        job.set_clock_lead(logged_s, wall_s);
+        job.send("events", "", &time);
+    }
+    if crashes {
+        job.step();
+        job.step();
+        job.crash();
+    }
+    job.take("late")
+}
+
+#[test]
+fn clocks_that_were_ahead_for_seconds_make_no_event_of_a_plain_source_late() {
+    let events = [
+        (NOW + LEAP, NOW + LEAP, [LEAP_S; 2]),
+        (NOW + LEAP + 2_000, NOW + LEAP + 2_000, [LEAP_S - 2; 2]),
+        (NOW + 5_000, NOW + LEAP + 5_000, [LEAP_S - 2, 0]),
+        // This producer's clock is put right after the nodes'.
+        (NOW + LEAP + 6_000, NOW + LEAP + 6_000, [LEAP_S - 2, 0]),
+        (NOW + 9_000, NOW + LEAP + 9_000, [LEAP_S - 2, 0]),
+        (NOW, NOW + LEAP + 9_000, [LEAP_S - 2, 0]),
+    ];
+    for crashes in [false, true] {
+        assert_eq!(late_of(&events, crashes), [NOW]);
+    }
+}
+
+#[test]
+fn a_leap_that_lasts_or_is_accepted_counts_in_full_from_its_first_record() {
+    let first = [
+        (NOW + LEAP, NOW + LEAP, [LEAP_S; 2]),
+        (NOW + LEAP - 1, NOW + LEAP + 1_000, [LEAP_S - 1; 2]),
+    ];
+    for (after_ms, lead_s) in [(40_000, LEAP_S - 40), (2_000, 0)] {
+        let last = (NOW + LEAP + after_ms, NOW + LEAP + after_ms, [lead_s; 2]);
+        assert_eq!(late_of(&[first[0], first[1], last], false), [NOW + LEAP - 1]);
+    }
+}
+
+/// Until the last record, the log is that of the test before, which needs the other answer.
 #[test]
 #[should_panic(expected = "an event by a right clock is late")]
-fn known_issue_clocks_that_were_ahead_make_events_of_a_plain_source_late() {
-    let is_late = is_late_after_a_leap(|job| late_events(job, Source::json("events")), NOW + 1);
-    assert!(!is_late, "an event by a right clock is late");
+fn known_issue_clocks_that_stay_ahead_make_events_of_a_plain_source_late() {
+    let events = [
+        (NOW + LEAP, NOW + LEAP, [LEAP_S; 2]),
+        (NOW + LEAP + 40_000, NOW + LEAP + 40_000, [LEAP_S - 40; 2]),
+        (NOW + 90_000, NOW + LEAP + 90_000, [LEAP_S - 40, 0]),
+    ];
+    assert!(late_of(&events, false).is_empty(), "an event by a right clock is late");
 }
 
 #[test]

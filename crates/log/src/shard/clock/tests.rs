@@ -120,6 +120,21 @@ fn after_an_outage_the_steady_time_catches_up_at_double_speed_or_when_an_operato
     assert_eq!(leads(&clock), [0, 25], "a late repeat accepts no other step");
 }
 
+/// Clocks that are 25 minutes ahead from a boot give just the readings of right ones after an outage of
+/// 25 minutes. Only their return tells the two apart.
+#[test]
+fn clocks_that_go_back_from_a_time_that_was_believed_are_reported_until_it_has_come() {
+    let mut clock = started();
+    read(&mut clock, START + 25, None);
+    read(&mut clock, START + 55, Some(30));
+    assert_eq!(clock.notice(), None);
+    read(&mut clock, START + 30, Some(0));
+    let Some(ClockNotice::WentBack(skew)) = clock.notice() else { panic!("nobody is told") };
+    assert_eq!(skew.distance(), "0d 0h 25m");
+    read(&mut clock, START + 55, Some(25));
+    assert_eq!(clock.notice(), None);
+}
+
 #[test]
 #[should_panic(expected = "watermarks may be ahead by more than billing's attribution")]
 fn known_issue_clocks_that_stay_ahead_for_many_minutes_carry_the_steady_time_along() {

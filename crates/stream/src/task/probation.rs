@@ -1,0 +1,181 @@
+//! Waiting to see whether a leap of the clocks was an outage or an error.
+//!
+//! After an outage a plain source's watermark must leap, or timers would fire between other events than
+//! they would have. After wrong clocks it must not, or later events would be late. The log is the same for
+//! both until the clocks are put right. So at the first record that would carry a watermark over a leap, its
+//! feed stops and reads on for the slices' marks alone. Once they show that the clocks have gone back, or
+//! have stayed for a while, the feed is read again from where it stopped.
+//!
+//! Nothing here is saved. A successor finds the same marks, or waits again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tagline_batch::Unpacker;
+use tagline_log::{Mark, ShardId, Slice, Stamp};
+
+use super::inputs::Input;
+use super::pacing::peek;
+use super::{Fault, Task};
+use crate::flow::{Cap, Feed};
+use crate::{Time, millis};
+
+/// Clocks that keep their lead for this long are believed.
+const PROBATION: Duration = Duration::from_secs(30);
+/// The least time that a feed is given to deliver the marks that follow.
+const MIN_WAIT: Duration = Duration::from_secs(1);
+/// Well above the rounding of a mark's leads, and well below the least leap.
+const TOLERANCE_MS: Time = 20_000;
+
+#[derive(Default)]
+pub(super) struct Probation {
+    trials: BTreeMap<Feed, Trial>,
+    /// The [level] of the last leap that was believed on each shard.
+    believed: BTreeMap<ShardId, Time>,
+    /// The records of each shard's last leap that was taken back.
+    disproved: BTreeMap<ShardId, Range<Stamp>>,
+    /// The level of each shard's last leap and when it was first seen, so that shards share one wait.
+    sighted: BTreeMap<ShardId, (Time, Duration)>,
+}
+
+/// A slice that waits.
+struct Trial {
+    shard: ShardId,
+    mark: Mark,
+    deadline: Duration,
+}
+
+fn steady(mark: &Mark) -> Time {
+    (mark.logged_ms as Time).saturating_sub(1000 * Time::from(mark.lead.logged_s))
+}
+
+/// What the nodes' clocks showed, or the steady time if that is later.
+fn wall(mark: &Mark) -> Time {
+    steady(mark).saturating_add(1000 * Time::from(mark.lead.wall_s))
+}
+
+/// Stays the same while the steady time catches up with one leap at double speed, and rises with the next.
+fn level(mark: &Mark) -> Time {
+    wall(mark) - steady(mark) / 2
+}
+
+impl Probation {
+    /// Whether the clocks by which this slice was logged are known to have been ahead.
+    pub fn is_disproved(&self, slice: &Slice) -> bool {
+        self.disproved.get(&slice.shard).is_some_and(|it| it.contains(&slice.mark.stamp))
+    }
+
+    /// When a leap will be believed, if no further slice comes.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.trials.values().map(|trial| trial.deadline).min()
+    }
+
+    fn is_in_doubt(&self, slice: &Slice) -> bool {
+        let covers = |believed: &Time| level(&slice.mark) <= believed + TOLERANCE_MS;
+        slice.mark.lead.wall_s > 0
+            && !self.believed.get(&slice.shard).is_some_and(covers)
+            && !self.is_disproved(slice)
+    }
+
+    /// Gives the time at which the leap in this slice was first seen.
+    fn sight(&mut self, slice: &Slice, now: Duration) -> Duration {
+        let new = (level(&slice.mark), now);
+        let known = self.sighted.entry(slice.shard).or_insert(new);
+        if new.0 > known.0 + TOLERANCE_MS {
+            *known = new;
+        }
+        known.1
+    }
+
+    /// Ends the feed's trial if this later slice decides it, and says whether it did.
+    fn hear(&mut self, feed: Feed, slice: &Slice, now: Duration) -> bool {
+        if self.is_in_doubt(slice) {
+            self.sight(slice, now);
+        }
+        let Trial { shard, mark, .. } = self.trials[&feed];
+        if slice.shard != shard || slice.mark.stamp <= mark.stamp {
+            return false;
+        }
+        let gain = wall(&slice.mark) - wall(&mark);
+        if gain < -TOLERANCE_MS {
+            self.trials.remove(&feed);
+            self.sighted.remove(&shard);
+            self.disproved.insert(shard, mark.stamp..slice.mark.stamp);
+        } else if gain >= millis(PROBATION) || slice.mark.lead.wall_s == 0 {
+            self.believe(feed);
+        }
+        !self.trials.contains_key(&feed)
+    }
+
+    fn believe(&mut self, feed: Feed) {
+        let Trial { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        let believed = self.believed.entry(shard).or_insert(Time::MIN);
+        *believed = level(&mark).max(*believed);
+    }
+}
+
+impl Task {
+    /// Says whether the slice at the front of a feed has to wait, or is behind one that does. It is
+    /// then dropped, and will be offered again.
+    pub(super) fn is_on_probation(
+        &mut self,
+        feed: Feed,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, Fault> {
+        let now = self.step.now;
+        if self.probation.trials.contains_key(&feed) {
+            if self.probation.hear(feed, slice, now) {
+                self.read_again();
+            }
+            return Ok(true);
+        }
+        if !(self.probation.is_in_doubt(slice) && self.would_leap(slice, unpacker)?) {
+            return Ok(false);
+        }
+        let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
+        let (task, shard, mark) = (self.id, slice.shard, slice.mark);
+        tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
+        self.probation.trials.insert(feed, Trial { shard, mark, deadline });
+        Ok(true)
+    }
+
+    /// Believes each leap that nothing has spoken against in time.
+    pub(super) fn end_probations(&mut self) {
+        let is_over = |(feed, trial): &(&Feed, &Trial)| {
+            trial.deadline <= self.step.now
+                && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
+        };
+        for feed in Vec::from_iter(self.probation.trials.iter().filter(is_over).map(|it| *it.0)) {
+            self.probation.believe(feed);
+            self.read_again();
+        }
+    }
+
+    fn read_again(&mut self) {
+        self.inputs.regroup(self.pacing.apart());
+        self.inputs.is_regrouped = true;
+    }
+
+    /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time.
+    fn would_leap(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<bool, Fault> {
+        let Input::Source { lane, inlet } = self.inputs.roles[&slice.tag].1 else {
+            return Ok(false);
+        };
+        let inlet = &self.lanes[lane].graph.inlets[inlet];
+        if !(inlet.has_probation && inlet.clock.is_awaited()) {
+            return Ok(false);
+        }
+        self.step.origin = None;
+        let (mark, mut leaps) = (slice.mark, false);
+        let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
+        peek(inlet, (slice, false), start, unpacker, |message, timing| {
+            let capped = (inlet.peek)(message, Cap::new(&mark, 0).disproved(true));
+            let least = capped.map_or(Time::MAX, |it| it.watermark).max(inlet.clock.get());
+            leaps = timing.is_some_and(|it| it.watermark > least);
+            !leaps
+        })?;
+        Ok(leaps)
+    }
+}
