@@ -5,7 +5,7 @@
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use super::anatomy::Anatomy;
 use super::deferred::Deferred;
 use super::hidden_parts::Findings;
 use super::shuffle::Shuffle;
+use super::sink::Detour;
 use super::source::Cap;
 use super::stored_type::StoredType;
 use crate::state::{SharedStore, View};
@@ -241,7 +242,11 @@ pub(crate) struct Graph {
     /// [deferred](Step::deferred).
     pub source_clocks: Vec<Clock>,
     pub shuffles: Vec<Shuffle>,
+    /// The stages that have only one task, since events pass through them between two shuffles.
+    pub narrow_stages: BTreeSet<usize>,
     pub outputs: Vec<Output>,
+    /// One for each output, until the job's function has returned.
+    pub(super) detours: Vec<Detour>,
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     pub stores: Vec<NamedStore>,
@@ -320,6 +325,9 @@ impl Graph {
                 fact += &format!(", together with shuffle {}", it.group);
             }
             facts.push((format!("shuffle {number}"), fact));
+        }
+        for stage in &self.narrow_stages {
+            facts.push((format!("stage {stage}"), "run by one task".into()));
         }
         for Pairing { inlets, .. } in &self.pairings {
             let [one, other] = inlets.map(|it| &self.inlets[it].stream);

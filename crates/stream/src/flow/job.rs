@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::graph::{Graph, Outlet, Pairing};
+use super::sink::align_sinks;
 use crate::time::Clock;
 use crate::{Params, PlanError, Reject, Source, Stream, millis};
 
@@ -38,6 +39,7 @@ impl Job {
             error: None,
         };
         define(&mut job);
+        align_sinks(&job.graph);
         let interval = job.duration("marker-interval", Duration::ZERO);
         job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
         job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);

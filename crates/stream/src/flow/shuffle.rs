@@ -4,6 +4,10 @@
 //! Those of a group that come from one stage share the tags of the first of them, their *carrier*, so
 //! a sender's events keep their order whichever shuffle each takes.
 //!
+//! That keeps an input partition's order as long as its events have one sender in each stage. So no shuffle
+//! skips a stage: events are *relayed* through it. And a stage that gets events by key and shuffles them
+//! again has only one task.
+//!
 //! ```text
 //! slice = (header, time, event)*
 //! header = [shuffle], [sender], watermark*          see `Link`
@@ -28,6 +32,8 @@ pub(crate) struct Shuffle {
     pub from: usize,
     pub to: usize,
     pub feed: Feed,
+    /// Whether it sends each event to the task of its key.
+    is_keyed: bool,
     /// The first shuffle of its group.
     pub group: usize,
     /// One of the shuffles that brought its events to the stage that sends them.
@@ -51,6 +57,8 @@ pub(crate) struct Link {
     pub sender: Option<u32>,
     /// The shuffles whose watermarks go with each event, and the sender's clocks for them.
     pub watermarks: Vec<(usize, Clock)>,
+    /// Hashes are taken modulo this. See [`Graph::needs_whole_partitions`].
+    pub modulus: u32,
 }
 
 impl Link {
@@ -91,6 +99,23 @@ impl Graph {
         self.shuffles.iter().position(|it| way(it) == own).expect("it is among them")
     }
 
+    /// Whether relayed events of a group are written to one stream with keyed ones. Each partition's must
+    /// then go to one task, even if several tasks share the partition.
+    pub fn needs_whole_partitions(&self, group: usize) -> bool {
+        let members =
+            || self.shuffles.iter().filter(|it| it.group == group && it.feed != Feed::Bulk);
+        let mut written = self.outputs.iter().filter_map(|output| output.shuffle);
+        members().any(|it| it.is_keyed)
+            && members().any(|it| !it.is_keyed)
+            && written.any(|it| self.shuffles[it].group == group)
+    }
+
+    /// A shuffle of the same group whose events have an order to keep, as partial aggregates have not.
+    fn ordered_peer(&self, shuffle: usize) -> Option<usize> {
+        let mut members = self.members(self.shuffles[shuffle].group).into_iter();
+        members.find(|&it| self.shuffles[it].feed != Feed::Bulk)
+    }
+
     /// Notes that the events of two shuffles meet, if they end in the same stage.
     pub(super) fn unite(&mut self, one: Option<usize>, other: Option<usize>) {
         let Some((one, other)) = one.zip(other) else { return };
@@ -123,16 +148,35 @@ impl Graph {
 }
 
 impl<T: Data> Stream<T> {
-    /// The same events in stage `to`, each in the task that has its hash.
-    pub(super) fn shuffle(
-        self,
+    /// The same events in stage `to`, each in the task that has its partition.
+    pub(super) fn relayed_to(
+        mut self,
         to: usize,
         feed: Feed,
+        partition_of: fn(&Step, &T) -> u32,
+    ) -> Self {
+        while self.stage < to {
+            self = self.shuffle(feed, false, partition_of);
+        }
+        self
+    }
+
+    /// The same events in the next stage, each in the task that has its hash.
+    fn shuffle(
+        self,
+        feed: Feed,
+        is_keyed: bool,
         mut hash_of: impl FnMut(&Step, &T) -> u32 + 'static,
     ) -> Self {
         let received = Clock::behind(vec![self.clock.clone()]);
         let number = self.graph.borrow().shuffles.len();
+        let to = self.stage + 1;
+        if self.is_spread {
+            self.graph.borrow_mut().narrow_stages.insert(self.stage);
+        }
+        let previous = self.shuffle.and_then(|it| self.graph.borrow().ordered_peer(it));
         let next = Stream {
+            is_spread: is_keyed && !self.origins.is_empty(),
             clock: received.clone(),
             stage: to,
             inlets: Vec::new(),
@@ -152,8 +196,9 @@ impl<T: Data> Stream<T> {
             from: self.stage,
             to,
             feed,
+            is_keyed,
             group: number,
-            previous: self.shuffle.filter(|_| feed != Feed::Bulk),
+            previous: previous.filter(|_| feed != Feed::Bulk),
             sent: self.clock,
             received,
             receive,
@@ -163,7 +208,7 @@ impl<T: Data> Stream<T> {
         self.outlet.attach_in_order(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
             let link = link.get().expect("a task links its shuffles");
-            step.outbox.send(link.carrier, to, hash, |out| {
+            step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
                 put(out, &time);
                 put_readable(out, &event);
@@ -180,7 +225,8 @@ impl<T: Data> Stream<T> {
         key_of: impl Fn(&T) -> K + 'static,
     ) -> Self {
         let mut text = Vec::new();
-        self.shuffle(to, feed, move |_, event| {
+        let relayed = self.relayed_to(to - 1, feed, |step, _| step.outbox.lane());
+        relayed.shuffle(feed, true, move |_, event| {
             spell(&mut text, &key_of(event));
             partition_hash(&text)
         })

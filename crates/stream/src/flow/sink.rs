@@ -1,10 +1,11 @@
 //! Sinks: how events become the records of an output stream.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 
 use serde::Serialize;
 
-use super::graph::Output;
+use super::graph::{Feed, Graph, Output};
 use crate::Stream;
 use crate::encoding::spell;
 
@@ -48,14 +49,11 @@ impl<T: 'static> Stream<T> {
     /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
-        for other in 0..number {
-            let mut graph = self.graph.borrow_mut();
-            let Output { stream, shuffle, .. } = &graph.outputs[other];
-            let shuffle = shuffle.filter(|_| *stream == sink.stream);
-            graph.unite(self.shuffle, shuffle);
-        }
         let output = Output { stage: self.stage, stream: sink.stream, shuffle: self.shuffle };
         self.graph.borrow_mut().outputs.push(output);
+        let detour: Detour = self.sibling();
+        let records = detour.outlet.clone();
+        self.graph.borrow_mut().detours.push(detour);
         for &inlet in &self.origins {
             self.graph.borrow_mut().inlets[inlet].is_awaited = true;
         }
@@ -64,7 +62,49 @@ impl<T: 'static> Stream<T> {
             value.clear();
             (sink.value)(&event, &mut value);
             let has_key = sink.key.as_mut().map(|encode| encode(&event, &mut key)).is_some();
-            step.outbox.write(number, step.time, has_key.then_some(&key), &value);
+            let key = has_key.then_some(&key[..]);
+            let partition = step.outbox.partition_for(key);
+            match records.is_attached() {
+                true => records.push(step, (partition, key.map(Vec::from), value.clone())),
+                false => step.outbox.write((number, partition), step.time, key, &value),
+            }
         });
+    }
+}
+
+/// A sink's records, each a partition, a key and a value, in case a later stage has to write them.
+pub(super) type Detour = Stream<(u32, Option<Vec<u8>>, Vec<u8>)>;
+
+/// Keeps the order of an input's events that several sinks write to one stream. The last of their stages
+/// writes them all, and their shuffles form one group.
+pub(super) fn align_sinks(graph: &RefCell<Graph>) {
+    let detours = std::mem::take(&mut graph.borrow_mut().detours);
+    let streams = Vec::from_iter(graph.borrow().outputs.iter().map(|it| it.stream.clone()));
+    let mut stages = Vec::from_iter(detours.iter().map(|it| it.stage));
+    let sinks = || 0..streams.len();
+    let pairs = || sinks().flat_map(|one| sinks().map(move |other| (one, other)));
+    let pairs = || pairs().filter(|&(one, other)| streams[one] == streams[other]);
+    let share_an_input = |one: usize, other: usize| {
+        detours[one].origins.iter().any(|inlet| detours[other].origins.contains(inlet))
+    };
+    while let Some((one, other)) =
+        pairs().find(|&(one, other)| stages[one] < stages[other] && share_an_input(one, other))
+    {
+        stages[one] = stages[other];
+    }
+    for (number, (detour, stage)) in detours.into_iter().zip(stages).enumerate() {
+        if detour.stage < stage {
+            let records = detour.relayed_to(stage, Feed::Ordered, |_, record| record.0);
+            let output = &mut graph.borrow_mut().outputs[number];
+            (output.stage, output.shuffle) = (stage, records.shuffle);
+            records.outlet.attach_in_order(move |step, (partition, key, value)| {
+                step.outbox.write((number, partition), step.time, key.as_deref(), &value);
+            });
+        }
+    }
+    let mut graph = graph.borrow_mut();
+    for (one, other) in pairs() {
+        let [one, other] = [one, other].map(|it| graph.outputs[it].shuffle);
+        graph.unite(one, other);
     }
 }

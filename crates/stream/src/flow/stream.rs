@@ -35,12 +35,15 @@ pub struct Stream<T> {
     pub(super) origins: Vec<usize>,
     /// One of the shuffles that brought its events to this stage. They are all of one group.
     pub(super) shuffle: Option<usize>,
+    /// Whether a shuffle by key has spread each input partition's events over the tasks of this stage.
+    pub(super) is_spread: bool,
 }
 
 impl<T: 'static> Stream<T> {
     pub(super) fn new(graph: Rc<RefCell<Graph>>, clock: Clock, inlets: Vec<usize>) -> Self {
         let origins = inlets.clone();
-        Self { graph, outlet: Outlet::new(), clock, stage: 0, origins, inlets, shuffle: None }
+        let outlet = Outlet::new();
+        Self { graph, outlet, clock, stage: 0, origins, inlets, shuffle: None, is_spread: false }
     }
 
     /// An empty stream in the same place, with the same watermark.
@@ -54,6 +57,7 @@ impl<T: 'static> Stream<T> {
             inlets,
             origins: self.origins.clone(),
             shuffle: self.shuffle,
+            is_spread: self.is_spread,
         }
     }
 
@@ -124,10 +128,7 @@ impl<T: 'static> Stream<T> {
         T: Data,
     {
         let stage = self.stage.max(other.stage);
-        let lift = |it: Self| match it.stage < stage {
-            true => it.shuffle(stage, Feed::Ordered, |step, _| step.outbox.lane()),
-            false => it,
-        };
+        let lift = |it: Self| it.relayed_to(stage, Feed::Ordered, |step, _| step.outbox.lane());
         lift(self).merge_here(lift(other))
     }
 
@@ -136,12 +137,21 @@ impl<T: 'static> Stream<T> {
         let inlets = [&self.inlets[..], &other.inlets[..]].concat();
         let origins = [&self.origins[..], &other.origins[..]].concat();
         self.graph.borrow_mut().unite(self.shuffle, other.shuffle);
-        let merged = Stream { clock, inlets, origins, ..self.sibling() };
+        let is_spread = self.is_spread || other.is_spread;
+        let merged = Stream { clock, inlets, origins, is_spread, ..self.sibling() };
         for part in [self, other] {
             let outlet = merged.outlet.clone();
             part.outlet.attach(move |step, event| outlet.push(step, event));
         }
         merged
+    }
+
+    /// Gives up the order between events that the last shuffle has sent to different tasks.
+    ///
+    /// To keep that order, a stage whose events are shuffled again has only one task. With this it has
+    /// many, and events stay in order only if they had the same key at each shuffle.
+    pub fn unordered(self) -> Self {
+        Self { is_spread: false, ..self }
     }
 
     /// Groups events by a key. Whatever is done next brings each key's events to one task, and

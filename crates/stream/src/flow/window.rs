@@ -134,7 +134,12 @@ impl<T: 'static> Stream<T> {
         let input = self.clock.clone();
         input.demand(width);
         let output = Clock::behind_window(input.clone());
-        let next = Stream { clock: output.clone(), origins: Vec::new(), ..self.sibling() };
+        let next = Stream {
+            clock: output.clone(),
+            origins: Vec::new(),
+            is_spread: false,
+            ..self.sibling()
+        };
         let closer =
             Closer { agenda: agenda.clone(), pace, input, output, outlet: next.outlet.clone() };
         let mut graph = self.graph.borrow_mut();

@@ -138,8 +138,13 @@ impl<'a> Planner<'a> {
                 "the job has no shuffle, so {first} partitions can occupy only as many tasks"
             ));
         }
-        let later = (0..stages - 1).map(|stage| (rest + stage) / (stages - 1));
-        Ok((partitions, [first].into_iter().chain(later).collect()))
+        // The last stage is never narrow.
+        let narrow = &self.graph.narrow_stages;
+        let (rest, wide) = (rest - narrow.len() as u32, stages - 1 - narrow.len() as u32);
+        let mut counts = vec![first];
+        counts.extend((0..wide).map(|stage| (rest + stage) / wide));
+        narrow.iter().for_each(|&stage| counts.insert(stage, 1));
+        Ok((partitions, counts))
     }
 
     pub fn check_partitions(&self, partitions: u32) -> Result<(), PlanError> {

@@ -58,6 +58,10 @@ impl Lane {
                 is_shared: carried.len() > 1,
                 sender: is_sorted.then_some(sender),
                 watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
+                modulus: match graph.needs_whole_partitions(shuffle.group) {
+                    true => wiring.layout.stages[shuffle.to].partitions(),
+                    false => u32::MAX,
+                },
             });
             if is_sorted && shuffle.group == at && shuffle.to == stage {
                 sorters.push(Sorter::new(&graph, members));

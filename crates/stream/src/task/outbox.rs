@@ -66,8 +66,8 @@ impl Outbox {
         self.bytes + self.state_bytes >= FULL_BYTES
     }
 
-    /// Adds a record to a partition of the stream of sink number `sink`.
-    pub fn write(&mut self, sink: usize, time: Time, key: Option<&[u8]>, value: &[u8]) {
+    /// The partition to which the lane that is being run writes a record with this key.
+    pub fn partition_for(&self, key: Option<&[u8]>) -> u32 {
         // A task with several partitions takes the one for the key if it has it, or else another.
         let partition = match (&self.writable[..], key) {
             (writable @ [_, _, ..], Some(key)) => {
@@ -76,7 +76,18 @@ impl Outbox {
                 writable[at.unwrap_or(hash as usize % writable.len())]
             }
             (writable, _) => writable[0],
-        } % self.partitions;
+        };
+        partition % self.partitions
+    }
+
+    /// Adds a record to one of the lane's partitions of the stream of sink number `sink`.
+    pub fn write(
+        &mut self,
+        (sink, partition): (usize, u32),
+        time: Time,
+        key: Option<&[u8]>,
+        value: &[u8],
+    ) {
         let (job, stream) = (&self.wiring.job, self.sinks[sink]);
         let anchor = job.plan.streams[stream].homes[partition as usize];
         let tag = Tag::local(anchor, job.stream_spaces[stream], partition);

@@ -157,8 +157,7 @@ fn no_event_overtakes_one_that_waits_for_its_state() {
 }
 
 #[test]
-#[should_panic(expected = "one way was quicker than the other")]
-fn known_issue_events_that_pass_different_numbers_of_shuffles_lose_their_order() {
+fn events_that_pass_different_numbers_of_shuffles_keep_their_order() {
     fn define(job: &mut Job) {
         let (even, odd) = halves(job);
         shuffled(shuffled(even).merge(odd)).write(Sink::json("out"));
@@ -168,4 +167,67 @@ fn known_issue_events_that_pass_different_numbers_of_shuffles_lose_their_order()
         (0..50).for_each(|n| job.send("in", &key.to_string(), &n));
         assert!(job.take::<u32>("out").is_sorted(), "one way was quicker than the other");
     }
+}
+
+/// Each partition of the output must have its numbers in order, also across takeovers.
+fn assert_ordered(define: fn(&mut Job)) {
+    for (partitions, tasks) in [(1, 1), (1, 4), (1, 9), (3, 1), (3, 4), (3, 13)] {
+        let mut job = rehearse(define, partitions, tasks);
+        for key in 0..6 {
+            for n in 0..200 {
+                job.send("in", &key.to_string(), &n);
+                match n % 70 {
+                    20 | 21 | 50 => _ = job.step(),
+                    22 => job.crash(),
+                    _ => {}
+                }
+            }
+            let records = job.take_records("out").into_iter();
+            let rows = Vec::from_iter(
+                records.map(|it| (it.partition, serde_json::from_slice::<u32>(&it.value).unwrap())),
+            );
+            assert_eq!(rows.len(), 200);
+            assert!(rows.is_sorted(), "out of order with {partitions} partitions, {tasks} tasks");
+        }
+    }
+}
+
+#[test]
+fn events_that_had_different_keys_at_one_shuffle_keep_their_order_at_the_next() {
+    assert_ordered(|job| {
+        let spread = job.read(Source::json("in")).key_by(u32::clone).shuffled();
+        shuffled(spread).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn streams_that_are_connected_from_different_stages_keep_their_order() {
+    assert_ordered(|job| {
+        let (even, odd) = halves(job);
+        let deep = shuffled(even.key_by(u32::clone).shuffled());
+        let both = deep.key_by(|_| 0_u8).connect(odd.key_by(|_| 0_u8).ahead());
+        both.shuffled().map(|(Either::Left(n) | Either::Right(n))| n).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn streams_that_are_merged_from_different_stages_and_written_keep_their_order() {
+    assert_ordered(|job| {
+        let (even, odd) = halves(job);
+        even.key_by(u32::clone).shuffled().merge(odd).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn sinks_of_one_stream_in_different_stages_keep_their_order() {
+    assert_ordered(|job| {
+        let (even, odd) = halves(job);
+        odd.write(Sink::json("out"));
+        even.key_by(u32::clone).shuffled().write(Sink::json("out"));
+    });
+    assert_ordered(|job| {
+        let (even, odd) = halves(job);
+        shuffled(even.key_by(u32::clone).shuffled()).write(Sink::json("out"));
+        odd.write(Sink::json("out").keyed_by(|_| "key"));
+    });
 }

@@ -293,6 +293,18 @@ fn timers_behind_other_timers() {
 }
 
 #[test]
+fn timers_behind_a_middle_stage_of_several_tasks() {
+    assert_timeless(|job| {
+        let first = by_key(merged(job)).process(Witness::new).unordered();
+        first.key_by(|event| event.0 % 7).process(Witness::new).write(Sink::json("out"));
+    });
+    assert_timeless(|job| {
+        let deep = by_key(by_key(read(job, "left")).shuffled().unordered());
+        deep.connect(by_key(read(job, "right"))).process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
 fn timers_behind_windows() {
     assert_timeless_in(&LAYOUTS, LATENESS_MS, |job| {
         let counts = by_key(merged(job)).tumbling(Duration::from_millis(50)).count("n");
