@@ -33,6 +33,8 @@ const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
 const MAX_JUMP_NS: u64 = MINUTE_NS;
 /// The steady time's largest jump at an election. An idle leader leaves up to a minute unmeasured.
 const MAX_STEADY_GAP_NS: u64 = MAX_JUMP_NS + MINUTE_NS;
+/// Jobs wait this long before they follow a leap in full.
+const HARMLESS_LEAP_DURATION_NS: u64 = 30 * SECOND_NS;
 /// A job's input is refused if its producer's clock is this far ahead. That begins just short of the
 /// hour at which billing rejects events. A lead of a century is no clock's, so no wait would end it.
 const REFUSED_PRODUCER_LEAD_MS: Range<u64> = 59 * 60_000..100 * 365 * 86_400_000;
@@ -138,7 +140,7 @@ pub(crate) struct Clock {
     producer_ahead: Option<(ClockSkew, u64)>,
     /// The wall clocks, when they were last believed.
     wall_ns: u64,
-    /// The latest time that both they and the logged time have shown, since an operator last spoke.
+    /// The latest time that was believed for long enough to reach watermarks, and then taken back.
     peak_ns: u64,
 }
 
@@ -214,8 +216,11 @@ impl Clock {
                 approach(from_ns, wall_ns, doubled_ns, jump_ns).max(slowest(self.steady_ns));
             self.wall_lead_ns = wall_ns.saturating_sub(self.steady_ns);
             self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns)));
+            // The steady time is ahead by as long as the clocks were.
+            if self.steady_ns > wall_ns.saturating_add(HARMLESS_LEAP_DURATION_NS) {
+                self.peak_ns = self.peak_ns.max(self.logged_ns.min(self.wall_ns));
+            }
             self.wall_ns = wall_ns;
-            self.peak_ns = self.peak_ns.max(self.logged_ns.min(wall_ns));
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
             self.steady_ns = self.steady_ns.saturating_add(elapsed_ns);
@@ -248,7 +253,7 @@ impl Clock {
             (self.steady_ns, self.wall_lead_ns) = (wall_ns, 0);
             // Only clocks that were in doubt can set the logged time back.
             self.set(self.doubted_ns.unwrap_or(self.logged_ns.max(wall_ns)));
-            (self.wall_ns, self.peak_ns) = (wall_ns, wall_ns);
+            (self.wall_ns, self.peak_ns) = (wall_ns, 0);
         }
     }
 
