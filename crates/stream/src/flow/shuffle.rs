@@ -37,7 +37,7 @@ pub(crate) struct Shuffle {
     /// The first shuffle of its group.
     pub group: usize,
     /// One of the shuffles that brought its events to the stage that sends them.
-    previous: Option<usize>,
+    pub previous: Option<usize>,
     /// The watermark of what one lane sends.
     pub sent: Clock,
     /// The least watermark of all senders, as of the events that have been pushed on.

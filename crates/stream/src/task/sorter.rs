@@ -24,10 +24,12 @@ use crate::{Table, Time};
 struct Rank {
     /// The least of `watermarks`.
     least: Time,
-    /// Its sender's watermarks for the members that need order.
-    watermarks: Vec<Time>,
+    /// Those of `watermarks` that depend only on the input.
+    exact: Vec<Time>,
     sender: (usize, u32),
     arrival: u64,
+    /// Its sender's watermarks for the members that need order.
+    watermarks: Vec<Time>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,9 @@ struct Member {
     shuffle: usize,
     needs_order: bool,
     is_followed_alone: bool,
+    /// Whether its sender's watermark at each event depends only on the input. After an earlier sorter
+    /// that holds only for the least of the members'.
+    is_exact: bool,
     /// The least watermark that its senders have announced. No event that is still to come has less.
     announced: Clock,
     /// How many waiting events have each watermark.
@@ -73,6 +78,7 @@ impl Sorter {
             shuffle,
             needs_order: graph.shuffles[shuffle].received.needs_order(),
             is_followed_alone: graph.shuffles[shuffle].received.is_followed_alone(),
+            is_exact: graph.shuffles[shuffle].previous.is_none(),
             announced: Clock::behind(Vec::new()),
             census: BTreeMap::new(),
         };
@@ -165,7 +171,7 @@ impl Sorter {
         }
         // This lets events pass while one of two connected streams is quiet.
         self.has_one_carrier
-            && members().all(is_reached)
+            && members().all(|it| it.0.is_exact && is_reached(it))
             && members().any(|(it, &own)| it.announced.get() > own)
     }
 
@@ -191,13 +197,14 @@ impl Sorter {
 
 /// Counts an event in each member's census, and gives its rank.
 fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
-    let mut watermarks = Vec::new();
+    let (mut watermarks, mut exact) = (Vec::new(), Vec::new());
     for (member, &watermark) in members.iter_mut().zip(&waiting.watermarks) {
         *member.census.entry(watermark).or_default() += 1;
         watermarks.extend(member.needs_order.then_some(watermark));
+        exact.extend((member.needs_order && member.is_exact).then_some(watermark));
     }
     let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
-    Rank { least, watermarks, sender: waiting.sender, arrival }
+    Rank { least, exact, sender: waiting.sender, arrival, watermarks }
 }
 
 #[cfg(test)]
