@@ -36,7 +36,7 @@ leaves them in doubt.
 
 With 1% loss on all nodes, one of three still hands over once in the simulator. We asked for more losses, had the figure that a node tells its peers fall slowly, and made loss stand out for 0.6 s
 and not 0.3. We kept the last two, but none cured it. Only then did we print the counts: in the first 0.8 s the node's two links had lost about ten packets each, and the third link none of over 300. That is chance, and
-nothing can tell it from one lossy node within a second. The test now allows that one handover, and no more.
+nothing can tell it from one lossy node within a second. The test then allowed that one handover. It no longer does: [probes](proving-loss.md) can tell.
 
 **How lost clients are seen.** Silence alone will not do, since producers come and go. The sign is an answer that TCP has timed out on, with no request from anyone since, while a
 peer is serving. Only a request ends it. If the node took its leads back on trial, clients that cannot even connect would leave no trace.
@@ -68,7 +68,6 @@ scenarios of a replica that stalls whenever it leads pass unchanged.
 ## What it does not do
 
 - A machine that has a worker and no log node is not judged.
-- A node with only one busy link cannot tell which end loses packets, and blames neither, unless it was already known to be the one.
 - A node that clients stop reaching while it owes them nothing keeps its leads, unless a waiting fetch is answered within six seconds. So does one behind a proxy, which acknowledges for the client.
 - A node that is slow for lack of CPU shows only if that delays its syncs, or costs it its leads.
 - The thresholds (three times, 8 ms, 0.5%) were reasoned, not raced, and have not met real disks on separate machines.

@@ -15,7 +15,7 @@ Its journal and its tests' names were read for bugs that `76aff74` has too. Its 
 | A shuffle carried watermarks only if something behind it asked for them. | It is the bug `watermark-never-comes-after-a-shuffle`. |
 | One impression released all of its waiting clicks in one step. | It is the bug `one-hot-impression-id-kills-every-worker`. |
 | Long runs on one machine stalled. | Not traced. The case `refuses-producers-before-it-reclaims` may be the cause. |
-| With packet loss on all links, one node is blamed by chance and hands over its leads. The test in `sick.rs` allows that. | Not carried over yet. It costs a handover, and no answer. The commit's `journal/proving-loss.md` has a fix. |
+| With packet loss on all links, one node is blamed by chance and hands over its leads. The test in `sick.rs` allowed that. | [Carried over](proving-loss.md), with its strict test. |
 | Scraping the controller's node keeps idle shards awake, and state that was written in large markers is mostly read at a takeover. `test_idle` and `test_large_state` avoid both. | Not carried over yet. Both cost time, and no answer. |
 | The judge in `bench/fleet` excuses every lost charge once one impression was slow. | Not carried over yet. That judge serves benchmarks only; the audit proves each click. |
 | A node hung up on requests for metadata for ever while the five nodes with the next ids were frozen. | Tried here with eleven nodes, and the node answered. It needs the surveys that the commit added. |

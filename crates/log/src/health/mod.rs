@@ -19,9 +19,9 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-use self::packet_loss::PacketLoss;
+use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
 use self::sync_time::SyncTime;
-use crate::Symptom;
+use crate::{NodeId, Symptom};
 
 /// A node takes its vitals, and judges them, this often.
 pub(crate) const PERIOD_TICKS: u64 = 10;
@@ -33,7 +33,6 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
-const LOSSY_PER_MILLE: u16 = 5;
 /// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
 const SICK_SCORE: u8 = 6;
 /// How long each setback in a row is held against the node. The last is repeated.
@@ -73,6 +72,8 @@ pub(crate) struct Vitals {
     loss_per_mille: u16,
     clients: ClientContact,
     pub fitness: Fitness,
+    /// The most that the loss may be, given how few packets were seen. None if no link is busy.
+    most_loss_per_mille: Option<u16>,
 }
 
 #[derive(Default)]
@@ -81,6 +82,8 @@ pub(crate) struct Health {
     pub packet_loss: PacketLoss,
     pub clients: ClientContact,
     pub vitals: Vitals,
+    /// The peer whose link loses packets, while it is not known which end is to blame.
+    pub suspect: Option<NodeId>,
     last_sync_ms: u16,
     /// One for each kind of symptom.
     scores: [u8; 3],
@@ -114,6 +117,7 @@ impl Health {
         }
         let faded = self.vitals.loss_per_mille - self.vitals.loss_per_mille.div_ceil(20);
         self.vitals.loss_per_mille = loss.per_mille.max(faded);
+        (self.vitals.most_loss_per_mille, self.suspect) = (loss.most_per_mille, loss.suspect);
         self.vitals.clients = self.clients;
 
         let is_worse = |own: u16, floor: u16, vital: fn(&Vitals) -> u16| {
@@ -133,12 +137,18 @@ impl Health {
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
         ];
+        // Peers that seem to lose less may have been lucky, or may have nothing to go by.
+        let peers_most = median_of(peers.iter().filter_map(|peer| peer.most_loss_per_mille));
+        let are_peers_sound =
+            was_lossy || u32::from(loss.per_mille) >= TIMES_WORSE * u32::from(peers_most);
         // Without a majority of peers that are well, commits need this node whoever leads.
         let can_be_spared = median(peers, |peer| (peer.fitness == Fitness::Sick).into()) == 0;
         let mut found = None;
         for (score, (symptom, is_bad, weight)) in self.scores.iter_mut().zip(findings) {
             *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
-            found = found.or((*score == SICK_SCORE && can_be_spared).then_some(symptom));
+            let is_proven = symptom != Symptom::LossyLinks || are_peers_sound;
+            found =
+                found.or((*score == SICK_SCORE && is_proven && can_be_spared).then_some(symptom));
         }
         let is_better = |floor: u16, vital: fn(&Vitals) -> u16| {
             !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
@@ -198,7 +208,11 @@ fn is_far_worse(vital: u16, usual: u16, floor: u16) -> bool {
 
 /// The value that over half of the peers are at or below. Of two peers, that is the worse one's.
 fn median(peers: &[Vitals], vital: fn(&Vitals) -> u16) -> u16 {
-    let mut values = Vec::from_iter(peers.iter().map(vital));
+    median_of(peers.iter().map(vital))
+}
+
+fn median_of(values: impl Iterator<Item = u16>) -> u16 {
+    let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or(u16::MAX)
 }

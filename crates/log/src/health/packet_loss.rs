@@ -3,6 +3,10 @@
 //! A lossy link has two ends, and either may be to blame. So the worse half of a node's links are
 //! left out: one with a bad network loses packets on all of them, and its peers on only one.
 //!
+//! A peer that has seen no loss may only have seen few packets, and two followers exchange none. So
+//! a node tells the most that its loss may be, and one that sees loss on a link sends probes over
+//! others until it knows how those fare.
+//!
 //! Each end knows only what it has sent again itself, so it tells the other.
 
 use std::collections::BTreeMap;
@@ -13,8 +17,14 @@ use crate::NodeId;
 const DECAY: f32 = 0.9;
 /// A link with fewer packets than this in its counts says nothing.
 const LEAST_PACKETS: f32 = 100.0;
+/// A link with this many needs no probes.
+const ENOUGH_PACKETS: f32 = 3000.0;
 /// Fewer losses than this may be chance.
 const CERTAIN_LOSSES: f32 = 2.5;
+/// A link may have been spared this many losses by chance.
+const SPARED_LOSSES: f32 = 4.0;
+/// Less loss than this is not worth a change of leader.
+pub(super) const LOSSY_PER_MILLE: u16 = 5;
 
 #[derive(Default)]
 pub(crate) struct PacketLoss {
@@ -32,6 +42,20 @@ struct Counts {
 pub(super) struct Loss {
     pub per_mille: u16,
     pub is_certain: bool,
+    /// The most that it may be, unless no link is busy.
+    pub most_per_mille: Option<u16>,
+    /// The other end of the worst link, if that loses packets and the better ones are not known to.
+    pub suspect: Option<NodeId>,
+}
+
+impl Counts {
+    fn per_mille(self) -> u16 {
+        (1000.0 * self.lost / self.packets) as u16
+    }
+
+    fn is_lossy(self, least_losses: f32) -> bool {
+        self.lost >= least_losses && self.per_mille() >= LOSSY_PER_MILLE
+    }
 }
 
 impl PacketLoss {
@@ -42,22 +66,36 @@ impl PacketLoss {
         link.lost += lost as f32;
     }
 
+    /// Whether the link with `peer` carries too few packets to show that it loses none.
+    pub fn needs_probes(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_none_or(|link| link.packets < ENOUGH_PACKETS)
+    }
+
     /// The loss on the better half of the busy links. With only one, either end may be to blame,
     /// unless this one `was_lossy`. A node that has handed over may be left with only its leader's.
     pub(super) fn end_period(&mut self, was_lossy: bool) -> Loss {
-        let busy = self.links.values().filter(|link| link.packets >= LEAST_PACKETS);
-        let mut busy = Vec::from_iter(busy.copied());
+        let links = self.links.iter().map(|(&peer, &link)| (peer, link));
+        let mut busy = Vec::from_iter(links.filter(|(_, link)| link.packets >= LEAST_PACKETS));
         self.links.retain(|_, link| {
             (link.packets, link.lost) = (link.packets * DECAY, link.lost * DECAY);
             link.packets + link.lost >= 0.1
         });
-        if busy.len() < if was_lossy { 1 } else { 2 } {
-            return Loss::default();
+        busy.sort_by(|(_, a), (_, b)| (a.lost / a.packets).total_cmp(&(b.lost / b.packets)));
+        let Some(&(worst_peer, worst)) = busy.last() else { return Loss::default() };
+        let better_half = || busy[..busy.len().div_ceil(2)].iter().map(|(_, link)| link);
+        let better = Counts {
+            packets: better_half().map(|link| link.packets).sum(),
+            lost: better_half().map(|link| link.lost).sum(),
+        };
+        let is_own = was_lossy || busy.len() > 1;
+        let is_explained = is_own && better.is_lossy(CERTAIN_LOSSES);
+        Loss {
+            per_mille: if is_own { better.per_mille() } else { 0 },
+            is_certain: is_own && better.lost >= CERTAIN_LOSSES,
+            most_per_mille: Some(
+                Counts { lost: better.lost + SPARED_LOSSES, ..better }.per_mille(),
+            ),
+            suspect: (worst.is_lossy(CERTAIN_LOSSES / 2.0) && !is_explained).then_some(worst_peer),
         }
-        busy.sort_by(|a, b| (a.lost / a.packets).total_cmp(&(b.lost / b.packets)));
-        let better = &busy[..busy.len().div_ceil(2)];
-        let packets: f32 = better.iter().map(|link| link.packets).sum();
-        let lost: f32 = better.iter().map(|link| link.lost).sum();
-        Loss { per_mille: (1000.0 * lost / packets) as u16, is_certain: lost >= CERTAIN_LOSSES }
     }
 }

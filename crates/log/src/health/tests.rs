@@ -1,7 +1,6 @@
 //! The judgement alone. The simulator's `sick.rs` has whole clusters.
 
 use super::*;
-use crate::NodeId;
 
 fn peer(clients: ClientContact) -> Vitals {
     Vitals { clients, ..Vitals::default() }
@@ -24,7 +23,10 @@ fn loss_is_blamed_on_the_node_that_has_it_on_every_link() {
             (0..).zip(lost).for_each(|(id, lost)| health.packet_loss.count(NodeId(id), 100, lost));
         })
     };
-    let (well, lossy) = (Vitals::default(), Vitals { loss_per_mille: 20, ..Vitals::default() });
+    let at_most = |per_mille| Vitals { most_loss_per_mille: per_mille, ..Vitals::default() };
+    let (well, lossy) = (at_most(Some(3)), Vitals { loss_per_mille: 20, ..at_most(Some(25)) });
+    assert_eq!(with_losses([2, 2], [at_most(Some(10)); 2]), None, "they have seen too few packets");
+    assert_eq!(with_losses([2, 2], [at_most(None); 2]), None, "they have seen none");
     assert_eq!(with_losses([2, 2], [well, well]), Some(Symptom::LossyLinks));
     assert_eq!(with_losses([20, 0], [well, well]), None, "it is the other end");
     assert_eq!(with_losses([2, 2], [lossy, lossy]), None, "it is the whole network");

@@ -33,6 +33,10 @@ pub(super) enum Contents {
     Receipt,
     /// For the receiver's [`PeerProcesses`](crate::PeerProcesses), which its driver keeps.
     Sightings(Vec<Sighting>),
+    /// Only a packet to count. The receiver sends one back, unless no echoes are left.
+    Probe {
+        echoes: u8,
+    },
 }
 
 impl Envelope {
@@ -58,6 +62,7 @@ impl Envelope {
             Contents::Letter(_, letter) => !letter.may_go_unanswered(),
             Contents::Topology(_) => true,
             Contents::Receipt | Contents::Sightings(_) => false,
+            Contents::Probe { echoes } => *echoes > 0,
         }
     }
 }
@@ -101,6 +106,7 @@ impl Node {
             Contents::Topology(topology) if topology.conflicts_with(&cx.topology) => {}
             Contents::Topology(topology) => self.set_topology(topology),
             Contents::Receipt | Contents::Sightings(_) => {}
+            Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);

@@ -7,6 +7,7 @@
 mod context;
 mod copy_pacer;
 mod envelope;
+mod probes;
 mod push_limit;
 mod requests;
 mod tuning;
@@ -232,6 +233,7 @@ impl Node {
         if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
             cx.judge_health();
         }
+        cx.send_probes();
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {

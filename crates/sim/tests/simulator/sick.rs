@@ -134,17 +134,41 @@ fn nothing_moves_when_all_disks_are_slow_or_two_of_three() {
     }
 }
 
-/// At the start, one link may be spared by chance, which looks just like one lossy node.
 #[test]
-fn loss_on_all_links_costs_one_handover_at_most_and_then_nothing_moves() {
+fn nothing_moves_when_all_links_lose_packets() {
     let mut ward = Ward::new();
-    let first_terms = ward.terms();
+    let terms = ward.terms();
     NODES[..3].iter().for_each(|&node| ward.stage.lose_packets(node, 0.01));
     ward.work_for(ms(8000));
-    let terms = ward.terms();
-    assert!(terms.iter().sum::<u64>() <= first_terms.iter().sum::<u64>() + 2, "{terms:?}");
+    assert_eq!(ward.terms(), terms);
     ward.work_for(ms(15_000));
     assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
+}
+
+/// The symptoms and the term after so long, in a lone group whose followers exchange no messages.
+fn lone_group_after(time: Duration, lossy: &[NodeId], share: f64) -> ([Option<Symptom>; 3], u64) {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let term = |stage: &Stage| stage.replica(NODES[0], HOME).unwrap().term;
+    let first_term = term(&stage);
+    lossy.iter().for_each(|&node| stage.lose_packets(node, share));
+    for _ in 0..time.as_millis() / 5 {
+        stage.append(writer, ORDERS);
+        stage.run_for(ms(5));
+    }
+    let symptoms = [0, 1, 2].map(|at| stage.node(NODES[at]).unwrap().status().symptom);
+    (symptoms, term(&stage) - first_term)
+}
+
+#[test]
+fn a_leader_is_not_blamed_for_loss_on_all_links_although_only_its_own_are_in_use() {
+    assert_eq!(lone_group_after(ms(20_000), &NODES[..3], 0.01), ([None; 3], 0));
+}
+
+#[test]
+fn a_follower_is_blamed_for_its_loss_although_it_uses_only_one_link() {
+    let symptoms = [None, Some(Symptom::LossyLinks), None];
+    assert_eq!(lone_group_after(ms(3000), &NODES[1..2], 0.02), (symptoms, 0));
 }
 
 #[test]
