@@ -20,6 +20,7 @@ of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md).
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
 - [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
+- [proving-loss.md](proving-loss.md): a node is blamed for lost packets only once its peers' links are known to be sound
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out

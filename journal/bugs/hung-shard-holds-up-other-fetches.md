@@ -5,9 +5,10 @@
 **Cause.** The [turns to read from the log](one-reader-takes-all-memory.md) are shared by all shards. Eight large fetches take all of them, and each kept its turn for the 3 s that a read may take.
 
 **Fix.** A node notes the shards on which a read has failed. A fetch that wants one of those gives its turn back, and first asks the shard where its offset is. If there is no answer, those partitions get `NOT_LEADER_OR_FOLLOWER` as before. An answer clears the note.
+If it is the node's own disk that hangs on reads, all of its shards are affected. The node then [hands over its leads](takeover-reads-from-a-hung-disk.md), which ends its fetches and sends their consumers elsewhere.
 
-**Test.** The case, which now takes about 2 s. It depends on real time, so CI does not run it.
+**Test.** The case, which now takes about 2 s. It depends on real time, so CI does not run it. `a_leader_whose_reads_hang_hands_over_and_its_readers_follow` in `sim/tests/simulator/hung_disks.rs` covers the node's own disk.
 
 **Cost.** After a failed read, the next fetch of that shard's history asks one more question.
 
-**What remains.** The fetches that have their turns when a shard begins to hang keep them for about 3 s. A shard that answers the question but then does not deliver its records, as when the node's own disk hangs on reads, can still hold the turns. That was not tried.
+**What remains.** The fetches that have their turns when a shard begins to hang keep them for about 3 s.

@@ -5,7 +5,8 @@
 **Cause.** `status` asked each replica only about itself.
 
 **Fix.** A leader times how long each replica takes to acknowledge what is committed (`log/src/replica/follower_lag.rs`), and `status` leaves out those that take over two seconds.
+A replica also says so itself once one of its writes has waited two seconds for the disk, or one of its node's reads two and a half. Its `/readyz` then fails, and `tagline_replica_in_sync` is 0.
 
-**Test.** `a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up` in `sim/tests/simulator/lagging.rs`.
+**Test.** `a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up` and `a_follower_whose_disk_hangs_does_not_take_itself_for_ready` in `sim/tests/simulator/lagging.rs`.
 
-**Cost, and what remains.** A replica's status has one more field. While a shard has no leader, each replica's own word stands. A node's own `/readyz` and `tagline_replica_in_sync` are still its own word, as `known_issue_a_follower_whose_disk_hangs_takes_itself_for_ready` shows.
+**Cost, and what remains.** A replica's status has two more fields. While a shard has no leader, each replica's own word stands.

@@ -42,6 +42,7 @@ fn trouble(replica: &ReplicaStatus) -> Option<&'static str> {
         Role::CatchingUp => Some("catching up"),
         Role::Stranded => Some("damaged, as are most of its peers"),
         Role::Halted => Some("halted, until it is mended from its peers"),
+        _ if replica.is_disk_hung => Some("the disk does not answer"),
         _ if replica.damaged > 0 => Some("repairing damage"),
         _ => replica.leader.is_none().then_some("no leader"),
     }

@@ -33,9 +33,11 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
         status.replicas.iter().map(move |it| (vec![("shard", it.shard.to_string())], of(it)))
     };
     let level = |of| each(of).map(|(labels, value)| (labels, value as f64));
-    let is_whole = |it: &ReplicaStatus| matches!(it.role, Role::Leader | Role::Follower).into();
+    let is_whole = |it: &ReplicaStatus| {
+        (matches!(it.role, Role::Leader | Role::Follower) && !it.is_disk_hung).into()
+    };
     page.gauge("replica_leader", "1 if it leads", level(|it| (it.role == Role::Leader).into()));
-    page.gauge("replica_in_sync", "0 while it is returning or catching up", level(is_whole));
+    page.gauge("replica_in_sync", "0 while it is behind, or its disk hangs", level(is_whole));
     page.gauge("replica_term", "Rises with each election", level(|it| it.term));
     page.gauge("replica_applied_index", "The last Raft entry applied", level(|it| it.applied));
     page.gauge("replica_damaged_ranges", "Yet to be repaired", level(|it| it.damaged as u64));

@@ -29,7 +29,7 @@ pub struct NodeStatus {
 /// What a node finds wrong with itself, and not with most of its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Symptom {
-    /// Its syncs take several times as long as theirs, or do not end.
+    /// Its syncs take several times as long as theirs, or its syncs or reads do not end.
     #[error("its disk is slow")]
     SlowDisk,
     /// TCP has to send segments again on most of its links.
@@ -94,6 +94,8 @@ pub struct ReplicaStatus {
     pub milestone: Option<Committed>,
     /// Whether it leads without that entry, and so refuses all calls.
     pub is_rolled_back: bool,
+    /// Whether one of its writes, or one of its node's reads, has waited seconds for the disk.
+    pub is_disk_hung: bool,
 }
 
 /// What a replica is doing.
@@ -151,4 +153,11 @@ pub struct Counters {
     pub repeats: u64,
     /// Items refused because the table of idempotent producers was full.
     pub producers_refused: u64,
+}
+
+impl Counters {
+    /// The [weight](crate::Slice::weight) of all slices saved.
+    pub(crate) fn weight(&self) -> u64 {
+        self.bytes.saturating_add(self.slices.saturating_mul(crate::Slice::weight_of(&[]) as u64))
+    }
 }

@@ -208,7 +208,7 @@ impl Survey {
         let in_sync = self.replicas(id).filter(|(node, it)| {
             let whole = matches!(it.role, log::Role::Leader | log::Role::Follower);
             let lags = leader.is_some_and(|(_, leader)| leader.lagging.contains(node));
-            whole && !lags && it.damaged == 0 && replicas.contains(node)
+            whole && !lags && !it.is_disk_hung && it.damaged == 0 && replicas.contains(node)
         });
         let highest = |of: fn(&ReplicaStatus) -> u64| self.replicas(id).map(|it| of(it.1)).max();
         ShardStatus {

@@ -4,6 +4,7 @@
 //! while one of them is far worse than at most of its peers, and for a while after. So when all are
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
+//! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
 //! will is put *on probation*: it keeps what else it leads, but is handed nothing back.
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
 use self::sync_time::SyncTime;
+use crate::store::Ticket;
 use crate::{NodeId, Symptom};
 
 /// A node takes its vitals, and judges them, this often.
@@ -33,6 +35,8 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
+/// A read that has been the oldest for so many periods is taken to hang.
+const HUNG_READ_PERIODS: u32 = 25;
 /// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
 const SICK_SCORE: u8 = 6;
 /// How long each setback in a row is held against the node. The last is repeated.
@@ -74,6 +78,9 @@ pub(crate) struct Vitals {
     pub fitness: Fitness,
     /// The most that the loss may be, given how few packets were seen. None if no link is busy.
     most_loss_per_mille: Option<u16>,
+    /// Set if it is sick only for its clients' sake. Commits can then count on it as on any other.
+    is_only_unreachable: bool,
+    pub has_hung_read: bool,
 }
 
 #[derive(Default)]
@@ -85,6 +92,8 @@ pub(crate) struct Health {
     /// The peer whose link loses packets, while it is not known which end is to blame.
     pub suspect: Option<NodeId>,
     last_sync_ms: u16,
+    /// The oldest read that has not ended, and for how many periods it has been that.
+    oldest_read: Option<(Ticket, u32)>,
     /// One for each kind of symptom.
     scores: [u8; 3],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
@@ -106,6 +115,23 @@ impl Health {
         self.is_sick() && self.sync_time.is_stalled()
     }
 
+    /// Whether it is sick, and any replica that keeps up would make a better leader.
+    pub fn is_hung(&self) -> bool {
+        self.symptom == Some(Symptom::SlowDisk) && self.is_disk_hung()
+    }
+
+    fn is_disk_hung(&self) -> bool {
+        self.sync_time.is_hung() || self.vitals.has_hung_read
+    }
+
+    /// Takes the oldest read that the store has yet to answer. Call it once in each period.
+    pub fn note_oldest_read(&mut self, ticket: Option<Ticket>) {
+        let same = self.oldest_read.filter(|&(known, _)| Some(known) == ticket);
+        let periods = same.map_or(0, |(_, periods)| periods.saturating_add(1));
+        self.oldest_read = ticket.map(|ticket| (ticket, periods));
+        self.vitals.has_hung_read = periods >= HUNG_READ_PERIODS;
+    }
+
     /// Takes the vitals of the period that has ended, and compares them with those of `peers`.
     pub fn end_period(&mut self, tick: u64, peers: &[Vitals]) {
         let sync_ms = self.sync_time.end_period();
@@ -123,8 +149,9 @@ impl Health {
         let is_worse = |own: u16, floor: u16, vital: fn(&Vitals) -> u16| {
             is_far_worse(own, median(peers, vital), floor)
         };
-        let is_slow =
-            sync_ms.is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms));
+        let is_slow = sync_ms
+            .is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms))
+            || self.vitals.has_hung_read && median(peers, |peer| peer.has_hung_read.into()) == 0;
         // A few losses may be chance, but they are enough to show that known loss goes on.
         let is_lossy = (loss.is_certain || was_lossy)
             && is_worse(loss.per_mille, LOSSY_PER_MILLE, |peer| peer.loss_per_mille);
@@ -132,8 +159,9 @@ impl Health {
         let is_unreachable = self.clients == ClientContact::Lost
             && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
             && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
+        let is_stuck = self.sync_time.is_stalled() || self.vitals.has_hung_read;
         let findings = [
-            (Symptom::SlowDisk, is_slow, if self.sync_time.is_stalled() { 2 } else { 1 }),
+            (Symptom::SlowDisk, is_slow, if is_stuck { 2 } else { 1 }),
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
         ];
@@ -142,13 +170,19 @@ impl Health {
         let are_peers_sound =
             was_lossy || u32::from(loss.per_mille) >= TIMES_WORSE * u32::from(peers_most);
         // Without a majority of peers that are well, commits need this node whoever leads.
-        let can_be_spared = median(peers, |peer| (peer.fitness == Fitness::Sick).into()) == 0;
+        let can_be_spared =
+            median(peers, |it| (it.fitness == Fitness::Sick && !it.is_only_unreachable).into())
+                == 0;
+        let is_hung = self.is_disk_hung();
         let mut found = None;
         for (score, (symptom, is_bad, weight)) in self.scores.iter_mut().zip(findings) {
             *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
-            let is_proven = symptom != Symptom::LossyLinks || are_peers_sound;
-            found =
-                found.or((*score == SICK_SCORE && is_proven && can_be_spared).then_some(symptom));
+            let gives_way = match symptom {
+                Symptom::SlowDisk => can_be_spared || is_hung,
+                Symptom::LossyLinks => can_be_spared && are_peers_sound,
+                Symptom::UnreachableByClients => true,
+            };
+            found = found.or((*score == SICK_SCORE && gives_way).then_some(symptom));
         }
         let is_better = |floor: u16, vital: fn(&Vitals) -> u16| {
             !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
@@ -178,6 +212,7 @@ impl Health {
         {
             tracing::info!("this node is well again");
         }
+        self.vitals.is_only_unreachable = self.symptom == Some(Symptom::UnreachableByClients);
         self.vitals.fitness = match self.symptom {
             Some(_) => Fitness::Sick,
             None if tick < self.penalty_until_tick => Fitness::OnProbation,

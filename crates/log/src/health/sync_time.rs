@@ -10,6 +10,8 @@ use crate::store::WriteMark;
 
 /// A sync that has taken this long is stalled. It is a little less than a handover may take.
 const STALL: Duration = Duration::from_millis(100);
+/// One that has taken this long may never end.
+const HANG: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct SyncTime {
@@ -40,6 +42,10 @@ impl SyncTime {
 
     pub fn is_stalled(&self) -> bool {
         self.elapsed >= STALL
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.elapsed >= HANG
     }
 
     /// The period's figure in milliseconds, unless nothing was written. Each sync is weighted by its

@@ -1,6 +1,9 @@
 //! The judgement alone. The simulator's `sick.rs` has whole clusters.
 
+use std::time::Duration;
+
 use super::*;
+use crate::store::WriteMark;
 
 fn peer(clients: ClientContact) -> Vitals {
     Vitals { clients, ..Vitals::default() }
@@ -66,4 +69,17 @@ fn one_lost_lead_costs_nothing_and_each_further_one_more_until_a_long_calm() {
     };
     let ticks = [100, 300, 1000, 2000, 4000, 8000, 15_000];
     assert_eq!(ticks.map(&mut penalty_at), [0, 400, 800, 1600, 3200, 3200, 0]);
+}
+
+#[test]
+fn a_node_whose_syncs_hang_gives_way_whoever_else_is_sick_but_one_that_is_only_slow_does_not() {
+    let lossy = Vitals { loss_per_mille: 20, fitness: Fitness::Sick, ..Vitals::default() };
+    let after_waiting = |waited: Duration| {
+        symptom_after(&[lossy, Vitals::default()], |health| {
+            health.sync_time.observe(Duration::ZERO, WriteMark::MAX, WriteMark::default());
+            health.sync_time.observe(waited, WriteMark::MAX, WriteMark::default());
+        })
+    };
+    assert_eq!(after_waiting(Duration::from_millis(500)), None);
+    assert_eq!(after_waiting(Duration::from_secs(3)), Some(Symptom::SlowDisk));
 }

@@ -146,10 +146,16 @@ impl Context {
         own.or_else(|| Some(self.peers.get(&node)?.vitals)).unwrap_or_default().fitness
     }
 
+    /// Whether a peer last said that its disk does not answer a read.
+    pub fn has_hung_read(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.vitals.has_hung_read)
+    }
+
     /// Compares this node with the peers that it has heard lately.
     pub(super) fn judge_health(&mut self) {
         let heard = self.peers.values().filter(|peer| self.ticks <= peer.heard_tick + FRESH_TICKS);
         let vitals = Vec::from_iter(heard.map(|peer| peer.vitals));
+        self.health.note_oldest_read(self.errands.keys().min().copied());
         self.health.end_period(self.ticks, &vitals);
     }
 

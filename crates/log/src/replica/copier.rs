@@ -3,8 +3,12 @@
 //! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
 //! every slice that it retains is on this disk. What was copied is never copied again, so if the
 //! leader has moved on meanwhile, the next round is shorter. The node's `CopyPacer` sets the speed.
+//!
+//! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
+//! and pages are made larger while the copy hardly gains on its shard.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
 
@@ -15,8 +19,14 @@ use crate::shard::ShardState;
 use crate::store::{Checkpoint, LogEnd, WriteMark};
 use crate::{NodeId, Slice, Stamp, Tag};
 
-/// How many tags one request names.
-const TAGS_PER_WANT: usize = 64;
+/// How many tags one request names. Every page opens a block of each, so it names more than the
+/// least only if they fit in a few pages together.
+const TAGS_PER_WANT: RangeInclusive<usize> = 64..=65_536;
+const PAGES_PER_WANT: usize = 1 << MAX_DOUBLINGS;
+/// How often the size of pages may be doubled.
+pub(super) const MAX_DOUBLINGS: u8 = 3;
+/// Whether the copy gains on its shard is judged after so many pages.
+const PAGES_PER_LAP: u32 = 8;
 /// When a request is taken for lost. Doubles while no page comes, in case it is only slow.
 const PATIENCE_TICKS: u32 = 50;
 
@@ -33,6 +43,7 @@ pub(super) struct Copier {
     turn: usize,
     /// The next page is asked for when the last but one is on disk.
     imported: [WriteMark; 2],
+    page_size: PageSize,
     /// The shard's size as of the last page, or of the snapshot.
     shard_bytes: u64,
     /// What may still be copied without pacing. A voter that has fallen only a little behind must
@@ -43,6 +54,30 @@ pub(super) struct Copier {
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
     /// its state may claim slices that it lacks.
     pub trusted_from: LogEnd,
+}
+
+/// How large the pages of one snapshot must be for the copy to gain on the shard.
+#[derive(Default)]
+struct PageSize {
+    doublings: u8,
+    /// Since that was last judged: how many pages have come, their weight, and the shard's growth.
+    pages: u32,
+    copied_bytes: u64,
+    growth_bytes: u64,
+}
+
+impl PageSize {
+    fn note_page(&mut self, bytes: usize, growth_bytes: u64) {
+        self.pages += 1;
+        self.copied_bytes += bytes as u64;
+        self.growth_bytes = self.growth_bytes.saturating_add(growth_bytes);
+        if self.pages == PAGES_PER_LAP {
+            // The pacer alone never holds a copy to less than twice the growth.
+            let is_too_slow = self.growth_bytes > self.copied_bytes * 2 / 3;
+            let doublings = MAX_DOUBLINGS.min(self.doublings + u8::from(is_too_slow));
+            *self = Self { doublings, ..Self::default() };
+        }
+    }
 }
 
 struct Want {
@@ -151,11 +186,15 @@ impl Replica {
             .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
             .collect();
         lacking.sort_unstable();
-        for tags in lacking.chunks(TAGS_PER_WANT) {
-            let want = Want { tags: tags.to_vec(), through: state.last_stamp, damaged_after: None };
+        self.copier.page_size = PageSize::default();
+        let want_bytes = PAGES_PER_WANT * cx.tuning.page_bytes;
+        let lacking_bytes =
+            |tag| state.tags.total_bytes(tag).saturating_sub(self.state.tags.total_bytes(tag));
+        for tags in group(lacking, lacking_bytes, want_bytes as u64) {
+            let want = Want { tags, through: state.last_stamp, damaged_after: None };
             self.copier.wants.push_back(want);
         }
-        self.copier.shard_bytes = state.counters.bytes;
+        self.copier.shard_bytes = state.counters.weight();
         let is_voter = state.members.voters.contains(&cx.me);
         self.copier.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
         self.copier.offer = Some(Offer { sender, term, checkpoint, state });
@@ -179,6 +218,7 @@ impl Replica {
             copier.unpaced_bytes -= unpaced;
             let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
             copier.shard_bytes += growth;
+            copier.page_size.note_page(bytes, growth);
             cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
         }
         let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
@@ -223,7 +263,9 @@ impl Replica {
         peers.dedup();
         if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
             let (id, tags, through) = (copier.last_id + 1, want.tags.clone(), want.through);
-            let request = Message::Copy { id, tags, through, past: self.past };
+            let doublings =
+                if want.damaged_after.is_none() { copier.page_size.doublings } else { 0 };
+            let request = Message::Copy { id, tags, through, past: self.past, doublings };
             self.send(peers[copier.turn % peers.len()], request, cx);
             self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
             (self.copier.request, self.copier.last_id) = (Some(id), id);
@@ -268,4 +310,25 @@ impl Replica {
         self.trim_store(cx);
         self.end_halt();
     }
+}
+
+/// Splits tags into those of one request each.
+fn group(
+    tags: Vec<(Tag, Stamp)>,
+    bytes_of: impl Fn(Tag) -> u64,
+    most_bytes: u64,
+) -> Vec<Vec<(Tag, Stamp)>> {
+    let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), 0_u64);
+    for (tag, after) in tags {
+        bytes = bytes.saturating_add(bytes_of(tag));
+        let most = if bytes <= most_bytes { TAGS_PER_WANT.end() } else { TAGS_PER_WANT.start() };
+        match groups.last_mut().filter(|last| last.len() < *most) {
+            Some(last) => last.push((tag, after)),
+            None => {
+                groups.push(vec![(tag, after)]);
+                bytes = bytes_of(tag);
+            }
+        }
+    }
+    groups
 }

@@ -47,7 +47,9 @@ impl Replica {
             Message::Copy { id, past, .. } if !self.confirms_past(from, past, cx) => {
                 self.send(from, Message::Copied { id, page: None }, cx)
             }
-            Message::Copy { id, tags, through, .. } => self.serve_copy(from, id, tags, through, cx),
+            Message::Copy { id, tags, through, doublings, .. } => {
+                self.serve_copy(from, id, tags, through, doublings, cx)
+            }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::WhichLife(node) => {
                 self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)

@@ -47,6 +47,8 @@ pub(crate) enum Message {
         through: Stamp,
         /// An entry that the receiver's log must have: see [`history`](super::history).
         past: Option<Committed>,
+        /// How often to double the usual size of a page.
+        doublings: u8,
     },
     /// None if the sender cannot serve the request at present.
     Copied {
@@ -181,7 +183,7 @@ pub(crate) struct CopiedPage {
     pub through: Stamp,
     /// What the sender left out was trimmed by entries up to here.
     pub applied: Committed,
-    /// All the bytes that the shard has ever saved, which shows how fast it grows.
+    /// The weight of all that the shard has ever saved, which shows how fast it grows.
     pub shard_bytes: u64,
     /// Whether the sender's commits are slower than usual.
     pub is_strained: bool,

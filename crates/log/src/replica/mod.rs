@@ -301,6 +301,7 @@ impl Replica {
             last_applied: self.state.lineage.name(self.applied),
             milestone: self.milestone,
             is_rolled_back: self.is_rolled_back(),
+            is_disk_hung: self.is_disk_hung(cx),
             conflicts_with: self.peers_in_conflict(cx),
             awaits_only_copy: self
                 .standing

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Replica;
+use super::copier::MAX_DOUBLINGS;
 use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
@@ -20,7 +21,7 @@ pub(crate) enum Errand {
 impl Replica {
     pub fn subscribe(&mut self, asker: Asker, wish: Subscription, cx: &mut Context) {
         let can_serve =
-            if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch() };
+            if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch(cx) };
         let retired = self.state.tags.retired();
         if !can_serve || !self.is_caught_up() {
             self.wake_group(cx);
@@ -48,13 +49,16 @@ impl Replica {
         }
     }
 
-    /// Whether news of commits is reaching this replica.
-    fn is_in_touch(&self) -> bool {
-        self.leader().is_some() && !self.copier.is_catching_up()
+    /// Whether news of commits is reaching this replica, and can be passed on. A leader keeps its
+    /// readers whatever its disk does: if another replica's is better, it hands over.
+    fn is_in_touch(&self, cx: &Context) -> bool {
+        self.leader().is_some()
+            && !self.copier.is_catching_up()
+            && (self.leadership.is_some() || !self.is_disk_hung(cx))
     }
 
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
-        if self.is_caught_up() && self.is_in_touch() {
+        if self.is_caught_up() && self.is_in_touch(cx) {
             self.feed.flush(self.frontier(), &self.state, cx);
         } else {
             self.feed.end_all(self.leader(), |_| true, cx);
@@ -100,6 +104,7 @@ impl Replica {
         id: u64,
         mut tags: Vec<(Tag, Stamp)>,
         through: Stamp,
+        doublings: u8,
         cx: &mut Context,
     ) {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
@@ -112,7 +117,8 @@ impl Replica {
         tags.iter_mut()
             .for_each(|(tag, after)| *after = cx.store.trimmed(self.shard, *tag).max(*after));
         tags.retain(|&(_, after)| after < through);
-        let ticket = cx.store.read(self.shard, tags, through, cx.tuning.page_bytes);
+        let page_bytes = cx.tuning.page_bytes << doublings.min(MAX_DOUBLINGS);
+        let ticket = cx.store.read(self.shard, tags, through, page_bytes);
         cx.await_store(ticket, self.shard, Errand::Copy(peer, id));
     }
 
@@ -144,7 +150,7 @@ impl Replica {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
                     let applied = self.newest_effect();
-                    let shard_bytes = self.state.counters.bytes;
+                    let shard_bytes = self.state.counters.weight();
                     let is_strained = cx.copy_pacer.serve(cx.ticks);
                     CopiedPage {
                         slices: page.slices,

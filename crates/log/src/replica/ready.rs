@@ -14,6 +14,9 @@ use crate::shard::{Change, Effect, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
 use crate::{Halt, NodeId};
 
+/// A replica whose entries wait this long for the disk takes it for hung.
+const HUNG_WRITE: Duration = Duration::from_secs(2);
+
 /// One round of Raft's output, until the disk has reached `mark`.
 pub(super) struct Unsynced {
     mark: WriteMark,
@@ -88,6 +91,12 @@ impl Replica {
         self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
+    }
+
+    /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
+    pub(super) fn is_disk_hung(&self, cx: &Context) -> bool {
+        cx.health.vitals.has_hung_read
+            || self.unsynced.front().is_some_and(|it| cx.time() >= it.written_at + HUNG_WRITE)
     }
 
     pub(super) fn release_synced(&mut self, cx: &mut Context) {

@@ -92,7 +92,8 @@ impl Replica {
         let wanted = cx.wanted(self.shard);
         let is_sick = cx.health.is_sick() && cx.ticks >= self.steering().sick_retry_tick;
         let is_stopping = cx.ticks < cx.shuns_lead_until;
-        let least_fit = if is_stopping || !wanted.contains(&cx.me) {
+        let least_fit = if is_stopping || !wanted.contains(&cx.me) || is_sick && cx.health.is_hung()
+        {
             Fitness::Sick
         } else if is_sick {
             Fitness::OnProbation
@@ -106,6 +107,7 @@ impl Replica {
             self.state.members.voters.contains(&node)
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
+                && (!cx.has_hung_read(node) || is_stopping || !wanted.contains(&cx.me))
         });
         let heir = able.min_by_key(|&node| cx.fitness(node));
         heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())

@@ -84,6 +84,11 @@ impl Tags {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.last.stamp)
     }
 
+    /// The sum of the lengths of all the tag's slices, trimmed ones too.
+    pub fn total_bytes(&self, tag: Tag) -> u64 {
+        self.states.get(&tag).map_or(0, |state| state.total_bytes)
+    }
+
     /// The offset that the tag's next slice will get.
     pub(super) fn end_offset(&self, tag: Tag) -> u64 {
         self.states.get(&tag).map_or(0, |state| state.last.end_offset())

@@ -112,6 +112,9 @@ pub struct RecoveredShard {
 pub struct WriteMark(pub(super) u64);
 
 impl WriteMark {
+    /// Beyond every write.
+    pub const MAX: Self = Self(u64::MAX);
+
     pub(super) fn segment(self) -> u32 {
         (self.0 >> 32) as u32
     }

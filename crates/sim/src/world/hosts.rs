@@ -10,8 +10,8 @@ use tagline_log::store::{
     Committed, Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig,
 };
 use tagline_log::{
-    ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
-    PeerProcesses, ProcessId, ReplicaStatus, Role, ShardId, StartError,
+    ClientContact, ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now,
+    Output, PeerProcesses, ProcessId, ReplicaStatus, Role, ShardId, StartError,
 };
 
 use super::twins::{both_machines, node_on};
@@ -33,6 +33,8 @@ pub(super) struct Host {
     disk: MemoryDisk,
     /// Added to each job.
     disk_delay: Duration,
+    /// Added to each read as well.
+    read_delay: Duration,
     clock_error_ms: i64,
     pub is_powered: bool,
     /// How often a process has started here.
@@ -67,8 +69,17 @@ pub(super) enum Input {
 
 impl Host {
     pub fn new(seed: u64) -> Self {
-        let (disk, disk_delay) = (MemoryDisk::new(seed), Duration::ZERO);
-        Self { disk, disk_delay, clock_error_ms: 0, is_powered: true, life: 0, process: None }
+        let (disk, disk_delay, read_delay) =
+            (MemoryDisk::new(seed), Duration::ZERO, Duration::ZERO);
+        Self {
+            disk,
+            disk_delay,
+            read_delay,
+            clock_error_ms: 0,
+            is_powered: true,
+            life: 0,
+            process: None,
+        }
     }
 
     /// A machine for a node that is not new.
@@ -180,6 +191,11 @@ impl World {
         self.hosts.get_mut(&id).expect("the node exists").disk_delay = delay;
     }
 
+    /// Makes each read that a node starts from now on take this much longer, and none of its writes.
+    pub fn slow_reads(&mut self, id: NodeId, delay: Duration) {
+        self.hosts.get_mut(&id).expect("the node exists").read_delay = delay;
+    }
+
     /// Sets how far a node's wall clock is ahead of the truth.
     pub fn set_clock(&mut self, id: NodeId, error_ms: i64) {
         self.hosts.get_mut(&id).expect("the node exists").clock_error_ms = error_ms;
@@ -232,6 +248,11 @@ impl World {
     pub fn prepare_to_stop(&mut self, id: NodeId) {
         let request = Request::Inquire(RequestId(0), Inquiry::PrepareToStop);
         self.tell_node(id, Input::Request(CONSOLE, request));
+    }
+
+    /// Tells a node how its Kafka clients fare.
+    pub fn set_client_contact(&mut self, id: NodeId, contact: ClientContact) {
+        self.process(id).into_iter().for_each(|it| it.node.handle_client_contact(contact));
     }
 
     /// Tells a node that long work is coming, as a huge frame would.
@@ -308,6 +329,8 @@ impl World {
             match output {
                 Output::Job(job) => {
                     let (serial, time) = (self.next_serial(), self.up_to(self.weather.disk_time));
+                    let is_read = job.lane() == Lane::Read;
+                    let time = time + self.hosts[&id].read_delay * u32::from(is_read);
                     self.process(id).expect("it just ran").jobs.insert(serial, job);
                     self.schedule(time + disk_delay, Event::JobEnds(id, serial));
                 }

@@ -173,6 +173,15 @@ impl World {
         world
     }
 
+    /// Restarts every node with other limits on replication.
+    pub fn retune(&mut self, tuning: Tuning) {
+        self.tuning = tuning;
+        for node in self.nodes() {
+            self.stop(node, Stop::Kill);
+            self.start(node).expect("the disk can be used");
+        }
+    }
+
     /// The cluster's size.
     pub fn shape(&self) -> Shape {
         self.shape

@@ -1,7 +1,7 @@
 //! A leader reports the replicas that do not keep up, whatever they take themselves for.
 
-use tagline_log::{NodeId, Role};
-use tagline_sim::ms;
+use tagline_log::{NodeId, Role, Tag, Tuning};
+use tagline_sim::{Shape, World, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
 
@@ -30,10 +30,9 @@ fn a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up() {
     stage.finish();
 }
 
-/// A node's `/readyz` and `tagline_replica_in_sync` are worked out from these fields.
+/// A node's `/readyz` and `tagline_replica_in_sync` are worked out from this.
 #[test]
-#[should_panic(expected = "its own status shows nothing wrong")]
-fn known_issue_a_follower_whose_disk_hangs_takes_itself_for_ready() {
+fn a_follower_whose_disk_hangs_does_not_take_itself_for_ready() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.run_for(ms(500));
@@ -44,6 +43,43 @@ fn known_issue_a_follower_whose_disk_hangs_takes_itself_for_ready() {
     }
     assert_eq!(lagging(&stage), [NODES[2]]);
     let own = stage.replica(NODES[2], HOME).unwrap();
-    let seems_ready = own.role == Role::Follower && own.leader.is_some() && own.damaged == 0;
-    assert!(!seems_ready, "its own status shows nothing wrong");
+    assert!(own.is_disk_hung, "its own status shows nothing wrong");
+    assert!(NODES[..2].iter().all(|&node| !stage.replica(node, HOME).unwrap().is_disk_hung));
+    stage.slow_disk(NODES[2], ms(0));
+    stage.wait_for("it to recover", |it| !it.replica(NODES[2], HOME).unwrap().is_disk_hung);
+}
+
+/// Has a follower miss three seconds of writes to 20,000 tags in turn, which then go on.
+fn catches_up_under_load(page_bytes: usize, sync_ms: u64, slices_each_tick: usize) {
+    let mut stage = Stage::around(World::full_size(Shape { nodes: 3, shards: 1, replicas: 3 }, 1));
+    stage.retune(Tuning { backlog_bytes: 512 << 10, page_bytes, ..Tuning::default() });
+    stage.nodes().for_each(|node| stage.slow_disk(node, ms(sync_ms)));
+    let (writer, mut tags) = (stage.writer(HOME), (0..20_000).cycle());
+    let mut work_for = |stage: &mut Stage, ticks: u32| {
+        for _ in 0..ticks {
+            let some = tags.by_ref().take(slices_each_tick);
+            let slices = Vec::from_iter(some.map(|index| (Tag::local(HOME, 100, index), 1, 40)));
+            stage.client(writer.user).append(writer.instance, &slices);
+            stage.run_for(ms(10));
+        }
+    };
+    work_for(&mut stage, 300);
+    assert_eq!((stage.leader(HOME), lagging(&stage)), (Some(NODES[0]), vec![]));
+    stage.pause(NODES[2]);
+    work_for(&mut stage, 300);
+    stage.resume(NODES[2]);
+    work_for(&mut stage, 1500);
+    let rounds = stage.coverage().count("catching up from a snapshot");
+    assert!(rounds > 0);
+    assert_eq!(lagging(&stage), [], "after {rounds} rounds");
+}
+
+#[test]
+fn a_copy_gains_on_a_shard_whose_writes_are_spread_over_many_tags() {
+    catches_up_under_load(1 << 20, 10, 140);
+}
+
+#[test]
+fn a_copy_gains_on_a_shard_that_grows_by_more_than_two_pages_in_each_sync() {
+    catches_up_under_load(8 << 10, 30, 80);
 }

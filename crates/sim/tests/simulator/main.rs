@@ -7,6 +7,7 @@ mod crowd;
 mod full_disks;
 mod histories;
 mod holes;
+mod hung_disks;
 mod lagging;
 mod moves;
 mod overload;

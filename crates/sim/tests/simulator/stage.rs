@@ -37,6 +37,12 @@ impl Stage {
         Self { world: World::with_bug(shape, 1, bug), history, operator }
     }
 
+    /// A cluster that was made some other way.
+    pub fn around(world: World) -> Self {
+        let (history, operator) = Default::default();
+        Self { world, history, operator }
+    }
+
     pub fn new(shape: Shape, bug: Option<Bug>) -> Self {
         let mut stage = Self::unstarted(shape, bug);
         stage.wait_for("each shard's preferred leader", |it| {

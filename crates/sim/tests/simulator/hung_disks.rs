@@ -1,0 +1,104 @@
+//! A disk that hangs for good, on a node that still answers its peers and its clients.
+
+use std::time::Duration;
+
+use tagline_log::{ClientContact, NodeId, Position, ReadSpec, Source, Symptom};
+use tagline_sim::{Fate, ReadId, ms};
+
+use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+fn work_for(stage: &mut Stage, writer: Writer, time: Duration) {
+    for _ in 0..time.as_millis() / 10 {
+        stage.append(writer, ORDERS);
+        stage.run_for(ms(10));
+    }
+}
+
+fn symptom(stage: &Stage, node: NodeId) -> Option<Symptom> {
+    stage.node(node).unwrap().status().symptom
+}
+
+/// Makes the second node sick by `fault`, and then hangs the leader's disk.
+fn hang_leader_beside(fault: fn(&mut Stage), expected: Symptom) -> Stage {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    fault(&mut stage);
+    work_for(&mut stage, writer, ms(3000));
+    assert_eq!(symptom(&stage, NODES[1]), Some(expected));
+    stage.slow_disk(NODES[0], FOR_GOOD);
+    work_for(&mut stage, writer, ms(3000));
+    assert_ne!(stage.leader(HOME), Some(NODES[0]));
+    let record = stage.append(writer, ORDERS);
+    assert!(matches!(stage.outcome(record), Fate::Saved(_)));
+    work_for(&mut stage, writer, ms(10_000));
+    assert_ne!(stage.leader(HOME), Some(NODES[0]));
+    stage
+}
+
+#[test]
+fn a_hung_leader_hands_over_beside_a_node_that_has_lost_its_clients() {
+    let fault = |stage: &mut Stage| {
+        stage.set_client_contact(NODES[1], ClientContact::Lost);
+        stage.set_client_contact(NODES[0], ClientContact::Serving);
+        stage.set_client_contact(NODES[2], ClientContact::Serving);
+    };
+    let stage = hang_leader_beside(fault, Symptom::UnreachableByClients);
+    assert_eq!(stage.leader(HOME), Some(NODES[2]), "clients can reach only that one");
+}
+
+#[test]
+fn a_hung_leader_hands_over_beside_a_node_that_is_only_slow_or_lossy() {
+    hang_leader_beside(|stage| stage.slow_disk(NODES[1], ms(20)), Symptom::SlowDisk);
+    hang_leader_beside(|stage| stage.lose_packets(NODES[1], 0.03), Symptom::LossyLinks);
+}
+
+/// Reads that start at each of the followers, as a takeover's do.
+fn read_from_followers(stage: &mut Stage, last: Position) -> [ReadId; 4] {
+    let (reader, through) = (stage.user(), Some(last.stamp));
+    let spec = ReadSpec { through, source: Source::Follower, ..ReadSpec::new([ORDERS]) };
+    [(); 4].map(|()| stage.client(reader).read(spec.clone()))
+}
+
+fn await_reads(stage: &mut Stage, reads: &[ReadId], last: Position) {
+    let began = stage.now();
+    let has_ended = |it: &mut Stage| reads.iter().all(|&read| it.seen(read).last() == Some(&last));
+    stage.wait_for("the reads to end", has_ended);
+    assert!(stage.now() < began + ms(5000));
+}
+
+#[test]
+fn a_read_leaves_a_follower_whose_syncs_hang() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.run_for(ms(500));
+    stage.slow_disk(NODES[2], FOR_GOOD);
+    let last = stage.save(writer, ORDERS);
+    let reads = read_from_followers(&mut stage, last);
+    await_reads(&mut stage, &reads, last);
+}
+
+#[test]
+fn a_read_leaves_a_follower_whose_reads_hang() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let last = stage.save(writer, ORDERS);
+    stage.run_for(ms(500));
+    stage.slow_reads(NODES[2], FOR_GOOD);
+    let reads = read_from_followers(&mut stage, last);
+    await_reads(&mut stage, &reads, last);
+}
+
+#[test]
+fn a_leader_whose_reads_hang_hands_over_and_its_readers_follow() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let last = stage.save(writer, ORDERS);
+    stage.slow_reads(NODES[0], FOR_GOOD);
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    await_reads(&mut stage, &[read], last);
+    stage.run_for(ms(10_000));
+    assert_eq!(symptom(&stage, NODES[0]), Some(Symptom::SlowDisk));
+    assert_ne!(stage.leader(HOME), Some(NODES[0]));
+}

@@ -1,0 +1,13 @@
+# A replica that had fallen behind never caught up with a shard of many partitions
+
+**How it showed.** In `replica-never-catches-up`, a shard of 40,000 partitions took 14 MB a second, and syncs took 10 ms. A replica that was paused for eight seconds began one copy after another, and stayed out of sync.
+
+**Cause.** A request named 64 tags, and two pages could wait for a sync. With little to copy of each tag, a round took one sync for every 128 tags, however few bytes that was. By its end the leader had dropped the entries that followed.
+Full pages lose the same race wherever a shard grows by more than two of them in a sync, or by one in a round trip.
+
+**Fix.** A request names as many tags as fill eight pages. Whenever the shard has grown by over two thirds of what the last eight pages brought, they are doubled, up to eight times their size.
+The pacer now counts a shard's growth as it counts pages, with 64 bytes for each slice, so that it also gains on a shard of small slices.
+
+**Tests.** The two that begin with `a_copy_gains_on_a_shard` in `sim/tests/simulator/lagging.rs`.
+
+**Cost, and what remains.** A replica that hardly gains can put 16 MiB in front of its node's commits, where it was 2 MiB. A shard that grows by more than that in each sync would still outrun its copy.
