@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tagline_log::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
@@ -22,7 +23,7 @@ pub struct AnswerBudget {
     /// Has a permit for each byte. Whoever holds some waits only for the log.
     reading: Semaphore,
     /// The shards on which a read has failed. Nobody keeps a turn while waiting for one of these.
-    pub doubted: Mutex<BTreeSet<ShardId>>,
+    doubted: Mutex<BTreeSet<ShardId>>,
 }
 
 #[derive(Default)]
@@ -81,8 +82,38 @@ impl AnswerBudget {
         }
     }
 
+    /// Notes that a read on a shard has failed.
+    pub fn doubt(&self, shard: ShardId) {
+        self.doubted.lock().insert(shard);
+    }
+
+    /// Waits for a turn to read about so much from `shards`. Any on which a read has failed is first
+    /// asked whether it `answers`. Those that do not are taken out, and with none left there is no turn.
+    pub async fn turn_to_read_from<F: Future<Output = bool>>(
+        &self,
+        shards: &mut BTreeSet<ShardId>,
+        bytes: u64,
+        answers: impl Fn(ShardId) -> F,
+    ) -> Option<SemaphorePermit<'_>> {
+        let turn = self.turn_to_read(bytes).await;
+        let doubted = &*self.doubted.lock() & &*shards;
+        if doubted.is_empty() {
+            return Some(turn);
+        }
+        drop(turn);
+        let outcomes = join_all(doubted.iter().copied().map(answers)).await;
+        for (shard, has_answered) in doubted.iter().zip(outcomes) {
+            if has_answered {
+                self.doubted.lock().remove(shard);
+            } else {
+                shards.remove(shard);
+            }
+        }
+        if shards.is_empty() { None } else { Some(self.turn_to_read(bytes).await) }
+    }
+
     /// Waits for a turn to read about so much from the log.
-    pub async fn turn_to_read(&self, bytes: u64) -> SemaphorePermit<'_> {
+    async fn turn_to_read(&self, bytes: u64) -> SemaphorePermit<'_> {
         let permits = bytes.min(MAX_READING_BYTES.into()) as u32;
         self.reading.acquire_many(permits).await.expect("it is never closed")
     }
@@ -113,6 +144,30 @@ mod tests {
     use super::*;
 
     const LARGE: usize = MAX_UNREAD_BYTES / 4;
+
+    #[test]
+    fn fetches_that_wait_for_a_hung_shard_leave_the_turns_to_those_of_other_shards() {
+        let (budget, hung, sound) = (&AnswerBudget::new(), ShardId(1), ShardId(2));
+        let fetch = |shard, answer: Option<bool>| {
+            Box::pin(async move {
+                let answers = |_| async move {
+                    let Some(answer) = answer else { return std::future::pending().await };
+                    answer
+                };
+                budget.turn_to_read_from(&mut [shard].into(), u64::MAX, answers).await
+            })
+        };
+        let first = fetch(hung, None).now_or_never().expect("nothing is known against it yet");
+        let mut queued = [hung, hung, sound].map(|shard| fetch(shard, None));
+        assert!(queued.iter_mut().all(|it| it.now_or_never().is_none()));
+
+        budget.doubt(hung);
+        drop(first);
+        let turns = queued.each_mut().map(|it| it.now_or_never().flatten().is_some());
+        assert_eq!(turns, [false, false, true]);
+        let gets_turn = |answer| fetch(hung, answer).now_or_never().map(|turn| turn.is_some());
+        assert_eq!([Some(false), Some(true), None].map(gets_turn), [false, true, true].map(Some));
+    }
 
     #[tokio::test]
     async fn fetches_shrink_and_then_the_oldest_unread_answer_makes_room() {

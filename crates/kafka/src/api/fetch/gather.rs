@@ -5,7 +5,6 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::future::join_all;
 use kafka_protocol::ResponseError::NotLeaderOrFollower;
 use tagline_batch::batches;
 use tagline_log::{Seek, ShardId, Tag};
@@ -73,18 +72,16 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     // A batch is read whole, however little the client asks for.
     let most_bytes = budget.bytes.max(reads.len().min(CONCURRENT_READS) * MAX_BATCH_BYTES);
     let turn_bytes = lacking_bytes.min(most_bytes as u64);
-    let mut _turn = door.answers.turn_to_read(turn_bytes).await;
-    let doubted = doubted_homes(door, reads.iter().map(|&(_, tag, offset, ..)| (tag, offset)));
-    if !doubted.is_empty() {
-        drop(_turn);
-        let silent = silent_among(door, doubted).await;
-        for (index, ..) in reads.extract_if(.., |(_, tag, ..)| silent.contains(&door.home(*tag))) {
-            wants[index].tag = Err(NotLeaderOrFollower);
-        }
-        if reads.is_empty() {
-            return;
-        }
-        _turn = door.answers.turn_to_read(turn_bytes).await;
+    let places = reads.iter().map(|&(_, tag, offset, ..)| (door.home(tag), (tag, offset)));
+    let places = BTreeMap::from_iter(places);
+    let mut homes = BTreeSet::from_iter(places.keys().copied());
+    let answers = |home| answers(door, home, places[&home]);
+    let _turn = door.answers.turn_to_read_from(&mut homes, turn_bytes, answers).await;
+    for (index, ..) in reads.extract_if(.., |(_, tag, ..)| !homes.contains(&door.home(*tag))) {
+        wants[index].tag = Err(NotLeaderOrFollower);
+    }
+    if reads.is_empty() {
+        return;
     }
     budget.bytes = door.answers.fetch_bytes(budget.bytes).await;
     reads.iter_mut().for_each(|(.., max_bytes)| *max_bytes = budget.bytes.min(*max_bytes));
@@ -108,10 +105,12 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     while let Some((index, read)) = reads.next().await {
         let want = &mut wants[index];
         if let (Ok(tag), Err(NotLeaderOrFollower)) = (want.tag, &read) {
-            let home = door.home(tag);
-            door.answers.doubted.lock().insert(home);
+            door.answers.doubt(door.home(tag));
         }
         let Ok(mut records) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
+        if records.is_empty() {
+            continue;
+        }
         let (allowance, mut taken) = (budget.allowance(want), 0);
         for len in batches(&records).map(|batch| batch.as_bytes().len()) {
             if !allowance.admits(taken, len) {
@@ -129,32 +128,13 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
     }
 }
 
-/// A partition, and an offset in it.
-type Place = (Tag, u64);
-
-/// Those homes of `places` on which a read has failed, each with one of its places.
-fn doubted_homes(door: &Door, places: impl Iterator<Item = Place>) -> BTreeMap<ShardId, Place> {
-    let doubted = door.answers.doubted.lock().clone();
-    if doubted.is_empty() {
-        return BTreeMap::new();
+/// Asks a shard a question that takes no memory: where an offset of one of its partitions is.
+async fn answers(door: &Door, home: ShardId, (tag, offset): (Tag, u64)) -> bool {
+    tokio::select! {
+        biased;
+        found = door.host.client.seek(tag.anchor(), tag, Seek::Offset(offset)) => found.is_ok(),
+        () = door.lead_lost(home) => false,
     }
-    places.map(|it| (door.home(it.0), it)).filter(|(home, _)| doubted.contains(home)).collect()
-}
-
-/// Asks each shard a question that takes no memory. One that answers is no longer doubted.
-async fn silent_among(door: &Door, doubted: BTreeMap<ShardId, Place>) -> BTreeSet<ShardId> {
-    let ask = |(home, (tag, offset)): (ShardId, Place)| async move {
-        let has_answered = tokio::select! {
-            biased;
-            found = door.host.client.seek(tag.anchor(), tag, Seek::Offset(offset)) => found.is_ok(),
-            () = door.lead_lost(home) => false,
-        };
-        if has_answered {
-            door.answers.doubted.lock().remove(&home);
-        }
-        (!has_answered).then_some(home)
-    };
-    join_all(doubted.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 fn take_tails(door: &Door, wants: &mut [Want], budget: &mut Budget) {
