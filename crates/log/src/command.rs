@@ -102,6 +102,9 @@ pub enum Command<B = Bytes> {
         /// Each tag, and the last stamp that is to go.
         trims: Vec<(Tag, Stamp)>,
     },
+    /// Gives up slices, so that reads pass over them. The leader takes it only for ranges that it
+    /// reports as [lost](crate::ReplicaStatus::lost). Gives [`Answer::Done`].
+    AcceptLoss(Vec<crate::SliceRange>),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.

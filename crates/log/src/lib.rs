@@ -43,7 +43,7 @@ pub use peer_processes::{AddressCheck, PeerProcesses, ProcessId, Sighting};
 pub use policy::Policy;
 pub use position::*;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
-pub use shard::{ClockNotice, ClockSkew, Handover, ProducerLimits};
+pub use shard::{ClockNotice, ClockSkew, Handover, ProducerLimits, SliceRange};
 pub use slice::*;
 pub use spaces::Spaces;
 pub use status::*;

@@ -96,6 +96,8 @@ pub struct ReplicaStatus {
     pub is_rolled_back: bool,
     /// Whether one of its writes, or one of its node's reads, has waited seconds for the disk.
     pub is_disk_hung: bool,
+    /// Damaged ranges that every other replica has answered that it lacks too. It names at most 1,000.
+    pub lost: Vec<crate::SliceRange>,
 }
 
 /// What a replica is doing.

@@ -103,6 +103,7 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Admit { guest, tags } => exists(*guest).map(|()| (tags.len(), Stamp::ZERO))?,
             Self::Join { tags, above } => (tags.len(), *above),
             Self::Hold(holds) => (holds.len(), Stamp::ZERO),
+            Self::AcceptLoss(ranges) => (ranges.len(), Stamp::ZERO),
             Self::Release(holds) => (holds.len(), Stamp::ZERO),
             Self::Trim(trims) | Self::Expire { trims, .. } => (trims.len(), Stamp::ZERO),
             Self::Enforce(policy) => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tagline_log::{
     Answer, Command, Failure, HolderId, MAX_OPERATION_TAGS, Mark, Query, Seek, ShardId, Stamp, Tag,
     TagInfo,
@@ -74,10 +74,16 @@ impl<C: Cluster> Round<'_, C> {
         }
         let mut trims = self.remnants(tags).await;
 
-        let mut partitions = Vec::new();
+        let (mut partitions, mut outcome) = (Vec::new(), Ok(()));
         for some in tags.chunks(SEEKS_AT_ONCE) {
-            let found = try_join_all(some.iter().map(|info| self.partition(info, floors))).await?;
-            partitions.extend(found.into_iter().flatten());
+            let found = join_all(some.iter().map(|info| self.partition(info, floors))).await;
+            outcome = outcome.and(self.first_failure(&found).await?);
+            for (info, found) in some.iter().zip(found) {
+                match found {
+                    Ok(partition) => partitions.extend(partition),
+                    Err(_) => trims.extend(self.trim_by_age(info)),
+                }
+            }
         }
         // Tags are ordered by space first, so this brings each stream's partitions together.
         partitions.sort_by_key(|it| it.info.tag);
@@ -86,9 +92,12 @@ impl<C: Cluster> Round<'_, C> {
         for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
             let cap = self.size_cap(stream, usage);
             for some in stream.chunks_mut(SEEKS_AT_ONCE) {
-                let ends =
-                    try_join_all(some.iter_mut().map(|it| self.raise_floor(it, cap))).await?;
-                trims.extend(some.iter().zip(ends).filter_map(|(it, end)| self.trim(it, end)));
+                let ends = join_all(some.iter_mut().map(|it| self.raise_floor(it, cap))).await;
+                outcome = outcome.and(self.first_failure(&ends).await?);
+                trims.extend(some.iter().zip(ends).filter_map(|(it, end)| match end {
+                    Ok(end) => self.trim(it.stream, it.info, end),
+                    Err(_) => self.trim_by_age(it.info),
+                }));
             }
         }
         usage.note_trimmed(self.sizes(&partitions));
@@ -100,7 +109,26 @@ impl<C: Cluster> Round<'_, C> {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
             self.cluster.call(self.shard, expire.into()).await?;
         }
-        Ok(())
+        outcome
+    }
+
+    /// A search fails if it runs into damage, which must not keep other partitions from being
+    /// trimmed. So this itself fails only if the shard does not answer at all.
+    async fn first_failure<T>(
+        &self,
+        results: &[Result<T, Failure>],
+    ) -> Result<Result<(), Failure>, Failure> {
+        let Some(&failure) = results.iter().find_map(|it| it.as_ref().err()) else {
+            return Ok(Ok(()));
+        };
+        self.cluster.call(self.shard, Query::Time.into()).await?;
+        Ok(Err(failure))
+    }
+
+    /// The trim that needs no search.
+    fn trim_by_age(&self, info: &TagInfo) -> Option<(Tag, Stamp)> {
+        let stream = self.catalog.stream_in(info.tag.space())?;
+        self.trim(stream, info, self.expired[&stream.retention.ms?].min(info.last?.stamp))
     }
 
     async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<Mark>, Failure> {
@@ -220,10 +248,93 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     /// The trim to ask for, if it would change anything.
-    fn trim(&self, Partition { stream, info, .. }: &Partition, end: Stamp) -> Option<(Tag, Stamp)> {
+    fn trim(&self, stream: &Stream, info: &TagInfo, end: Stamp) -> Option<(Tag, Stamp)> {
         let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
         let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
         let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
         (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some((info.tag, end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use futures::FutureExt;
+    use tagline_log::{NodeId, Operation, Refusal};
+
+    use super::*;
+    use crate::{Change, Reply, Request};
+
+    const SHARD: ShardId = ShardId(1);
+
+    /// Has one slice at each stamp of each partition. In the first, searches after `sound` fail.
+    struct DamagedShard {
+        sound: Option<Stamp>,
+        trims: RefCell<Vec<(Tag, Stamp)>>,
+    }
+
+    fn mark(stamp: Stamp) -> Mark {
+        Mark { stamp, offset: stamp.0 - 1, count: 1, ..Mark::default() }
+    }
+
+    impl Cluster for DamagedShard {
+        async fn call(&self, _: ShardId, operation: Operation) -> Result<Answer, Failure> {
+            match operation {
+                Operation::Query(Query::Seek(tag, Seek::Stamp(stamp))) => {
+                    let is_sound = tag.index() > 0 || Some(stamp) <= self.sound;
+                    let found = Answer::Found(Some(mark(stamp.max(Stamp(1)))));
+                    is_sound.then_some(found).ok_or(Refusal::Busy.into())
+                }
+                Operation::Command(Command::Expire { trims, .. }) => {
+                    self.trims.borrow_mut().extend(trims);
+                    Ok(Answer::Done)
+                }
+                _ => Ok(Answer::Time(0)),
+            }
+        }
+
+        async fn survey(&self, _: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
+            Ok(Vec::new())
+        }
+
+        async fn ask(&self, _: NodeId, _: &Request) -> Option<Reply> {
+            None
+        }
+    }
+
+    #[test]
+    fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
+        let stream = Stream {
+            name: "orders".into(),
+            space: 100,
+            homes: vec![SHARD; 2],
+            retention: Retention::DEFAULT,
+            max_batch_bytes: None,
+            owner: None,
+            former_owner: None,
+        };
+        let info = |tag| TagInfo {
+            tag,
+            last: Some(mark(Stamp(100))),
+            total_bytes: 0,
+            trimmed: Stamp::ZERO,
+            holds: Vec::new(),
+            guests: Vec::new(),
+            is_joined: false,
+            arrival_offset: 0,
+            moved_to: None,
+        };
+        let (tags, mut catalog) = (Vec::from_iter(stream.tags().map(info)), Catalog::default());
+        catalog.apply(&Change::Stream(stream.into()));
+        for sound in [None, Some(Stamp(10))] {
+            let cluster = DamagedShard { sound, trims: RefCell::default() };
+            let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
+            let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+            let outcome =
+                round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
+            assert_eq!(outcome, Some(Err(Refusal::Busy.into())), "it must be tried again");
+            assert_eq!(cluster.trims.take(), [0, 1].map(|at| (tags[at].tag, Stamp(50))));
+        }
     }
 }

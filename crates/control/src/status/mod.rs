@@ -2,6 +2,7 @@
 
 pub(crate) mod certificates;
 mod halts;
+mod losses;
 mod stalls;
 mod survey;
 

@@ -12,7 +12,9 @@ use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
-use super::{JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts};
+use super::{
+    JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts, losses,
+};
 use crate::protocol::Sightings;
 use crate::{
     Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
@@ -305,7 +307,9 @@ impl Survey {
         }
         warnings.extend(super::clock_notice(shards));
         for (&id, place) in &self.catalog.shards {
-            warnings.extend(halts::warnings(id, place, &Vec::from_iter(self.replicas(id))));
+            let replicas = Vec::from_iter(self.replicas(id));
+            warnings.extend(halts::warnings(id, place, &replicas));
+            warnings.extend(losses::warnings(id, place, &replicas, &self.catalog));
         }
         for (_, what) in self.catalog.moves() {
             let (from, to, tasks) = (what.from, what.to, what.writers.len());

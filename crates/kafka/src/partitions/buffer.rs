@@ -49,7 +49,11 @@ impl Buffer {
 
     /// Adds the tag's next slice, and drops the oldest batches that do not fit in `capacity`.
     pub fn push(&mut self, slice: &Slice, capacity: usize) {
-        assert_eq!(slice.mark.offset, self.end_offset(), "a read never skips or repeats");
+        assert!(slice.mark.offset >= self.end_offset(), "a read never repeats");
+        // An operator has given up the records in between.
+        if slice.mark.offset > self.end_offset() {
+            *self = Self::starting_at(slice.mark.offset);
+        }
         if slice.data.len() > capacity {
             *self = Self::starting_at(slice.mark.end_offset());
             return;

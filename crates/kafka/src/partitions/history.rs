@@ -21,7 +21,12 @@ pub async fn read_from(
     max_bytes: usize,
 ) -> Result<Vec<u8>, ResponseError> {
     let first = seek(client, tag, Seek::Offset(offset)).await?;
-    let first = first.filter(|mark| mark.offset <= offset).ok_or(OffsetOutOfRange)?;
+    // If something older is kept, the offset was not trimmed: an operator has given its record up.
+    if first.is_none_or(|mark| mark.offset > offset) {
+        let oldest = seek(client, tag, Seek::Offset(0)).await?;
+        oldest.filter(|mark| mark.offset <= offset).ok_or(OffsetOutOfRange)?;
+    }
+    let Some(first) = first else { return Ok(Vec::new()) };
     // Knowing where to stop keeps the log from reading a further window that nobody wants.
     let limit = first.bytes_before + max_bytes.max(1) as u64;
     let beyond = match limit < total_bytes {
@@ -30,14 +35,18 @@ pub async fn read_from(
     };
     let through = beyond.map(|mark| mark.stamp.previous().max(first.stamp));
     let mut batches = Vec::new();
-    scan(client, tag, first, through, |slice| {
+    let scanned = scan(client, tag, first, through, |slice| {
         let at = batches.len();
         batches.extend_from_slice(&slice.data);
         label(&mut batches[at..], &slice.mark);
         let is_last = slice.mark.end_offset() >= end;
         if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })
-    .await?;
+    .await;
+    // The read may have stopped at a lost record. What came before it is good.
+    if batches.is_empty() {
+        scanned?;
+    }
     Ok(batches)
 }
 

@@ -7,7 +7,7 @@
 //! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
 //! and pages are made larger while the copy hardly gains on its shard.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
@@ -32,9 +32,11 @@ const PATIENCE_TICKS: u32 = 50;
 
 #[derive(Default)]
 pub(super) struct Copier {
-    wants: VecDeque<Want>,
+    pub wants: VecDeque<Want>,
     /// The request for the first want, if one is out.
-    request: Option<u64>,
+    pub request: Option<u64>,
+    /// The peer that the last request went to.
+    asked: Option<NodeId>,
     last_id: u64,
     /// Ticks until that request is given up, or until the next may be sent.
     wait_ticks: u32,
@@ -80,11 +82,20 @@ impl PageSize {
     }
 }
 
-struct Want {
-    tags: Vec<(Tag, Stamp)>,
-    through: Stamp,
+pub(super) struct Want {
+    /// In ascending order, each with the stamp that it has been copied through.
+    pub tags: Vec<(Tag, Stamp)>,
+    pub through: Stamp,
     /// Where the damage began, if this is to mend a tag.
-    damaged_after: Option<Stamp>,
+    pub damaged_after: Option<Stamp>,
+    /// The peers whose last answer was that they lack what comes next too, and how far.
+    pub lacked_by: BTreeMap<NodeId, Stamp>,
+}
+
+impl Want {
+    fn new(tags: Vec<(Tag, Stamp)>, through: Stamp, damaged_after: Option<Stamp>) -> Self {
+        Self { tags, through, damaged_after, lacked_by: BTreeMap::new() }
+    }
 }
 
 struct Offer {
@@ -123,8 +134,15 @@ impl Copier {
         }
     }
 
-    /// Tries another peer, and another want first: this one may be beyond anyone's help.
     fn fail(&mut self) {
+        if let (Some(want), Some(peer)) = (self.wants.front_mut(), self.asked) {
+            want.lacked_by.remove(&peer);
+        }
+        self.move_on();
+    }
+
+    /// Tries another peer, and another want first: this one may be beyond anyone's help.
+    pub fn move_on(&mut self) {
         (self.request, self.wait_ticks) = (None, 1);
         self.turn += 1;
         if self.turn.is_multiple_of(5) {
@@ -141,8 +159,7 @@ impl Copier {
 impl Replica {
     pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp) {
         tracing::warn!(shard = %self.shard, %tag, %after, %through, "slices are damaged; asking peers");
-        let want = Want { tags: vec![(tag, after)], through, damaged_after: Some(after) };
-        self.copier.wants.push_back(want);
+        self.copier.wants.push_back(Want::new(vec![(tag, after)], through, Some(after)));
     }
 
     /// Something long is arriving, which may be the page that was asked for.
@@ -191,8 +208,7 @@ impl Replica {
         let lacking_bytes =
             |tag| state.tags.total_bytes(tag).saturating_sub(self.state.tags.total_bytes(tag));
         for tags in group(lacking, lacking_bytes, want_bytes as u64) {
-            let want = Want { tags, through: state.last_stamp, damaged_after: None };
-            self.copier.wants.push_back(want);
+            self.copier.wants.push_back(Want::new(tags, state.last_stamp, None));
         }
         self.copier.shard_bytes = state.counters.weight();
         let is_voter = state.members.voters.contains(&cx.me);
@@ -230,6 +246,7 @@ impl Replica {
         copier.imported = [copier.imported[1], cx.store.written()];
 
         let want = copier.wants.front_mut().expect("a request is for the first want");
+        want.lacked_by.clear();
         want.tags.iter_mut().for_each(|(_, after)| *after = page.through.max(*after));
         if let Some(done) = copier.wants.pop_front_if(|want| page.through >= want.through)
             && let Some(after) = done.damaged_after
@@ -257,16 +274,18 @@ impl Replica {
             return;
         }
         // Followers first, to leave the leader to its writers.
-        let mut peers = self.peers(cx);
+        let is_repair = want.damaged_after.is_some();
+        let mut peers = if is_repair { self.possible_holders(cx) } else { self.peers(cx) };
         peers.extend(copier.offer.as_ref().map(|offer| offer.sender));
         peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
         peers.dedup();
         if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
             let (id, tags, through) = (copier.last_id + 1, want.tags.clone(), want.through);
-            let doublings =
-                if want.damaged_after.is_none() { copier.page_size.doublings } else { 0 };
+            let doublings = if is_repair { 0 } else { copier.page_size.doublings };
             let request = Message::Copy { id, tags, through, past: self.past, doublings };
-            self.send(peers[copier.turn % peers.len()], request, cx);
+            let peer = peers[copier.turn % peers.len()];
+            self.send(peer, request, cx);
+            self.copier.asked = Some(peer);
             self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
             (self.copier.request, self.copier.last_id) = (Some(id), id);
         }

@@ -138,8 +138,10 @@ impl Replica {
     ) {
         let leader = self.leader().filter(|&leader| leader != cx.me);
         let (lacks_milestone, space) = (self.lacks_milestone(), self.group_space(cx));
+        let is_unproven = self.is_unproven_loss(&operation, cx);
         let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
             None => Refusal::NotLeader(leader),
+            Some(_) if is_unproven => Refusal::Busy,
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(leadership) => {
                 if leadership.admit(&operation, self.shard, &self.state, space, cx) {
@@ -335,6 +337,7 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             }
             Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
             Command::Hold(holds) => 30 * holds.len(),
+            Command::AcceptLoss(ranges) => 30 * ranges.len(),
             Command::Release(holds) => 20 * holds.len(),
             Command::Trim(trims) | Command::Expire { trims, .. } => 20 * trims.len(),
             Command::Enforce(policy) => 10 * policy.ranges(),

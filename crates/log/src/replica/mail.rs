@@ -11,6 +11,7 @@ impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
+            self.copier.forget_lacks_of(from);
             self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;
@@ -44,13 +45,15 @@ impl Replica {
                 self.standing.handle_report(from, round, *report);
                 self.conclude_poll(cx);
             }
-            Message::Copy { id, past, .. } if !self.confirms_past(from, past, cx) => {
-                self.send(from, Message::Copied { id, page: None }, cx)
+            Message::Copy { id, past, tags, .. } if !self.confirms_past(from, past, cx) => {
+                let lack = self.copier.tell_of_lack(id, &tags);
+                self.send(from, lack.unwrap_or(Message::Copied { id, page: None }), cx)
             }
             Message::Copy { id, tags, through, doublings, .. } => {
                 self.serve_copy(from, id, tags, through, doublings, cx)
             }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
+            Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
             Message::WhichLife(node) => {
                 self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
             }

@@ -109,6 +109,11 @@ pub(crate) enum Message {
     Needed,
     /// To a replica that asked for slices or trims: the shard has gone on without this entry.
     RuledOut(Committed),
+    /// In place of a page of one tag: the sender needs those slices itself, up to `through`.
+    Lacks {
+        id: u64,
+        through: Stamp,
+    },
 }
 
 impl Letter {

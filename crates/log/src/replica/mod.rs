@@ -20,6 +20,7 @@ mod follower_lag;
 mod halt;
 mod history;
 mod leader;
+mod lost_slices;
 mod mail;
 mod message;
 mod patience;
@@ -196,6 +197,7 @@ impl Replica {
         }
         self.time_followers(cx);
         self.copier.handle_tick();
+        self.skip_needless_repairs(cx);
         self.shrink_tail(cx);
         self.remind_needed(cx);
         self.tick_relief(cx);
@@ -302,6 +304,7 @@ impl Replica {
             milestone: self.milestone,
             is_rolled_back: self.is_rolled_back(),
             is_disk_hung: self.is_disk_hung(cx),
+            lost: self.lost_slices(cx),
             conflicts_with: self.peers_in_conflict(cx),
             awaits_only_copy: self
                 .standing

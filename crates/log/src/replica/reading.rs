@@ -107,6 +107,9 @@ impl Replica {
         doublings: u8,
         cx: &mut Context,
     ) {
+        if let Some(lack) = self.copier.tell_of_lack(id, &tags) {
+            return self.send(peer, lack, cx);
+        }
         // A new leader serves before it has caught up: its first commit may wait for this copy.
         let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
         let has_all = is_trusted && self.state.last_stamp >= through;
@@ -124,10 +127,15 @@ impl Replica {
 
     /// The last defence against a store that has lost slices without knowing: a tag's offsets are
     /// dense. Only a replica that has yet to apply a trim that its peers made may lack some.
-    fn refuse_holes(&self, page: Page, cx: &mut Context) -> Result<Page, ReadFailure> {
+    ///
+    /// What an operator has given up is left out, even if part of it could be read here.
+    fn refuse_holes(&self, mut page: Page, cx: &mut Context) -> Result<Page, ReadFailure> {
+        let losses = &self.state.losses;
+        page.slices.retain(|it| !losses.overlaps(it.tag, it.mark.stamp.previous(), it.mark.stamp));
         let (mut lasts, mut is_whole) = (FxHashMap::<Tag, Mark>::default(), true);
         for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
             if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
+                && !losses.overlaps(tag, last.stamp, mark.stamp)
             {
                 tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
                 // With both neighbours, so that a peer with the same hole finds it too.

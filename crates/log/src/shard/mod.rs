@@ -8,6 +8,7 @@ mod batch;
 mod clock;
 mod digest;
 mod lineage;
+mod losses;
 mod members;
 mod moves;
 mod policy;
@@ -26,6 +27,8 @@ use batch::Batch;
 pub(crate) use clock::{Clock, ClockReading};
 pub use clock::{ClockNotice, ClockSkew};
 pub(crate) use lineage::{Lineage, Outline, TermStart};
+use losses::Losses;
+pub use losses::SliceRange;
 pub(crate) use members::{Change, Members};
 use moves::GivenUp;
 pub use moves::Handover;
@@ -99,6 +102,7 @@ pub(crate) struct ShardState {
     pub has_proposal_in_term: bool,
     enforced: Enforced,
     pub lineage: Lineage,
+    pub losses: Losses,
 }
 
 impl ShardState {
@@ -121,6 +125,7 @@ impl ShardState {
             has_proposal_in_term: false,
             enforced: Enforced::default(),
             lineage: Lineage::default(),
+            losses: Losses::default(),
         }
     }
 
@@ -269,6 +274,7 @@ impl ShardState {
                 self.clock.accept(wall_ms);
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
             }
+            Command::AcceptLoss(ranges) => self.losses.add(ranges, &self.tags),
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }

@@ -7,6 +7,7 @@ mod halts;
 mod harness;
 mod hostile;
 mod links;
+mod lost_records;
 mod reads_and_writes;
 mod trio;
 mod twins;

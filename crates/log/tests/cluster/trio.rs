@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tagline_log::protocol::{Inquiry, Request, RequestId, Response, Subscription};
-use tagline_log::store::{Identity, MemoryDisk, RecoveredShard, Store, StoreConfig};
+use tagline_log::store::{Disk, Identity, MemoryDisk, RecoveredShard, Store, StoreConfig};
 use tagline_log::*;
 
 pub const SHARD: ShardId = ShardId(1);
@@ -85,6 +85,26 @@ impl Trio {
         while let Some(job) = store.poll_job() {
             store.handle_done(job.run());
         }
+    }
+
+    /// Flips a bit wherever a node's files have `text`.
+    pub fn damage(&self, node: NodeId, text: &str) {
+        let (disk, mut is_found) = (&self.disks[&node], false);
+        for (file, len) in disk.list().unwrap() {
+            let mut bytes = vec![0; len as usize];
+            disk.read(file, 0, &mut bytes).unwrap();
+            for (at, _) in (0..).zip(bytes.windows(text.len())).filter(|it| it.1 == text.as_bytes())
+            {
+                disk.flip_bit_at(file, at);
+                is_found = true;
+            }
+        }
+        assert!(is_found, "node {node} does not have {text}");
+    }
+
+    pub fn wipe(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+        self.disks[&node].wipe();
     }
 
     pub fn run(&mut self, ticks: u32) {
@@ -169,7 +189,12 @@ impl Trio {
 
     /// Says whether it was acknowledged within a tick.
     pub fn try_to_publish(&mut self, text: &str) -> bool {
-        let call = |id| Request::Call(id, SHARD, publication(text).into());
+        self.try_to_call(publication(text))
+    }
+
+    /// Says whether it was carried out within a tick.
+    pub fn try_to_call(&mut self, command: Command) -> bool {
+        let call = |id| Request::Call(id, SHARD, command.into());
         let id = self.leader().map(|leader| self.request(leader, call));
         self.run(1);
         self.responses.iter().any(|it| matches!(it, Response::Answer(of, Ok(_)) if Some(*of) == id))
@@ -191,6 +216,12 @@ impl Trio {
 
     /// All that a node has of the tag, or none if it will not serve it. Offsets must be dense.
     pub fn read(&mut self, node: NodeId) -> Option<Vec<String>> {
+        let slices = self.read_slices(node)?;
+        assert!(slices.iter().map(|slice| slice.mark.offset).eq(0..slices.len() as u64));
+        Some(slices.iter().map(|slice| String::from_utf8_lossy(&slice.data).into()).collect())
+    }
+
+    pub fn read_slices(&mut self, node: NodeId) -> Option<Vec<Slice>> {
         let (tags, through) = (vec![(TAG, None)], Stamp::MAX);
         let wish = Subscription {
             shard: SHARD,
@@ -213,8 +244,7 @@ impl Trio {
                 _ => {}
             }
         }
-        assert!(slices.iter().map(|slice| slice.mark.offset).eq(0..slices.len() as u64));
-        Some(slices.iter().map(|slice| String::from_utf8_lossy(&slice.data).into()).collect())
+        Some(slices)
     }
 
     /// Waits until all three have compared their states and agree, and reads from each.

@@ -16,8 +16,8 @@ use tagline_kafka::{Door, Host};
 use tagline_log::protocol::{Inquiry, Reply};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
-    ClusterId, Foreign, Membership, NodeConfig, NodeId, Role, Server, ServerConfig, Topology,
-    Tuning,
+    ClusterId, Command, Foreign, Membership, NodeConfig, NodeId, NodeStatus, Role, Server,
+    ServerConfig, Topology, Tuning,
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
@@ -105,6 +105,7 @@ enum Action {
     ///
     /// You give your word that the node's disk was neither wiped nor restored from a backup. If
     /// it was, records that were acknowledged can be lost. On a damaged disk, it accepts that loss.
+    /// Records of streams that every replica has lost are given up, and consumers pass over them.
     Vouch {
         /// The node that is waiting
         id: u32,
@@ -132,10 +133,32 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     it.shard
                 );
             }
+            give_up_lost_records(&admin, &status).await?;
             Ok(line(format_args!("node {id} no longer waits for its peers"))?)
         }
         (None, None) => bail!("a node needs --id and --dir"),
     }
+}
+
+/// Gives up those records of streams that every replica of one of the node's shards has lost.
+async fn give_up_lost_records(admin: &Admin, status: &NodeStatus) -> anyhow::Result<()> {
+    for replica in status.replicas.iter().filter(|it| it.damaged > 0) {
+        let (shard, Some(leader)) = (replica.shard, replica.leader) else { continue };
+        let led = admin.client().status(leader).await?.replicas.into_iter();
+        let mut lost = Vec::from_iter(led.filter(|it| it.shard == shard).flat_map(|it| it.lost));
+        if !lost.is_empty() {
+            let catalog = admin.catalog().await?;
+            lost.retain(|it| catalog.stream_in(it.tag.space()).is_some());
+        }
+        if lost.is_empty() {
+            line(format_args!("shard {shard} is damaged, but nothing of it was given up"))?;
+        } else {
+            let count = lost.len();
+            admin.client().call(shard, Command::AcceptLoss(lost)).await?;
+            line(format_args!("shard {shard} has given up {count} ranges of lost records"))?;
+        }
+    }
+    Ok(())
 }
 
 async fn serve(args: Serve) -> anyhow::Result<()> {

@@ -1,0 +1,49 @@
+//! The slices that every replica had lost, and that an operator has given up.
+//!
+//! They are the only exception to the rule that a tag's offsets are dense. What came before and after
+//! them is kept, with its offsets.
+
+use serde::{Deserialize, Serialize};
+
+use super::Tags;
+use crate::{Stamp, Tag};
+
+/// Some of a tag's slices on one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SliceRange {
+    /// The tag.
+    pub tag: Tag,
+    /// The range begins above this stamp,
+    pub after: Stamp,
+    /// and ends with this one.
+    pub through: Stamp,
+}
+
+/// In ascending order.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Losses(Vec<SliceRange>);
+
+impl Losses {
+    /// Adds ranges, and forgets those that have been trimmed.
+    pub(super) fn add(&mut self, ranges: Vec<SliceRange>, tags: &Tags) {
+        self.0.extend(ranges);
+        self.0.retain(|it| it.through > tags.trimmed(it.tag));
+        self.0.sort_unstable();
+        self.0.dedup();
+    }
+
+    fn of(&self, tag: Tag) -> impl Iterator<Item = &SliceRange> {
+        let from = self.0.partition_point(|it| it.tag < tag);
+        self.0[from..].iter().take_while(move |it| it.tag == tag)
+    }
+
+    /// Whether any stamp above `after`, and at or below `through`, was given up.
+    pub fn overlaps(&self, tag: Tag, after: Stamp, through: Stamp) -> bool {
+        self.of(tag).any(|it| it.after.max(after) < it.through.min(through))
+    }
+
+    /// Moves a reader's stamp past what was given up just above it.
+    pub fn skip(&self, tag: Tag, after: Stamp) -> Stamp {
+        self.of(tag).fold(after, |at, it| if it.after <= at { at.max(it.through) } else { at })
+    }
+}
