@@ -159,6 +159,25 @@ impl Context {
         self.health.end_period(self.ticks, &vitals);
     }
 
+    /// Sends those whose queries wait for a hung disk to the replicas that have taken over.
+    pub(super) fn redirect_hung_queries(&mut self, leads: impl Fn(ShardId) -> bool) {
+        if !self.health.vitals.has_hung_read {
+            return;
+        }
+        let mut askers = Vec::new();
+        for (shard, errand) in self.errands.values_mut() {
+            if let Errand::Seek(asker, _) | Errand::Last(asker) = *errand
+                && !leads(*shard)
+            {
+                askers.push(asker);
+                *errand = Errand::Abandoned;
+            }
+        }
+        for asker in askers {
+            self.answer(asker, Err(crate::Refusal::NotLeader(None).into()));
+        }
+    }
+
     /// The time, by this node's clock unless most of the shard's holders disagree. So one bad
     /// clock can neither hold the log's time back nor drag it ahead.
     ///

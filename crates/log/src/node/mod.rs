@@ -232,6 +232,7 @@ impl Node {
         cx.store.handle_tick(cx.now.monotonic);
         if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
             cx.judge_health();
+            cx.redirect_hung_queries(|shard| self.replicas[&shard].leading_term().is_some());
         }
         cx.send_probes();
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));

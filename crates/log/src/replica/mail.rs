@@ -81,6 +81,7 @@ impl Replica {
             Message::Keepalive { term, commit, period_ticks } => {
                 self.handle_keepalive(from, (term, commit), period_ticks, cx)
             }
+            Message::Behind(index) => self.handle_behind(from, index),
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {

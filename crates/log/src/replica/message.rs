@@ -114,6 +114,8 @@ pub(crate) enum Message {
         id: u64,
         through: Stamp,
     },
+    /// From a leader, to a replica that has long owed it an answer: it has committed this index.
+    Behind(u64),
 }
 
 impl Letter {

@@ -89,6 +89,8 @@ pub(crate) struct Replica {
     ballot: (Ballot, WriteMark),
     state: ShardState,
     applied: LogEnd,
+    /// The term in which a leader last found it [overdue](follower_lag), and that leader's commit.
+    behind: LogEnd,
     leadership: Option<Leadership>,
     feed: Feed,
     copier: Copier,
@@ -152,6 +154,7 @@ impl Replica {
             ballot: (ballot, WriteMark::default()),
             state,
             applied,
+            behind: LogEnd::default(),
             leadership: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),

@@ -16,6 +16,8 @@ pub(crate) enum Errand {
     Seek(Asker, Tag),
     Last(Asker),
     Copy(NodeId, u64),
+    /// A query whose asker has been sent elsewhere.
+    Abandoned,
 }
 
 impl Replica {
@@ -54,6 +56,7 @@ impl Replica {
     fn is_in_touch(&self, cx: &Context) -> bool {
         self.leader().is_some()
             && !self.copier.is_catching_up()
+            && !self.is_behind()
             && (self.leadership.is_some() || !self.is_disk_hung(cx))
     }
 
@@ -186,6 +189,7 @@ impl Replica {
             (Errand::Last(asker) | Errand::Seek(asker, _), _) => {
                 cx.answer(asker, Err(Refusal::Busy.into()))
             }
+            (Errand::Abandoned, _) => {}
             (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),
         }
     }

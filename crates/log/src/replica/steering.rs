@@ -1,6 +1,6 @@
 //! A leader's housekeeping: changing the group towards the topology, and handing over when another
-//! replica should lead, because it is preferred, or this node is [sick](crate::health) or about to
-//! stop.
+//! replica should lead, because it is preferred, or this node is [sick](crate::health), about to
+//! stop, or the only one of a majority that is full.
 
 use std::collections::BTreeMap;
 
@@ -92,22 +92,28 @@ impl Replica {
         let wanted = cx.wanted(self.shard);
         let is_sick = cx.health.is_sick() && cx.ticks >= self.steering().sick_retry_tick;
         let is_stopping = cx.ticks < cx.shuns_lead_until;
-        let least_fit = if is_stopping || !wanted.contains(&cx.me) || is_sick && cx.health.is_hung()
-        {
+        let must_leave = is_stopping || !wanted.contains(&cx.me);
+        let least_fit = if must_leave || is_sick && cx.health.is_hung() {
             Fitness::Sick
         } else if is_sick {
             Fitness::OnProbation
         } else {
             Fitness::Fit
         };
-        let is_urgent = is_sick || is_stopping;
+        let own_space = cx.store.space();
+        let has_more_room = |node| cx.space_of(node) < own_space && self.streak(node) > 0;
+        let voters = &self.state.members.voters;
+        let is_too_full = voters.iter().filter(|&&it| has_more_room(it)).count() > voters.len() / 2;
+        let is_urgent = is_sick || is_stopping || is_too_full;
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
         let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
+        let suits = |space| space < own_space || space == own_space && !is_too_full;
         let able = preferred.filter(|&node| {
             self.state.members.voters.contains(&node)
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
-                && (!cx.has_hung_read(node) || is_stopping || !wanted.contains(&cx.me))
+                && (must_leave || !cx.has_hung_read(node))
+                && (must_leave || is_sick || suits(cx.space_of(node)))
         });
         let heir = able.min_by_key(|&node| cx.fitness(node));
         heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())

@@ -1,8 +1,8 @@
-//! A disk that hangs for good, on a node that still answers its peers and its clients.
+//! A disk that hangs or fills, or a link that is cut, on a node that still answers its clients.
 
 use std::time::Duration;
 
-use tagline_log::{ClientContact, NodeId, Position, ReadSpec, Source, Symptom};
+use tagline_log::{ClientContact, NodeId, Position, Query, ReadSpec, Source, Symptom};
 use tagline_sim::{Fate, ReadId, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
@@ -101,4 +101,41 @@ fn a_leader_whose_reads_hang_hands_over_and_its_readers_follow() {
     stage.run_for(ms(10_000));
     assert_eq!(symptom(&stage, NODES[0]), Some(Symptom::SlowDisk));
     assert_ne!(stage.leader(HOME), Some(NODES[0]));
+}
+
+#[test]
+fn a_query_that_waits_for_a_hung_read_goes_to_the_next_leader() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.slow_reads(NODES[0], FOR_GOOD);
+    let call = stage.client(writer.user).call(HOME, Query::Last(ORDERS));
+    stage.run_for(ms(5000));
+    assert!(matches!(stage.history.borrow()[call].answer, Some((_, Ok(_)))));
+}
+
+#[test]
+fn a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.cut(NODES[2], NODES[0]);
+    work_for(&mut stage, writer, ms(500));
+    let last = stage.save(writer, ORDERS);
+    let reads = read_from_followers(&mut stage, last);
+    await_reads(&mut stage, &reads, last);
+    stage.finish();
+}
+
+#[test]
+fn a_leader_whose_disk_alone_is_full_hands_over_until_it_has_room() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.disk(NODES[0]).set_capacity(400 << 10);
+    for _ in 0..3000 {
+        stage.save(writer, ORDERS);
+    }
+    assert_ne!(stage.leader(HOME), Some(NODES[0]));
+    stage.disk(NODES[0]).set_capacity(1 << 40);
+    stage.wait_for("it to lead again", |it| it.leader(HOME) == Some(NODES[0]));
+    stage.finish();
 }
