@@ -17,6 +17,7 @@ mod audit;
 mod check;
 mod forgetting;
 mod history;
+mod minority;
 mod nemesis;
 mod operator;
 mod porter;

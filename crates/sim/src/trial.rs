@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    forgetting, judge, ms, restore, retention, tasks,
+    forgetting, judge, minority, ms, restore, retention, tasks,
 };
 
 /// What a trial puts under load.
@@ -39,6 +39,8 @@ pub enum Subject {
     Retention,
     /// The log, restored from a backup. A disk of the history that this undid then comes back.
     Restore,
+    /// The log, which must go on working while a minority of its nodes has faults that do not end.
+    Minority,
 }
 
 /// A run that has yet to be made.
@@ -75,6 +77,7 @@ impl Trial {
     pub fn run(self) -> Outcome {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let replicas = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
+        let replicas = if self.subject == Subject::Minority { replicas.max(3) } else { replicas };
         let (nodes, shards) = (replicas + rng.random_range(0..=2), rng.random_range(1..=3));
         // Only a cluster with a data shard of its own can grow.
         let shards = shards
@@ -95,6 +98,7 @@ impl Trial {
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Producers => forgetting::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Retention => retention::play(&mut world),
+            Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
                 tasks::play(&mut world, self.subject)

@@ -61,6 +61,11 @@ fn the_log_keeps_every_promise_while_tags_that_are_in_use_are_retired() {
 }
 
 #[test]
+fn work_goes_on_while_a_minority_has_faults_that_do_not_end() {
+    passes_and_reaches(Subject::Minority, 60, &["the disk hangs", "reads hang", "frozen"]);
+}
+
+#[test]
 fn producers_that_are_forgotten_have_nothing_lost_doubled_or_reordered() {
     let branches = ["told that they are unknown", "batches left in doubt"];
     passes_and_reaches(Subject::Producers, 25, &branches);
