@@ -31,7 +31,7 @@ So the witness has heard of any such life, and has bound the record to the first
 | Only the first later life is shown the record. | A copy of the folder from the stop passes for current, days later. | `a_copy_of_the_folder_…` |
 | There is one witness, never changed. | The next life returns through one witness, and the other still believes that there was none. | `only_one_peer_…` |
 | The record's end is a floor for votes. | A replica on an old disk elects a witness that lacks a record. | `on_an_old_disk_…` |
-| The witness has stored no change of members since, and is itself sound. | In another group, a life could return without the witness. | `a_change_of_members_…` |
+| The witness has stored no entry since that replaces the voters, and is itself sound. | In another group, a life could return without the witness. | `a_change_of_voters_…` |
 | The record quotes a token, which changes whenever the witness hears another life. | A delayed record arrives after the next life has begun. | `a_record_that_arrives_…` |
 | The record is in memory. | It would go back with the witness's disk. | |
 
@@ -57,5 +57,5 @@ five nodes are alive and not drained, and goes back to three when they are not. 
 ## What is left
 
 - A crash beside a dead peer still needs an operator. So does stopping both survivors at once, since each holds the other's record.
-- A change of members that is under way voids the record. So does a second restart before the first has heard the witness.
+- A [change of voters](bugs/clean-restart-while-a-shard-heals.md) that ends during the stop voids the record. So does a second restart before the first has heard the witness.
 - After a stop of the whole cluster, a control shard of five needs all five nodes or an operator, where it used to need three particular ones.

@@ -31,7 +31,7 @@ vouch for the disk. `status` says so. A [clean stop](clean-stops.md) has since b
   second round, which moves the peers to a new term first. Likewise the silent peer may be a candidate holding the earlier life's
   vote, so the replica sits out one term more.
 - **The founders may all be gone.** An empty disk knows only the first membership, so the poll must also cover the replicas that the
-  topology names now, and the newest membership that any peer reports.
+  topology names now, and the newest membership that any peer reports. It need not wait for a newcomer that [provably has no vote](bugs/dead-newcomer-stops-the-old-replicas.md).
 - **Damage in the middle of the tail** is the same problem, known to be there. The store reports the newest entry seen beyond the
   damage, and the replica backs no log behind that. If a majority is damaged, the shard stops rather than forgets.
 

@@ -7,7 +7,9 @@
 //!
 //! No life can take part without the witness's answer, whether it relies on the record or on both
 //! peers. So the record is current for the life that gets it, and nothing is assumed of the disk.
-//! That holds only while the group stays the same, so a change of members voids the record.
+//! That holds only while the group stays the same, so the record is void once the witness has stored
+//! an entry that replaces the group. Until then, neither a learner nor a joint group lets anything
+//! be decided without two of the three.
 //!
 //! An operator who vouches lets a life in without the witness, though, and that life can commit with
 //! the third replica. So the witness also watches the third, and gives the record up whenever those
@@ -16,7 +18,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::eraftpb::EntryType;
 use rand::RngExt;
 
 use super::Replica;
@@ -125,6 +126,20 @@ impl Witness {
 impl Replica {
     /// Leaves Raft, if that can make its return easier.
     pub fn prepare_to_stop(&mut self, cx: &mut Context) {
+        if self.stopping.is_none() {
+            self.stop_deferred_until = Some(cx.ticks + STOP_TICKS);
+            self.stop_unless_deferred(cx);
+        }
+    }
+
+    /// A change of voters that it has stored would soon void its record, so it sees that through.
+    fn stop_unless_deferred(&mut self, cx: &mut Context) {
+        let (members, upcoming) = (&self.state.members, self.upcoming_members());
+        let is_changing = upcoming.joint.is_some() || upcoming.generation != members.generation;
+        if is_changing && self.is_sound() {
+            return;
+        }
+        self.stop_deferred_until = None;
         if !self.is_sound_in_steady_trio(cx.me) {
             return;
         }
@@ -139,6 +154,10 @@ impl Replica {
     }
 
     pub(super) fn tick_stopping(&mut self, cx: &mut Context) {
+        self.stop_deferred_until.take_if(|until| cx.ticks >= *until);
+        if self.stop_deferred_until.is_some() {
+            self.stop_unless_deferred(cx);
+        }
         if self.stopping.take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS).is_some() {
             (self.life, self.standing) = (Life(cx.rng.random()), Standing::new(cx.me, None));
         }
@@ -149,7 +168,7 @@ impl Replica {
         self.witness.drop_doubtful(cx.time());
         self.witness.stops.values_mut().for_each(|stop| stop.ticked_at = cx.time());
         for (&peer, stop) in &self.witness.stops {
-            let is_current = self.state.members.changes == stop.record.changes;
+            let is_current = self.state.members.generation == stop.record.generation;
             if stop.successor.is_none() && is_current && cx.ticks.is_multiple_of(WATCH_TICKS) {
                 self.send(stop.third, Message::WhichLife(peer), cx);
             }
@@ -161,10 +180,10 @@ impl Replica {
             return;
         };
         // The next life will back no log that ends before the record's, so its own disk must not.
-        if self.unsynced.is_empty() && !self.raft.has_ready() && !self.has_pending_change() {
+        if self.unsynced.is_empty() && !self.raft.has_ready() {
             let term = self.raft.raft.term.max(self.standing.abstain_through);
-            let (end, changes) = (self.log_end(), self.state.members.changes);
-            let record = StopRecord { term, end, changes, outline: self.outline() };
+            let (end, generation) = (self.log_end(), self.state.members.generation);
+            let record = StopRecord { term, end, generation, outline: self.outline() };
             self.send(witness, Message::Stopping { record, token }, cx);
         }
     }
@@ -197,7 +216,7 @@ impl Replica {
         if token != Some(self.witness.token) {
             self.send(peer, Message::StopToken(self.witness.token), cx);
         } else if self.is_current(record, cx.me) {
-            let mut voters = self.state.members.voters.iter().copied();
+            let mut voters = self.state.members.old_group().iter().copied();
             let third = voters.find(|&it| it != peer && it != cx.me).expect("there are three");
             let stop = Stop {
                 record,
@@ -223,17 +242,13 @@ impl Replica {
 
     /// Without the stopped replica, no change of members can commit unless this one has stored it.
     fn is_current(&self, record: StopRecord, me: NodeId) -> bool {
-        self.is_sound_in_steady_trio(me) && record.changes == self.state.members.changes
+        self.is_sound_in_steady_trio(me) && record.generation == self.state.members.generation
     }
 
     fn is_sound_in_steady_trio(&self, me: NodeId) -> bool {
-        let voters = &self.state.members.voters;
+        let voters = self.state.members.old_group();
+        let is_steady = self.upcoming_members().generation == self.state.members.generation;
         let is_whole = self.is_sound() && self.halted.is_none() && self.lost().is_none();
-        is_whole && voters.len() == 3 && voters.contains(&me) && !self.has_pending_change()
-    }
-
-    fn has_pending_change(&self) -> bool {
-        let mut unapplied = self.raft.store().after(self.applied.index);
-        unapplied.any(|entry| entry.entry_type == EntryType::EntryConfChange)
+        is_whole && voters.len() == 3 && voters.contains(&me) && is_steady
     }
 }

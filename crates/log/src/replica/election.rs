@@ -293,14 +293,19 @@ impl Replica {
                 topology_version,
                 stop,
                 outline: self.outline(),
+                upcoming_voters: self.upcoming_voters(),
             };
             self.send(to, Message::Report { round, report: report.into() }, cx);
         }
     }
 
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
-        let placement = cx.placement(self.shard);
-        let concluded = self.standing.conclude(self.log_end(), &self.state.members, placement);
+        if !self.standing.is_polling() {
+            return;
+        }
+        let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
+        let concluded =
+            self.standing.conclude(self.log_end(), &self.state.members, &upcoming, placement);
         let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);

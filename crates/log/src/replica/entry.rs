@@ -9,11 +9,11 @@
 //! applied, so no replica applies other bytes than the leader proposed.
 
 use protobuf::Message as _;
-use raft::eraftpb::{ConfChange, Entry, EntryType};
+use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::Appender;
-use crate::shard::{Proposal, TermStart};
+use crate::shard::{Change, Proposal, TermStart};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Payload<B> {
@@ -52,7 +52,8 @@ pub(super) fn value_log_key(entry: &Entry) -> Option<u32> {
 
 /// A decoded entry.
 pub(super) enum Decoded<'a> {
-    Change(ConfChange),
+    /// With the version of the topology that it follows from.
+    Change(Change, u64),
     Payload(Payload<&'a [u8]>),
 }
 
@@ -67,8 +68,8 @@ pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u
 
 /// None if no leader wrote these bytes.
 pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
-    if entry.entry_type == EntryType::EntryConfChange {
-        return decode_change(entry).map(Decoded::Change);
+    if entry.entry_type == EntryType::EntryConfChangeV2 {
+        return decode_change(entry).map(|(change, version)| Decoded::Change(change, version));
     }
     let (body, checksum) = entry.data.split_last_chunk()?;
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
@@ -78,19 +79,20 @@ pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     rest.is_empty().then_some(Decoded::Payload(payload))
 }
 
-/// Raft encodes a change of members itself, so its checksum travels in the context field.
-pub(super) fn seal_change(mut change: ConfChange) -> ConfChange {
-    change.clear_context();
-    let bytes = change.write_to_bytes().expect("it can be serialized");
-    change.context = crc_fast::crc32_iscsi(&bytes).to_le_bytes().to_vec().into();
-    change
+/// Raft encodes a change of members itself, so ours travels in the context field, with a checksum.
+/// Of the rest, Raft needs to know only whether it ends a joint group, which an empty list says.
+pub(super) fn seal_change(change: &Change, topology_version: u64) -> ConfChangeV2 {
+    let mut bytes = postcard::to_stdvec(&(change, topology_version)).expect("it can be serialized");
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    let changes = (*change != Change::LeaveJoint).then(Default::default).into_iter().collect();
+    ConfChangeV2 { changes, context: bytes.into(), ..Default::default() }
 }
 
-pub(super) fn decode_change(entry: &Entry) -> Option<ConfChange> {
-    let is_change = entry.entry_type == EntryType::EntryConfChange;
-    let change = is_change.then(|| ConfChange::parse_from_bytes(&entry.data).ok())??;
-    let is_node = (1..=u32::MAX.into()).contains(&change.node_id);
-    (is_node && seal_change(change.clone()) == change).then_some(change)
+pub(super) fn decode_change(entry: &Entry) -> Option<(Change, u64)> {
+    let is_change = entry.entry_type == EntryType::EntryConfChangeV2;
+    let sealed = is_change.then(|| ConfChangeV2::parse_from_bytes(&entry.data).ok())??;
+    let (change, topology_version) = postcard::from_bytes(&sealed.context).ok()?;
+    (seal_change(&change, topology_version) == sealed).then_some((change, topology_version))
 }
 
 /// Whether `entry` says to skip the entry at `index`.

@@ -15,13 +15,13 @@
 use std::collections::VecDeque;
 
 use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
+use raft::eraftpb::Entry;
 
 use super::entry::{self, Payload};
 use super::message::Message;
 use super::{Replica, tail};
 use crate::node::Context;
-use crate::shard::{Members, ShardState};
+use crate::shard::ShardState;
 use crate::store::{Ballot, Checkpoint, LogEnd, RecoveredShard};
 use crate::{Halt, NodeId};
 
@@ -144,7 +144,7 @@ impl Replica {
         !halted.has_imported && (is_ordered || self.has_skip_in_log()) && changes.count() < 2
     }
 
-    fn unapplied(&self) -> impl Iterator<Item = &Entry> {
+    pub(super) fn unapplied(&self) -> impl Iterator<Item = &Entry> {
         let unstable = self.raft.raft.raft_log.unstable_entries();
         let end = unstable.first().map_or(u64::MAX, |first| first.index);
         let stable = self.raft.store().after(self.applied.index);
@@ -249,18 +249,6 @@ impl Replica {
         tracing::warn!(shard = %self.shard, "this replica has been mended from a peer");
         self.mends += 1;
         Some(halted)
-    }
-
-    /// Tells Raft of the changes of members that were among the entries that it never applied.
-    fn reconfigure(&mut self, members: &Members) {
-        let voters = members.voters.iter().map(|&node| (ConfChangeType::AddNode, node));
-        let learners = members.learners.iter().map(|&node| (ConfChangeType::AddLearnerNode, node));
-        let gone = self.state.members.all().filter(|&old| members.all().all(|node| node != old));
-        let gone = gone.map(|node| (ConfChangeType::RemoveNode, node));
-        for (change_type, node) in voters.chain(learners).chain(gone) {
-            let change = ConfChange { change_type, node_id: node.0.into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("the new voters are added first");
-        }
     }
 
     /// Whether it has diverged, and another replica leads, which so has every committed entry.

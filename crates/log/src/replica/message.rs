@@ -171,6 +171,8 @@ pub(crate) struct Report {
     /// Set if the sender witnessed the clean stop of the asker's last life.
     pub stop: Option<StopRecord>,
     pub outline: Outline,
+    /// Those who have a vote by an entry that the sender has stored, and not applied.
+    pub upcoming_voters: Vec<NodeId>,
 }
 
 /// Bounds all that a replica had voted for and acknowledged when it stopped.
@@ -178,8 +180,8 @@ pub(crate) struct Report {
 pub(crate) struct StopRecord {
     pub term: u64,
     pub end: LogEnd,
-    /// The [`Members::changes`] of its group.
-    pub changes: u64,
+    /// The [`Members::generation`] of its group.
+    pub generation: u64,
     pub outline: Outline,
 }
 
@@ -271,12 +273,12 @@ impl RaftMessage {
 }
 
 pub(super) fn to_stored(entry: &eraftpb::Entry) -> Entry {
-    let kind = u8::from(entry.entry_type == EntryType::EntryConfChange);
+    let kind = u8::from(entry.entry_type == EntryType::EntryConfChangeV2);
     Entry { term: entry.term, index: entry.index, kind, data: entry.data.clone() }
 }
 
 pub(super) fn from_stored(Entry { term, index, kind, data }: Entry) -> eraftpb::Entry {
-    let entry_type = if kind == 0 { EntryType::EntryNormal } else { EntryType::EntryConfChange };
+    let entry_type = if kind == 0 { EntryType::EntryNormal } else { EntryType::EntryConfChangeV2 };
     eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
 }
 

@@ -22,6 +22,7 @@ mod history;
 mod leader;
 mod lost_slices;
 mod mail;
+mod membership;
 mod message;
 mod patience;
 mod quiescence;
@@ -75,6 +76,8 @@ pub(crate) struct Replica {
     pub milestone: Option<Committed>,
     standing: Standing,
     stopping: Option<Stopping>,
+    /// Until this tick it is to stop as soon as its voters have finished changing.
+    stop_deferred_until: Option<u64>,
     witness: Witness,
     raft: RawNode<Tail>,
     /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
@@ -143,6 +146,7 @@ impl Replica {
             milestone: None,
             standing: Standing::new(cx.me, lost),
             stopping: None,
+            stop_deferred_until: None,
             witness: Witness::default(),
             raft,
             election_ticks: election::draw_timeout(cx),
@@ -291,6 +295,7 @@ impl Replica {
             changed_index: self.changed_index,
             waiting_for: match &self.stopping {
                 Some(stopping) => stopping.waiting_for().into_iter().collect(),
+                None if self.stop_deferred_until.is_some() => self.peers(cx),
                 None => self.standing.waiting_for(members, cx.placement(self.shard)),
             },
             damaged: self.copier.damaged(),

@@ -94,6 +94,7 @@ impl Replica {
             && self.patience.factor() == 1
             && wanted.first() == Some(&cx.me)
             && members.learners.is_empty()
+            && members.joint.is_none()
             && members.voters.len() == wanted.len()
             && members.voters.iter().all(|voter| wanted.contains(voter))
     }

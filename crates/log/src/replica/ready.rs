@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use raft::StateRole;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, MessageType};
+use raft::eraftpb::{Entry, MessageType};
 
 use super::entry::{self, Decoded, Payload};
 use super::message::{Letter, to_stored};
 use super::{Replica, tail};
 use crate::node::Context;
-use crate::shard::{Change, Effect, Proposal, Stored};
+use crate::shard::{Effect, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
 use crate::{Halt, NodeId};
 
@@ -125,13 +124,11 @@ impl Replica {
         let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
             Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
-            // Raft refuses a change that would leave no voter.
-            Decoded::Change(step) if self.raft.apply_conf_change(step).is_err() => return false,
             _ => self.advance_to(entry),
         }
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
-            Decoded::Change(step) => self.apply_change(&step),
+            Decoded::Change(change, version) => self.apply_change(&change, version),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)
             }
@@ -191,21 +188,6 @@ impl Replica {
             self.remember_applied(cx);
         }
         self.answer(outcomes, cx);
-    }
-
-    fn apply_change(&mut self, step: &ConfChange) {
-        let node = NodeId(step.node_id as u32);
-        let change = match step.change_type {
-            ConfChangeType::AddLearnerNode => Change::AddLearner(node),
-            ConfChangeType::AddNode => Change::Promote(node),
-            ConfChangeType::RemoveNode => Change::Remove(node),
-        };
-        // It was elected with the end of its own vote already in its log.
-        if self.raft.raft.state == StateRole::Leader && !self.raft.raft.promotable() {
-            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        }
-        self.state.members.apply(change, step.id);
-        tracing::info!(shard = %self.shard, ?change, "membership changed");
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.

@@ -78,6 +78,10 @@ impl Standing {
         self.lost > Some(self.reported)
     }
 
+    pub fn is_polling(&self) -> bool {
+        self.poll.is_open
+    }
+
     pub fn poll(&self) -> &Poll {
         &self.poll
     }
@@ -126,16 +130,19 @@ impl Standing {
     }
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
+    /// `upcoming` are the voters by the entries that it has not applied.
     pub fn conclude(
         &mut self,
         own: LogEnd,
         members: &Members,
+        upcoming: &[NodeId],
         placement: &Placement,
     ) -> Option<u64> {
         if !self.poll.is_open {
             return None;
         }
-        let voters = &self.newest(members).voters;
+        let members = self.newest(members);
+        let voters = &members.voters;
         let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
@@ -146,7 +153,9 @@ impl Standing {
             if is_hasty {
                 return None;
             }
-            if !self.has_enough(voters, placement, heard_leader) {
+            if !self.has_enough(members, placement, heard_leader)
+                && !self.has_heard_all_voters(own, voters.iter().chain(upcoming), placement)
+            {
                 return self.conclude_by_witness(term);
             }
             // A leader that has not answered may still be counting an earlier life's
@@ -162,8 +171,8 @@ impl Standing {
         // ahead of a majority: see `Replica::step`.
         let may_have_voted = !is_unanimous && !self.is_vouched && voters.contains(&self.me);
         let is_damaged = |it: &&NodeId| self.poll.reports.get(it).is_some_and(|it| it.has_lost);
-        let damaged = 1 + voters.iter().filter(is_damaged).count();
-        let is_outnumbered = 2 * damaged < voters.len();
+        let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
+        let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
         // What no undamaged peer has was never committed, and nobody could bring it back.
         if is_outnumbered {
@@ -228,10 +237,29 @@ impl Standing {
     /// The voters that it knows of may be long out of date: an empty disk knows only the founders,
     /// who may all be gone, or back with empty disks themselves. So it covers the wanted replicas
     /// too, and unless a leader has named the voters, any group that the holders could form.
-    fn has_enough(&self, voters: &[NodeId], placement: &Placement, heard_leader: bool) -> bool {
-        let (wanted, doubts) = (&placement.replicas, self.doubts(placement.holders()));
-        let covers_any = doubts == 0 || doubts < voters.len().min(wanted.len()) / 2;
-        self.covers(voters) && self.covers(wanted) && (heard_leader || covers_any)
+    fn has_enough(&self, members: &Members, placement: &Placement, heard_leader: bool) -> bool {
+        let groups = || members.groups().iter().chain([&placement.replicas]);
+        let doubts = self.doubts(placement.holders());
+        let covers_any = doubts == 0 || groups().all(|group| doubts < group.len() / 2);
+        groups().all(|group| self.covers(group)) && (heard_leader || covers_any)
+    }
+
+    /// Whether the answers prove that no silent holder has a vote. A later change of voters would be
+    /// on a majority of those that are `known`, and so on a disk that is not old. An empty log proves
+    /// nothing: its node may have left the shard, deleted its copy, and been asked back since. Nor
+    /// does a group with a voter that is no longer a holder, since that group has been replaced.
+    fn has_heard_all_voters<'a>(
+        &'a self,
+        own: LogEnd,
+        known: impl Iterator<Item = &'a NodeId>,
+        placement: &Placement,
+    ) -> bool {
+        let upcoming = self.poll.reports.values().flat_map(|report| &report.upcoming_voters);
+        known.chain(upcoming).all(|&voter| match self.poll.reports.get(&voter) {
+            _ if placement.holders().all(|holder| holder != voter) => false,
+            Some(report) => report.end.index > 0 && !report.has_lost,
+            None => voter == self.me && own.index > 0 && self.lost.is_none(),
+        })
     }
 
     fn poll_again(&mut self, least_term: u64) {

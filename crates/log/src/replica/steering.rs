@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use raft::eraftpb::{ConfChange, ConfChangeType};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::{Replica, entry};
@@ -57,7 +56,7 @@ impl Replica {
         }
         if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.heir.is_none() {
             self.take_stock(cx);
-            match self.choose_heir(cx) {
+            match self.choose_heir(cx).or_else(|| self.choose_successor(cx)) {
                 Some(heir) => self.begin_handover(heir, cx),
                 None => self.change_members(cx),
             }
@@ -109,7 +108,7 @@ impl Replica {
         let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
         let suits = |space| space < own_space || space == own_space && !is_too_full;
         let able = preferred.filter(|&node| {
-            self.state.members.voters.contains(&node)
+            self.state.members.new_group().contains(&node)
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
                 && (must_leave || !cx.has_hung_read(node))
@@ -117,6 +116,14 @@ impl Replica {
         });
         let heir = able.min_by_key(|&node| cx.fitness(node));
         heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
+    }
+
+    /// A leader whose vote is about to end hands over at once, and its heir ends it.
+    fn choose_successor(&self, cx: &Context) -> Option<NodeId> {
+        let new = self.state.members.new_group();
+        let able = new.iter().copied().filter(|&node| self.streak(node) > 0);
+        let heir = able.min_by_key(|&node| cx.fitness(node));
+        heir.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
     }
 
     fn begin_handover(&mut self, heir: NodeId, cx: &Context) {
@@ -141,24 +148,17 @@ impl Replica {
 
     fn change_members(&mut self, cx: &Context) {
         let members = &self.state.members;
-        if cx.topology.version < members.topology_version || self.raft.raft.has_pending_conf() {
-            return;
-        }
-        let keeps_up = |node| self.streak(node) >= PROMOTION_PERIODS;
-        let (change_type, node) = match members.next_step(cx.wanted(self.shard), keeps_up) {
-            // An unwanted leader hands over, and its heir removes it.
-            Some(Change::AddLearner(node)) if node != cx.me => {
-                (ConfChangeType::AddLearnerNode, node)
-            }
-            Some(Change::Promote(node)) => (ConfChangeType::AddNode, node),
-            Some(Change::Remove(node)) => (ConfChangeType::RemoveNode, node),
-            _ => return,
+        let version = cx.topology.version.max(members.topology_version);
+        let keeps_up = |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS;
+        let change = match members.next_step(cx.wanted(self.shard), keeps_up) {
+            Some(Change::LeaveJoint) if members.new_group().contains(&cx.me) => Change::LeaveJoint,
+            Some(Change::LeaveJoint) | None => return,
+            Some(_) if cx.topology.version < version => return,
+            Some(change) => change,
         };
         // A change waits for an entry of this term, lest it race one from an earlier leader.
-        if self.leading_term().is_some() {
-            let (id, node_id) = (cx.topology.version, node.0.into());
-            let step =
-                entry::seal_change(ConfChange { change_type, node_id, id, ..Default::default() });
+        if self.leading_term().is_some() && !self.raft.raft.has_pending_conf() {
+            let step = entry::seal_change(&change, version);
             self.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
         }
     }

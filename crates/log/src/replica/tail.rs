@@ -24,7 +24,7 @@ impl Tail {
     pub fn new(base: LogEnd, ballot: Ballot, members: &Members, entries: Vec<Entry>) -> Self {
         // The commit index is not stored. But a change of members is proposed only once the last
         // has committed, and a replica must not count majorities in a group two changes old.
-        let mut changes = entries.iter().filter(|it| it.entry_type == EntryType::EntryConfChange);
+        let mut changes = entries.iter().filter(|it| it.entry_type == EntryType::EntryConfChangeV2);
         let commit = changes.nth_back(1).map_or(base.index, |change| change.index);
         let (term, vote) = (ballot.term, ballot.vote);
         let hard_state = HardState { term, vote, commit, ..Default::default() };
@@ -81,7 +81,12 @@ pub(super) fn weight(entry: &Entry) -> usize {
 pub(super) fn conf_state(members: &Members) -> ConfState {
     let ids =
         |nodes: &[crate::NodeId]| nodes.iter().map(|node| node.0.into()).collect::<Vec<u64>>();
-    ConfState::from((ids(&members.voters), ids(&members.learners)))
+    let mut state = ConfState::from((ids(members.new_group()), ids(&members.learners)));
+    if let Some([old, new]) = &members.joint {
+        let leaving = Vec::from_iter(old.iter().copied().filter(|node| !new.contains(node)));
+        (state.voters_outgoing, state.learners_next) = (ids(old), ids(&leaving));
+    }
+    state
 }
 
 impl Storage for Tail {

@@ -194,11 +194,13 @@ fn a_trim_stops_at_the_lowest_hold_and_holds_only_rise() {
 fn a_dead_voter_is_removed_only_after_its_replacement_has_caught_up_and_votes() {
     let [a, b, dead, spare] = [1, 2, 3, 4].map(NodeId);
     let (mut members, wanted) = (Members::new(&[a, b, dead]), [a, b, spare]);
-    members.apply(members.next_step(&wanted, |_| false).unwrap(), 2);
+    members = members.after(&members.next_step(&wanted, |_| false).unwrap(), 2).unwrap();
     assert_eq!(members.next_step(&wanted, |_| false), None);
-    for step in [Change::Promote(spare), Change::AddLearner(dead), Change::Remove(dead)] {
-        assert_eq!(members.next_step(&wanted, |_| true), Some(step));
-        members.apply(step, 2);
+    assert_eq!(members.next_step(&wanted, |node| node != spare), None);
+    let enter = Change::EnterJoint(wanted.to_vec());
+    for step in [enter, Change::LeaveJoint, Change::RemoveLearner(dead)] {
+        assert_eq!(members.next_step(&wanted, |_| true).as_ref(), Some(&step));
+        members = members.after(&step, 2).unwrap();
     }
     assert_eq!((members.next_step(&wanted, |_| true), members.voters), (None, wanted.to_vec()));
 }

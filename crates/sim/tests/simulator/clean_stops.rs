@@ -153,13 +153,20 @@ fn only_one_peer_is_a_witness_since_the_other_may_miss_the_next_life() {
 }
 
 #[test]
-fn a_change_of_members_while_it_is_stopped_voids_the_record() {
+fn a_change_of_voters_while_it_is_stopped_voids_the_record() {
     let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
-    stop_cleanly(&mut stage, STOPPED);
     stage.begin_move(&[WITNESS, STOPPED, NODES[3]]);
-    let has_changed = |it: &mut Stage| !it.replica(WITNESS, HOME).unwrap().learners.is_empty();
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.step_until(|it| it.replica(NODES[3], HOME).is_some_and(|it| it.role != Role::Returning));
+    stage.prepare_to_stop(STOPPED);
+    stage.run_for(ms(100));
+    assert_eq!(stage.role(STOPPED), Role::Returning);
+    assert_eq!(stage.replica(STOPPED, HOME).unwrap().waiting_for, []);
+    stage.stop(STOPPED, Stop::Kill);
+    let has_changed = |it: &mut Stage| !it.replica(WITNESS, HOME).unwrap().voters.contains(&THIRD);
     stage.wait_for("the group to change", has_changed);
     stage.isolate(THIRD);
+    stage.isolate(NODES[3]);
     stage.start(STOPPED).unwrap();
     stage.run_for(ms(3000));
     assert_eq!(stage.role(STOPPED), Role::Returning);

@@ -15,6 +15,7 @@ mod packets;
 mod planted;
 mod quiescence;
 mod random_restores;
+mod regrouping;
 mod restores;
 mod retention;
 mod returning;
