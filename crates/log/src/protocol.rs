@@ -130,6 +130,15 @@ pub enum Inquiry {
     /// The owner's word of an entry that each of these shards has committed. A leader whose log lacks
     /// it refuses all calls until an operator vouches. Gets [`Reply::Status`].
     Milestones(Vec<(ShardId, crate::store::Committed)>),
+    /// The owner's word that no shard from `shard` on had been made at some moment after the node
+    /// gave a status with this count of [other processes](NodeStatus::other_processes). As a founder
+    /// of one it has nothing to forget, and waits for no silent peer. Gets [`Reply::Status`].
+    NoShardsFrom {
+        /// The id that the next shard was to get.
+        shard: ShardId,
+        /// The word has no effect if the node has heard of more since.
+        other_processes: u64,
+    },
 }
 
 /// The outcome of an [`Inquiry`].

@@ -24,6 +24,8 @@ pub struct NodeStatus {
     pub symptom: Option<Symptom>,
     /// When the certificate that it runs with expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
+    /// How often it has heard that another process has run under its id.
+    pub other_processes: u64,
 }
 
 /// What a node finds wrong with itself, and not with most of its peers.

@@ -36,6 +36,11 @@ impl Topology {
     /// How many branches a lineage keeps.
     pub const KEPT_BRANCHES: usize = 256;
 
+    /// The id after the highest of a shard.
+    pub fn next_shard(&self) -> ShardId {
+        self.shards.keys().next_back().map_or(ShardId(0), |last| ShardId(last.0.saturating_add(1)))
+    }
+
     /// Whether neither can have come from the other, so that a restore has undone one of them.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let (older, newer) =

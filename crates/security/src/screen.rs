@@ -47,6 +47,9 @@ impl Screen {
                 | Inquiry::Milestones(_),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
+            Request::Inquire(id, Inquiry::NoShardsFrom { .. }) => {
+                Some(Response::Reply(*id, Reply::Owner(None)))
+            }
             Request::Inquire(id, Inquiry::Owner(question)) => return self.question(*id, question),
             Request::Nudge(id, stamp) => {
                 return Screened::Passed(Request::Nudge(*id, self.horizon().min(*stamp)));

@@ -88,7 +88,7 @@ fn describe(
     names: &[Tag],
 ) -> Result<BTreeMap<(Tag, ShardId), TagInfo>, Breach> {
     let mut tags = BTreeMap::new();
-    for shard in (0..world.shape().shards).map(ShardId) {
+    for shard in Vec::from_iter(world.topology().shards.keys().copied()) {
         let call = world.client(user).call(shard, Query::Describe(names.to_vec()));
         expect(world, "a shard to describe its tags", |world| world.client(user).is_settled())?;
         let Some((_, Ok(Answer::Tags(infos)))) = history.borrow()[call].answer.clone() else {

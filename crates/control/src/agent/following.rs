@@ -22,7 +22,14 @@ const PEER_PATIENCE: Duration = Duration::from_secs(2);
 /// The time between such questions, for a node that has some catalog.
 const PEER_PAUSE: Duration = Duration::from_millis(500);
 
-pub(super) async fn follow_log(client: Client, publisher: watch::Sender<Catalog>) {
+/// The stamp of the last entry that was read from the log, and the catalog after it.
+pub(super) type Progress = (Stamp, Catalog);
+
+pub(super) async fn follow_log(
+    client: Client,
+    publisher: watch::Sender<Catalog>,
+    progress: watch::Sender<Progress>,
+) {
     // A read that a trim overtakes starts again, and picks up at the next snapshot.
     loop {
         let Ok(tags) = client.describe(ShardId::CONTROL, vec![CATALOG_TAG]).await else {
@@ -33,7 +40,9 @@ pub(super) async fn follow_log(client: Client, publisher: watch::Sender<Catalog>
         let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
         while let Ok(Some(batch)) = reader.next().await {
             batch.slices.iter().for_each(|slice| replay.follow(slice.mark.stamp, &slice.data));
-            replay.current().into_iter().for_each(|catalog| offer(&publisher, catalog));
+            let Some(catalog) = replay.current() else { continue };
+            progress.send_replace((replay.read, catalog.clone()));
+            offer(&publisher, catalog);
         }
     }
 }

@@ -8,6 +8,7 @@ mod desk;
 mod following;
 mod milestones;
 mod mover;
+mod new_shards;
 mod office;
 mod policies;
 mod retention;
@@ -49,7 +50,9 @@ impl Agent {
         let mut tasks = JoinSet::new();
         tasks.spawn(desk.serve(questions, leading.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
-        tasks.spawn(following::follow_log(client.clone(), publisher.clone()));
+        let (reporter, progress) = watch::channel(Default::default());
+        tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter));
+        tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
         tasks.spawn(following::follow_peers(client.clone(), server.id(), is_in_touch, publisher));
         tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, catalog.clone(), in_touch));
         tasks.spawn(milestones::tell_log(

@@ -118,6 +118,7 @@ impl Node {
     /// Notes that some other process has run as this node, perhaps since this one started. Its
     /// replicas then know as little of their own votes and acknowledgements as after a restart.
     pub fn handle_other_process(&mut self) {
+        (self.first_unmade_shard, self.other_processes) = (None, self.other_processes + 1);
         self.replicas.values_mut().for_each(|replica| replica.poll_afresh(&mut self.context));
     }
 

@@ -106,6 +106,9 @@ pub struct Node {
     context: Context,
     /// See [`NodeStatus::certificate_expiry_s`]. Only the driver knows of certificates.
     pub(crate) certificate_expiry_s: Option<u64>,
+    /// No process of this node has had a replica of any shard from this one on.
+    first_unmade_shard: Option<ShardId>,
+    other_processes: u64,
 }
 
 impl Node {
@@ -158,7 +161,13 @@ impl Node {
                     .insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
             }
         }
-        let mut node = Self { replicas, context, certificate_expiry_s: None };
+        let mut node = Self {
+            replicas,
+            context,
+            certificate_expiry_s: None,
+            first_unmade_shard: None,
+            other_processes: 0,
+        };
         node.follow_topology();
         Ok(node)
     }
@@ -189,6 +198,7 @@ impl Node {
                 )));
             }
             tracing::warn!("this node's topology is one that a restore has undone");
+            self.first_unmade_shard = None;
             let unknown = self.replicas.extract_if(.., |it, _| !topology.shards.contains_key(it));
             unknown.for_each(|(shard, mut replica)| delete(shard, &mut replica, cx));
         } else if topology.version <= cx.topology.version {
@@ -203,10 +213,15 @@ impl Node {
         let topology = cx.topology.clone();
         cx.store.set_topology(postcard::to_stdvec(&topology).expect("it can be serialized").into());
         cx.peers.retain(|peer, _| topology.nodes.contains_key(peer));
+        let unmade = self.first_unmade_shard;
+        self.first_unmade_shard = unmade.map(|it| it.max(topology.next_shard()));
         for (shard, placement) in topology.shards {
             if placement.holders().any(|holder| holder == cx.me) {
                 let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
-                self.replicas.entry(shard).or_insert_with(create);
+                let replica = self.replicas.entry(shard).or_insert_with(create);
+                if unmade.is_some_and(|it| shard >= it) && placement.founders.contains(&cx.me) {
+                    replica.note_first_life();
+                }
             } else if let Some(mut replica) = self.replicas.remove(&shard) {
                 tracing::info!(%shard, "the shard has moved away; deleting its replica");
                 delete(shard, &mut replica, cx);
@@ -344,6 +359,7 @@ impl Node {
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,
             certificate_expiry_s: self.certificate_expiry_s,
+            other_processes: self.other_processes,
         }
     }
 }

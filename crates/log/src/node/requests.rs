@@ -142,6 +142,12 @@ impl Node {
                 }
                 Reply::Status(self.status())
             }
+            Inquiry::NoShardsFrom { shard, other_processes } => {
+                if other_processes == self.other_processes {
+                    self.first_unmade_shard = Some(shard.max(self.context.topology.next_shard()));
+                }
+                Reply::Status(self.status())
+            }
             Inquiry::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

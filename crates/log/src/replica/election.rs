@@ -318,6 +318,7 @@ impl Replica {
 
     /// Leaves Raft and returns in a new life, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
+        self.standing.is_first_life = false;
         // An operator's word has yet to take effect while the shard has not been seen at work.
         if self.peers(cx).is_empty() || self.standing.is_vouched && !self.is_warm {
             return;

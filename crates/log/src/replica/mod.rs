@@ -182,6 +182,11 @@ impl Replica {
         replica
     }
 
+    /// Says that the shard is younger than this process, which has had no replica of it before.
+    pub fn note_first_life(&mut self) {
+        self.standing.is_first_life = true;
+    }
+
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.release_held(|_| true, cx);
         self.fit_windows();

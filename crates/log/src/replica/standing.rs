@@ -7,6 +7,8 @@
 //! An empty disk is only a very old one. After a [clean stop](super::clean_stop), the answer of its
 //! witness is enough, unless the disk knows that it has lost entries.
 //!
+//! Only a founder of a shard that was made while its process ran has nothing to forget.
+//!
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
 
@@ -32,6 +34,8 @@ pub(super) struct Standing {
     is_cleared: bool,
     /// Whether an operator has said not to wait for silent peers.
     pub is_vouched: bool,
+    /// Whether the shard was made while this process ran, so that no earlier life has done anything.
+    pub is_first_life: bool,
     /// The best log reported.
     reported: LogEnd,
     /// The newest entry known to have been lost to damage on this disk. It is
@@ -60,7 +64,8 @@ impl Standing {
     pub fn new(me: NodeId, lost: Option<LogEnd>) -> Self {
         let poll = Poll { is_open: true, ..Poll::default() };
         let reported = LogEnd::default();
-        Self { me, poll, is_cleared: false, is_vouched: false, reported, lost, abstain_through: 0 }
+        let (is_cleared, is_vouched, is_first_life) = Default::default();
+        Self { me, poll, is_cleared, is_vouched, is_first_life, reported, lost, abstain_through: 0 }
     }
 
     /// Whether the replica may take part in Raft.
@@ -147,7 +152,9 @@ impl Standing {
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
         let is_over = self.is_vouched && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
-        if !is_over || self.awaits_only_copy(own, placement) {
+        // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
+        let is_new = self.is_first_life && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
+        if !is_new && (!is_over || self.awaits_only_copy(own, placement)) {
             let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
             if is_hasty {
@@ -169,7 +176,8 @@ impl Standing {
         }
         // A silent peer may be a candidate that holds our vote. It cannot be more than one term
         // ahead of a majority: see `Replica::step`.
-        let may_have_voted = !is_unanimous && !self.is_vouched && voters.contains(&self.me);
+        let may_have_voted =
+            !is_unanimous && !self.is_vouched && !is_new && voters.contains(&self.me);
         let is_damaged = |it: &&NodeId| self.poll.reports.get(it).is_some_and(|it| it.has_lost);
         let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());

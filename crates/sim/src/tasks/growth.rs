@@ -89,6 +89,8 @@ impl Grower {
         }
         let shards = deployment.catalog.data_shards();
         if shards.len() < MAX_SHARDS && world.rng.random_bool(0.01) {
+            // As their agents would have, unless they have only just started.
+            nodes.iter().for_each(|&node| world.tell_of_unmade_shards(node));
             deployment.add_shard(world, nodes);
         } else if world.rng.random_bool(0.05) {
             let what = deployment.movables().choose(&mut world.rng).cloned();

@@ -238,6 +238,15 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
+    /// Tells a node which shards do not exist yet, as its agent would after reading the catalog.
+    pub fn tell_of_unmade_shards(&mut self, id: NodeId) {
+        let Some(node) = self.node(id) else { return };
+        let (shard, other_processes) =
+            (self.topology().next_shard(), node.status().other_processes);
+        let inquiry = Inquiry::NoShardsFrom { shard, other_processes };
+        self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), inquiry)));
+    }
+
     /// Has a node hand over all that it leads, as before a planned stop.
     pub fn step_down(&mut self, id: NodeId) {
         let request = Request::Inquire(RequestId(0), Inquiry::StepDown);

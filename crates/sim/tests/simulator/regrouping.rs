@@ -1,9 +1,12 @@
-//! A shard outlasts the loss of a minority while its replicas move.
+//! A shard outlasts the loss of a minority while it is being made, and while its replicas move.
 
-use tagline_log::NodeId;
+use tagline_log::store::MemoryDisk;
+use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+
+const NEW: ShardId = ShardId(1);
 
 /// A shard on the first three of four nodes, with a record.
 fn trio_and_a_spare() -> (Stage, Writer) {
@@ -85,4 +88,52 @@ fn they_do_wait_if_it_may_have_had_one_although_the_only_disk_that_knows_for_sur
     assert_eq!(stage.leader(HOME), None);
     stage.start(newcomer).unwrap();
     stage.finish();
+}
+
+/// Makes a shard on the first three of four nodes, which were all running before.
+fn add_shard(stage: &mut Stage) {
+    stage.nodes().for_each(|node| stage.tell_of_unmade_shards(node));
+    stage.run_for(ms(10));
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(NEW, Placement::new(NODES[..3].to_vec()));
+    stage.announce(topology);
+}
+
+#[test]
+fn a_new_shard_starts_although_a_founder_has_died() {
+    for dead in &NODES[..3] {
+        let (mut stage, _) = trio_and_a_spare();
+        add_shard(&mut stage);
+        stage.destroy(*dead);
+        stage.wait_for("a leader", |it| it.leader(NEW).is_some());
+        let writer = stage.writer(NEW);
+        stage.save(writer, Tag::local(NEW, 100, 0));
+        stage.finish();
+    }
+}
+
+#[test]
+fn a_founder_that_restarts_on_a_disk_from_before_the_shard_does_not_found_it_again() {
+    for is_wiped in [false, true] {
+        let ((mut stage, _), [keeper, forgetful, laggard, ..]) = (trio_and_a_spare(), NODES);
+        let backup = stage.disk(forgetful).snapshot();
+        add_shard(&mut stage);
+        stage.isolate(laggard);
+        stage.wait_for("a leader", |it| it.leader(NEW).is_some());
+        let writer = stage.writer(NEW);
+        stage.save(writer, Tag::local(NEW, 100, 0));
+
+        stage.heal();
+        stage.isolate(keeper);
+        stage.restart(
+            forgetful,
+            |it| if is_wiped { MemoryDisk::wipe(it) } else { it.restore(&backup) },
+        );
+        stage.tell_of_unmade_shards(forgetful);
+        stage.run_for(ms(10));
+        stage.nodes().for_each(|node| stage.offer_topology(node));
+        stage.run_for(ms(5000));
+        assert_eq!(stage.replica(forgetful, NEW).unwrap().role, Role::Returning);
+        stage.finish();
+    }
 }
