@@ -52,6 +52,11 @@ pub enum Request {
     Sizes(SizeReport),
     /// For any node, which passes it on to the shard's leader. Gives [`Reply::Enforced`].
     Enforce(ShardId, Policy),
+    /// For any node. Gives [`Reply::Catalog`] with the copy that it keeps on its disk.
+    SavedCatalog {
+        /// If the copy has this version, [`Reply::Noted`] is given instead.
+        known: u64,
+    },
 }
 
 /// A node's answer to a [`Request`].

@@ -24,10 +24,25 @@ const SIGHTING: Duration = Duration::from_secs(1);
 const PARKING: Duration = Duration::from_millis(500);
 const MAX_SIGHTINGS: usize = 20_000;
 
+/// The catalogs that a node has: see [`saved_catalog`](super::saved_catalog).
+pub(super) struct Catalogs {
+    pub live: watch::Sender<Catalog>,
+    pub saved: watch::Receiver<Catalog>,
+    pub routing: watch::Receiver<Catalog>,
+}
+
+impl Catalogs {
+    /// The routing catalog follows the live one only after a moment, so that is preferred.
+    fn for_clients(&self) -> Catalog {
+        let live = self.live.borrow().clone();
+        if live.version > 0 { live } else { self.routing.borrow().clone() }
+    }
+}
+
 pub(super) struct Desk {
     client: Client,
     cluster: String,
-    catalog: watch::Sender<Catalog>,
+    catalogs: Catalogs,
     epoch: Instant,
     /// Drawn at random.
     process_id: u64,
@@ -45,11 +60,11 @@ pub(super) struct Desk {
 }
 
 impl Desk {
-    pub fn new(client: Client, cluster: &str, catalog: watch::Sender<Catalog>) -> Self {
+    pub fn new(client: Client, cluster: &str, catalogs: Catalogs) -> Self {
         Self {
             client,
             cluster: cluster.into(),
-            catalog,
+            catalogs,
             epoch: Instant::now(),
             process_id: rand::random(),
             office: None,
@@ -144,21 +159,23 @@ impl Desk {
         let now = self.epoch.elapsed();
         let controller = self.office.as_mut().map(|office| &mut office.controller);
         let is_controller = controller.is_some();
+        let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
             (None | Some(Request::Enforce(..)), _) => return Some(Reply::Unreadable),
-            (Some(Request::CatalogAfter(known)), _) if self.catalog.borrow().version <= known => {
-                return Some(Reply::Noted);
+            (Some(Request::CatalogAfter(known)), _) => {
+                let live = self.catalogs.live.borrow().clone();
+                return Some(if live.version > known { show(live) } else { Reply::Noted });
+            }
+            (Some(Request::SavedCatalog { known }), _) => {
+                let saved = self.catalogs.saved.borrow().clone();
+                return Some(if saved.version != known { show(saved) } else { Reply::Noted });
             }
             (Some(Request::Sizes(report)), _) => {
                 return Some(Reply::Budgets(self.sizes.handle_report(now, report)));
             }
-            (Some(Request::Catalog | Request::CatalogAfter(_)), _) => {
-                let catalog = Box::new(self.catalog.borrow().clone());
-                return Some(Reply::Catalog { catalog, controller: is_controller });
-            }
+            (Some(Request::Catalog), _) => return Some(show(self.catalogs.for_clients())),
             (Some(Request::CatalogFor(user)), _) => {
-                let catalog = Box::new(self.catalog.borrow().seen_by(&user));
-                return Some(Reply::Catalog { catalog, controller: is_controller });
+                return Some(show(self.catalogs.live.borrow().seen_by(&user)));
             }
             (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
             (Some(Request::Worker(beat)), None)
@@ -201,7 +218,7 @@ impl Desk {
             pid: std::process::id(),
             controller: self.office.is_some(),
             is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
-            catalog_version: self.catalog.borrow().version,
+            catalog_version: self.catalogs.live.borrow().version,
             workers: self.sightings.values().map(aged).collect(),
         }
     }
@@ -232,7 +249,7 @@ impl Desk {
         let Some(office) = &mut self.office else { return };
         office.flush().await;
         // First, so that whoever is told of an edit finds it in this node's catalog.
-        offer(&self.catalog, office.controller.catalog());
+        offer(&self.catalogs.live, office.controller.catalog());
         while let Some((asker, answer)) =
             self.office.as_mut().and_then(|it| it.controller.poll_reply())
         {

@@ -12,11 +12,13 @@ mod new_shards;
 mod office;
 mod policies;
 mod retention;
+mod saved_catalog;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use tagline_log::{Client, NodeId, Role, Server, ShardId};
+use tagline_log::{Client, ClusterIdentity, NodeId, Role, Server, ShardId};
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -33,21 +35,34 @@ type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 /// A running agent. Dropping it stops it, and its node.
 pub struct Agent {
     catalog: watch::Receiver<Catalog>,
+    routing: watch::Receiver<Catalog>,
     tasks: JoinSet<()>,
 }
 
 impl Agent {
-    /// Takes charge of a node of `cluster`. The current runtime should be one that nothing keeps
-    /// busy: a slow controller is slow to replace workers.
+    /// Takes charge of a node of `cluster`, whose folder is `dir`. The current runtime should be one
+    /// that nothing keeps busy: a slow controller is slow to replace workers.
     ///
     /// # Panics
     /// If the server's questions have been taken.
-    pub fn start(mut server: Server, cluster: &str, node: Node) -> Self {
+    pub fn start(mut server: Server, cluster: &ClusterIdentity, dir: PathBuf, node: Node) -> Self {
         let questions = server.take_questions().expect("the agent answers the node's questions");
         let (publisher, catalog) = watch::channel(Catalog::default());
         let (client, leading) = (server.client(), server.leading());
-        let desk = desk::Desk::new(client.clone(), cluster, publisher.clone());
+        let file = saved_catalog::CatalogFile { dir, cluster: cluster.id };
+        let (saver, saved) = watch::channel(file.load().unwrap_or_default());
+        let (router, routing) = watch::channel(Catalog::default());
+        let catalogs = desk::Catalogs { live: publisher.clone(), saved, routing: routing.clone() };
+        let desk = desk::Desk::new(client.clone(), &cluster.name, catalogs);
         let mut tasks = JoinSet::new();
+        tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
+        tasks.spawn(saved_catalog::route(
+            client.clone(),
+            server.id(),
+            catalog.clone(),
+            saver,
+            router,
+        ));
         tasks.spawn(desk.serve(questions, leading.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
         let (reporter, progress) = watch::channel(Default::default());
@@ -58,17 +73,24 @@ impl Agent {
         tasks.spawn(milestones::tell_log(
             client.clone(),
             server.id(),
-            catalog.clone(),
+            routing.clone(),
             leading.clone(),
         ));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
-        Self { catalog, tasks }
+        Self { catalog, routing, tasks }
     }
 
-    /// The newest catalog that this node has. Its version is zero until it has one.
+    /// The newest catalog that this node has from the log, itself or through a peer. Its version is
+    /// zero until it has one.
     pub fn catalog(&self) -> watch::Receiver<Catalog> {
         self.catalog.clone()
+    }
+
+    /// The same or, while the control shard has not answered since the nodes started, a copy from
+    /// their disks. That may be old, so it is for finding streams, and never for judging logins.
+    pub fn routing_catalog(&self) -> watch::Receiver<Catalog> {
+        self.routing.clone()
     }
 
     /// Waits until a part of the agent has crashed, after which the node should too.

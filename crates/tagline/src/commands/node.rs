@@ -180,7 +180,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let identity = Identity { cluster: cluster.clone(), node: id };
     let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
     let mut server =
-        Server::start(ServerConfig { dir: args.dir, listener, membership, node: config })?;
+        Server::start(ServerConfig { dir: args.dir.clone(), listener, membership, node: config })?;
     tracing::info!(%id, %cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
@@ -195,7 +195,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
     let topologies = server.topology();
-    let mut agent = Agent::start(server, &cluster.name, node.clone());
+    let mut agent = Agent::start(server, &cluster, args.dir, node.clone());
     let gatekeeper = args.tls.is_some().then(|| Gatekeeper::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
@@ -207,7 +207,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         is_local,
         gatekeeper: gatekeeper.clone(),
     };
-    let catalog = agent.catalog();
+    let catalog = agent.routing_catalog();
     let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
     let site = Site::start(tagline_console::routes(console))?;
     kafka.spawn(serve_foreigners(host, site, connections));

@@ -1,6 +1,7 @@
 //! The control plane and the command line, on real processes.
 
 mod clocks;
+mod full_stops;
 mod halts;
 mod hangs;
 mod identity;
