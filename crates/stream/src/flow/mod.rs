@@ -11,6 +11,7 @@ mod job;
 mod join;
 mod keyed;
 mod pane_folder;
+mod parcels;
 mod process;
 mod session;
 mod shuffle;

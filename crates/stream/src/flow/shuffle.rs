@@ -162,7 +162,7 @@ impl<T: Data> Stream<T> {
     }
 
     /// The same events in the next stage, each in the task that has its hash.
-    fn shuffle(
+    pub(super) fn shuffle(
         self,
         feed: Feed,
         is_keyed: bool,

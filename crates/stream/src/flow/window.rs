@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::graph::{Due, Feed, Operator, Outlet, Step};
+use super::graph::{Due, Operator, Outlet, Step};
 use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
 use crate::time::{Clock, floor, gcd};
@@ -72,8 +72,10 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         stream.graph.borrow_mut().operators.push((stream.stage, folder.clone()));
         stream.outlet.attach_in_order(move |step, event| folder.borrow_mut().push(step, event));
         let panes = stream.emit_when_due(agenda, &name, width, pace);
-        let keyed = panes.key_by(|(key, _): &(K, A)| key.clone());
-        Keyed { shuffle: self.shuffle.map(|_| Feed::Bulk), ..keyed }.shuffled()
+        match self.shuffle {
+            Some(_) => panes.shuffle_panes(&name),
+            None => panes.key_by(|(key, _): &(K, A)| key.clone()).already_partitioned().shuffled(),
+        }
     }
 }
 

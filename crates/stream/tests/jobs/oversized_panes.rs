@@ -1,11 +1,11 @@
-//! A window's partial aggregate is shuffled as one event, and an event may take at most 4 MiB.
+//! A window's partial aggregate may be larger than the 4 MiB that one shuffled event may take.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Rehearsal, Sink, Source, Time};
+use tagline_stream::{Definition, Job, JobSpec, Rehearsal, Sink, Source, Time};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -69,13 +69,45 @@ fn panes_just_under_the_limit_are_shuffled() {
 }
 
 #[test]
-#[should_panic(expected = "over the limit of 4 MiB")]
-fn known_issue_a_job_that_is_mended_does_not_get_past_a_record_with_a_huge_key() {
+fn a_job_that_is_mended_gets_past_a_record_with_a_huge_key() {
     check_mended_job_after_a_key_of(5_000_000);
 }
 
 #[test]
-#[should_panic(expected = "over the limit of 4 MiB")]
-fn known_issue_the_distinct_users_of_a_hot_key_stop_their_job() {
+fn the_distinct_users_of_a_hot_key_are_counted() {
     check_count_of_distinct(120_000);
+}
+
+#[test]
+fn large_panes_of_several_senders_arrive_whole_and_once_wherever_a_takeover_comes() {
+    const WORDS: usize = 5;
+    const WORD_BYTES: usize = 900_000;
+    fn define(job: &mut Job) {
+        job.read(Source::json("words").timed_by(|word: &Event| word.1))
+            .key_by(|word| word.0.len())
+            .tumbling(MINUTE)
+            .aggregate("text", |text: &mut String, word| *text += &word.0, |text, it| *text += it)
+            .map(|row| ["a", "b"].map(|letter| row.value.matches(letter).count()))
+            .write(Sink::json("letters"));
+    }
+    let spec = JobSpec { partitions: Some(2), tasks: Some(3), ..JobSpec::default() };
+    for steps in 0.. {
+        let mut job = Rehearsal::with(Definition::new("words", define), &spec).unwrap();
+        let send = |job: &mut Rehearsal, partition, word: &str, time| {
+            let value = format!("[\"{word}\",{time}]");
+            job.send_batch("words", partition, [(None, Some(value.as_bytes()))]);
+        };
+        for (partition, letter) in [(0, "a"), (1, "b")].repeat(WORDS) {
+            send(&mut job, partition, &letter.repeat(WORD_BYTES), 0);
+        }
+        job.run();
+        (0..2).for_each(|partition| send(&mut job, partition, "", 60_000));
+        let is_over = !(0..steps).all(|_| job.step());
+        job.crash();
+        assert_eq!(job.take::<[usize; 2]>("letters"), [[WORDS * WORD_BYTES; 2]]);
+        assert!(job.state_bytes() < 1_000);
+        if is_over {
+            break;
+        }
+    }
 }

@@ -1,0 +1,87 @@
+//! Shuffling panes of any size.
+//!
+//! A pane is committed as state while it grows, and no code of the job lies between it and its shuffle.
+//! If it could be too large for that, no new version could get past it. So a large one travels in
+//! pieces. They are sent in one commit, and a sender's events keep their order, so the receiver only has
+//! to keep the pieces of one pane for each sender.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::graph::Feed;
+use crate::encoding::{partition_hash, recall, spell};
+use crate::read_back::put_readable;
+use crate::{Data, Key, Stream, Table};
+
+/// A pane over this size is cut into pieces of this size.
+const PIECE_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Parcel<P> {
+    Whole(P),
+    Piece {
+        key_hash: u32,
+        sender: u32,
+        /// How many more pieces the pane has.
+        left: u32,
+        bytes: Bytes,
+    },
+}
+
+fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
+    spell(text, key);
+    partition_hash(text)
+}
+
+impl<K: Key, A: Data> Stream<(K, A)> {
+    /// The same panes in the next stage, each in the task that has its key.
+    pub(super) fn shuffle_panes(self, name: &str) -> Self {
+        let mut text = Vec::new();
+        let parcels =
+            self.into_parcels().shuffle(Feed::Bulk, true, move |_, parcel| match parcel {
+                Parcel::Whole((key, _)) => hash_of(&mut text, key),
+                Parcel::Piece { key_hash, .. } => *key_hash,
+            });
+        Self::from_parcels(parcels, name)
+    }
+
+    fn into_parcels(self) -> Stream<Parcel<(K, A)>> {
+        self.then(move |step, pane, outlet| {
+            let size = postcard::experimental::serialized_size(&pane);
+            if !size.is_ok_and(|bytes| bytes > PIECE_BYTES) {
+                return outlet.push(step, Parcel::Whole(pane));
+            }
+            let (key_hash, sender) = (hash_of(&mut Vec::new(), &pane.0), step.outbox.lane());
+            let mut rest = Vec::new();
+            put_readable(&mut rest, &pane);
+            let mut rest = Bytes::from(rest);
+            while !rest.is_empty() {
+                let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
+                let left = rest.len().div_ceil(PIECE_BYTES) as u32;
+                outlet.push(step, Parcel::Piece { key_hash, sender, left, bytes });
+            }
+        })
+    }
+
+    fn from_parcels(parcels: Stream<Parcel<(K, A)>>, name: &str) -> Self {
+        let mut pieces = Table::<(u32, u32), Bytes>::new();
+        let (name, graph) = (format!("pieces of {name}"), &parcels.graph);
+        let place = (parcels.stage, "a table", name.as_str());
+        graph.borrow_mut().keep::<(u32, u32), Bytes>(place, pieces.store(), pieces.view());
+        let panes = parcels.sibling();
+        let outlet = panes.outlet.clone();
+        parcels.outlet.attach_in_order(move |step, parcel| match parcel {
+            Parcel::Whole(pane) => outlet.push(step, pane),
+            Parcel::Piece { sender, left, bytes, .. } if left > 0 => {
+                pieces.insert(&(sender, left), bytes);
+            }
+            Parcel::Piece { sender, bytes, .. } => {
+                let earlier = (1..).map_while(|left| pieces.remove(&(sender, left)));
+                let mut all = Vec::from_iter([bytes].into_iter().chain(earlier));
+                all.reverse();
+                outlet.push(step, recall(&all.concat()));
+            }
+        });
+        panes
+    }
+}
