@@ -1,5 +1,12 @@
-# A panic after a shuffle does not name the input record (open)
+# A panic after a shuffle did not name the input record.
 
-The error gives the shuffle, its tag and the event's offset there, where the guide promises a stream, a partition and an offset. A shuffled event does not carry its origin. No fix was tried.
+**How it showed.** The error gave the shuffle, its tag and the event's offset there, where the guide promises a stream, a partition and an offset.
 
-**Test.** `known_issue_a_panic_after_a_shuffle_names_only_its_place_in_the_shuffle` in `tagline/tests/control/jobs.rs`.
+**Cause.** A shuffled event did not carry its origin.
+
+**Fix.** Each shuffled event carries the input record that it was made from, through any number of shuffles (`stream/src/flow/shuffle.rs`).
+What a window or a timer made comes from no one record, and is still named by its place in the shuffle.
+
+**Test.** `a_panic_after_a_shuffle_names_the_input_record` in `tagline/tests/control/jobs.rs`.
+
+**Cost.** A shuffled event takes four to nine more bytes, and a pane one more, so the format changed. Speed was not measured.

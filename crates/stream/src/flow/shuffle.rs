@@ -9,7 +9,7 @@
 //! again has only one task.
 //!
 //! ```text
-//! slice = (header, time, event)*
+//! slice = (header, time, input record, event)*
 //! header = [shuffle], [sender], watermark*          see `Link`
 //! ```
 
@@ -185,8 +185,9 @@ impl<T: Data> Stream<T> {
         };
         let outlet = next.outlet.clone();
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let (time, event) = take(input)?;
+            let (time, record, event) = take(input)?;
             if let Some(step) = step {
+                step.origin.iter_mut().for_each(|origin| origin.record = record);
                 outlet.push_at(step, time, event);
             }
             Ok(())
@@ -207,10 +208,11 @@ impl<T: Data> Stream<T> {
         });
         self.outlet.attach_in_order(move |step, event| {
             let (hash, time) = (hash_of(step, &event), step.time);
+            let record = step.origin.and_then(|origin| origin.record);
             let link = link.get().expect("a task links its shuffles");
             step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
-                put(out, &time);
+                put(out, &(time, record));
                 put_readable(out, &event);
             });
         });

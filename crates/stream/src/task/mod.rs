@@ -94,11 +94,21 @@ impl From<ReadError> for Fault {
     }
 }
 
-/// One input record.
+/// One input of the task: a record, or a shuffled event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Origin {
     tag: Tag,
     shard: ShardId,
+    offset: u64,
+    /// The record of a stream that it is, or was made from. What a window or a timer made has none.
+    pub record: Option<StreamRecord>,
+}
+
+/// One record of a stream that the job reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamRecord {
+    inlet: u32,
+    partition: u32,
     offset: u64,
 }
 
@@ -372,7 +382,15 @@ impl Task {
 
     /// The record that was being processed when the task failed, and how to say so.
     pub fn culprit(&self) -> Option<(Origin, String)> {
-        self.step.origin.map(|it| (it, format!("{} offset {}", self.name_of(it.tag), it.offset)))
+        let origin = self.step.origin?;
+        let name = match origin.record {
+            Some(StreamRecord { inlet, partition, offset }) => {
+                let stream = &self.lanes[0].graph.inlets.get(inlet as usize)?.stream;
+                format!("{stream} partition {partition} offset {offset}")
+            }
+            None => format!("{} offset {}", self.name_of(origin.tag), origin.offset),
+        };
+        Some((origin, name))
     }
 
     fn name_of(&self, tag: Tag) -> String {

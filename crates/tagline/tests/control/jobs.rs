@@ -221,8 +221,7 @@ async fn a_panic_stops_one_task_at_its_record_and_commits_nothing_of_that_step()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the error does not name the input record")]
-async fn known_issue_a_panic_after_a_shuffle_names_only_its_place_in_the_shuffle() {
+async fn a_panic_after_a_shuffle_names_the_input_record() {
     fn shuffled(job: &mut Job) {
         let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
         let checked = numbers.scan("seen", |_: &mut u8, number, out| {
