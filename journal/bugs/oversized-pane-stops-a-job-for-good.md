@@ -9,6 +9,7 @@ lies between a pane and its shuffle.
 Any other event of over 4 MiB is still a panic, which a new version can mend, because the job's own code makes that event.
 
 **Tests.** `stream/tests/jobs/oversized_panes.rs`. One test has two senders, and a takeover after each step in turn.
+A first version named a sender by its partition, which tasks of a later stage can share, and so mixed their pieces. Another test there shows that.
 
 **Cost.** A shuffled pane takes one more byte, and is measured before it is encoded; speed was not measured. Each window has one more store, so the format changed.
 A pane is still in memory whole, and is logged whole whenever it changes.

@@ -51,7 +51,7 @@ impl<K: Key, A: Data> Stream<(K, A)> {
             if !size.is_ok_and(|bytes| bytes > PIECE_BYTES) {
                 return outlet.push(step, Parcel::Whole(pane));
             }
-            let (key_hash, sender) = (hash_of(&mut Vec::new(), &pane.0), step.outbox.lane());
+            let (key_hash, sender) = (hash_of(&mut Vec::new(), &pane.0), step.outbox.sender);
             let mut rest = Vec::new();
             put_readable(&mut rest, &pane);
             let mut rest = Bytes::from(rest);

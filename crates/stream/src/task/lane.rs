@@ -25,6 +25,8 @@ pub(super) struct Lane {
     pub stage: usize,
     /// The partitions that it may write.
     pub writable: Rc<[u32]>,
+    /// No other lane of its stage has this number.
+    sender: u32,
     /// When its operators should next be advanced.
     pub wake: Option<Duration>,
     /// One for each group of shuffles whose events it takes in the order of their watermarks.
@@ -67,13 +69,21 @@ impl Lane {
                 sorters.push(Sorter::new(&graph, members));
             }
         }
-        Ok(Self { graph, stage, writable: writable.into(), wake: Some(Duration::ZERO), sorters })
+        Ok(Self {
+            graph,
+            stage,
+            writable: writable.into(),
+            sender,
+            wake: Some(Duration::ZERO),
+            sorters,
+        })
     }
 
     /// Makes it the lane that is being run. It is the task's lane with this `index`.
     pub fn enter(&self, index: usize, step: &mut Step) {
         step.lane = index;
         step.outbox.writable.clone_from(&self.writable);
+        step.outbox.sender = self.sender;
     }
 
     /// Lets operators see the watermarks of all its partitions.

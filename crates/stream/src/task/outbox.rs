@@ -27,6 +27,8 @@ pub(crate) struct Outbox {
     partitions: u32,
     /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
     pub(super) writable: Rc<[u32]>,
+    /// The number of the lane that is being run. No other lane of its stage has it, in any task.
+    pub sender: u32,
     batches: BTreeMap<Tag, BatchBuilder>,
     shuffled: BTreeMap<Tag, (u32, Vec<u8>)>,
     /// Slices that were full, oldest first.
@@ -44,6 +46,7 @@ impl Outbox {
             wiring,
             sinks,
             writable: Rc::new([]),
+            sender: 0,
             batches: BTreeMap::new(),
             shuffled: BTreeMap::new(),
             closed: Vec::new(),
@@ -52,7 +55,7 @@ impl Outbox {
         }
     }
 
-    /// A number that stays with the lane that is being run, and differs between lanes.
+    /// A number that stays with the lane that is being run. Tasks that share a partition have the same.
     pub fn lane(&self) -> u32 {
         self.writable[0]
     }

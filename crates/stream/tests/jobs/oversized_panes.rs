@@ -111,3 +111,31 @@ fn large_panes_of_several_senders_arrive_whole_and_once_wherever_a_takeover_come
         }
     }
 }
+
+#[test]
+fn the_pieces_of_two_tasks_that_share_a_partition_are_kept_apart() {
+    const LETTERS: [&str; 4] = ["a", "b", "c", "d"];
+    const WORD_BYTES: usize = 3_900_000;
+    fn define(job: &mut Job) {
+        job.read(Source::json("words").timed_by(|word: &Event| word.1))
+            .key_by(|word| word.0.chars().next().unwrap_or('a'))
+            .shuffled()
+            .key_by(|word| word.0.len())
+            .tumbling(MINUTE)
+            .aggregate("text", |text: &mut String, word| *text += &word.0, |text, it| *text += it)
+            .map(|row| LETTERS.map(|letter| row.value.matches(letter).count()))
+            .write(Sink::json("letters"));
+    }
+    let spec = JobSpec { partitions: Some(1), tasks: Some(5), ..JobSpec::default() };
+    let mut job = Rehearsal::with(Definition::new("words", define), &spec).unwrap();
+    // Late panes are sent at once, so the two tasks' commits overlap.
+    job.send("words", "", &("", 60_000));
+    job.send("words", "", &("", 0));
+    job.take::<[usize; 4]>("letters");
+    for letter in LETTERS {
+        job.send("words", "", &(letter.repeat(WORD_BYTES), 0));
+    }
+    let rows = job.take::<[usize; 4]>("letters");
+    let sums = [0, 1, 2, 3].map(|letter| rows.iter().map(|row| row[letter]).sum::<usize>());
+    assert_eq!(sums, [WORD_BYTES; 4]);
+}
