@@ -137,9 +137,7 @@ impl Catalog {
                 self.tags.insert(name, tag);
             }
             Change::Job(job) => {
-                if !self.jobs.contains_key(&job.id) {
-                    self.note_new_job(&job);
-                }
+                self.note_new_uses(&job);
                 self.jobs_used = self.jobs_used.max(job.id.0);
                 self.use_spaces_below(job.spaces().end);
                 if !job.running {

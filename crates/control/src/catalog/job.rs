@@ -166,6 +166,14 @@ impl Job {
             && Plan { standbys: other.plan.standbys, ..plan.clone() } == other.plan
     }
 
+    /// Whether it can go on with `next`, or else what stops that. It can always go back one release.
+    pub fn check_upgrade(&self, next: &Release) -> Result<(), String> {
+        match self.previous.as_ref() == Some(next) {
+            true => Ok(()),
+            false => self.plan.release.check_successor(next),
+        }
+    }
+
     /// Its own spaces. They are trimmed away when it is removed.
     pub fn spaces(&self) -> Range<u32> {
         self.first_space..self.first_space + self.plan.spaces

@@ -67,9 +67,10 @@ impl Catalog {
     }
 
     /// Retention must not take a new job's input before the job has had time to hold it, and
-    /// clients must not write its outputs.
-    pub(super) fn note_new_job(&mut self, job: &Job) {
-        for used in &job.plan.streams {
+    /// clients must not write its outputs. An upgrade may add some to the end of the plan.
+    pub(super) fn note_new_uses(&mut self, job: &Job) {
+        let known = self.jobs.get(&job.id).map_or(0, |earlier| earlier.plan.streams.len());
+        for used in job.plan.streams.iter().skip(known) {
             if let Some(stream) = self.stream(&used.name).cloned() {
                 self.note_unenforced_stream(&stream);
             }

@@ -43,12 +43,14 @@ pub struct Release {
     pub fixed: BTreeMap<String, String>,
     /// All else that gives its cursors and state their meaning: each subject, and what is so of it.
     pub shape: BTreeMap<String, String>,
+    /// The streams that it writes before any shuffle. A successor may have more, as for its rejects.
+    pub first_outputs: BTreeSet<String>,
 }
 
 impl Release {
     /// Whether `next` can go on from what this release has committed, or else what stops it.
     ///
-    /// The rule is the same in both directions, so whatever was rolled out can be rolled back.
+    /// But for new outputs, the rule is the same in both directions.
     pub fn check_successor(&self, next: &Self) -> Result<(), String> {
         if self.code.kind != next.code.kind {
             return Err(format!("it is a {}, not a {}", self.code.kind, next.code.kind));
@@ -65,7 +67,9 @@ impl Release {
                 (Some(_), None) => Some(format!("{it} would be gone")),
                 (None, _) => Some(format!("{it} would be new")),
             });
-        let mut reasons: Vec<_> = params.chain(shape).collect();
+        let dropped = self.first_outputs.difference(&next.first_outputs);
+        let dropped = dropped.map(|stream| format!("output {stream} would be gone"));
+        let mut reasons: Vec<_> = params.chain(shape).chain(dropped).collect();
         if reasons.len() > MAX_REASONS {
             let rest = reasons.split_off(MAX_REASONS).len();
             reasons.push(format!("and {rest} more"));

@@ -70,7 +70,7 @@ impl Catalog {
         if from != (job.id, job.revision) && job.plan.release != *release {
             return Err(Rejection::Outdated(name.into()));
         }
-        job.plan.release.check_successor(release).map_err(Rejection::Misfit)?;
+        job.check_upgrade(release).map_err(Rejection::Misfit)?;
         if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
             return Err(Rejection::NoWorker(release.code.to_string()));
         } else if job.plan.release != *release {
@@ -153,7 +153,12 @@ impl Catalog {
     }
 
     /// The stream as it will be once job `id` uses it. A new one gets `space`.
-    fn fit_stream(&self, id: JobId, used: &StreamUse, space: u32) -> Result<Stream, Rejection> {
+    pub(super) fn fit_stream(
+        &self,
+        id: JobId,
+        used: &StreamUse,
+        space: u32,
+    ) -> Result<Stream, Rejection> {
         let (name, homes) = (used.name.clone(), used.homes.clone());
         let (owner, retention) = match used.access {
             Access::Read => (None, Retention::JOB_INPUT),

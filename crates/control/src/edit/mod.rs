@@ -7,6 +7,7 @@
 //! that it was made from.
 
 mod jobs;
+mod new_outputs;
 mod nodes;
 mod streams;
 
@@ -113,6 +114,9 @@ impl Edit {
             Self::StartJob { plan, .. } => {
                 let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
                 streams.chain([Subject::Job(plan.name.clone())]).collect()
+            }
+            Self::UpgradeJob { release, .. } => {
+                release.first_outputs.iter().cloned().map(Subject::Stream).collect()
             }
             Self::RemoveJob(name) => vec![Subject::Job(name.clone())],
             _ => Vec::from_iter(self.stream().map(|name| Subject::Stream(name.into()))),
@@ -239,7 +243,7 @@ impl Catalog {
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
             Edit::UpgradeJob { name, from, release } => {
-                self.upgrade_job(name, *from, release)?.into()
+                return self.add_outputs(self.upgrade_job(name, *from, release)?);
             }
             Edit::RollBackJob { name, from } => self.roll_back_job(name, *from)?.into(),
             Edit::Forget(id) => self.forget(*id)?,

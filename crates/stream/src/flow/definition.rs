@@ -1,6 +1,6 @@
 //! A version of a kind of job, and the releases that parameters make of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 
 use tagline_control::{Code, Release};
@@ -54,7 +54,7 @@ impl Definition {
     pub fn code(&self) -> Code {
         let fingerprint = |graph: Graph| {
             let mut bytes = Vec::new();
-            put(&mut bytes, &(graph.shape(), graph.fixed));
+            put(&mut bytes, &(graph.shape(), first_outputs(&graph), &graph.fixed));
             murmur2::murmur64a(&bytes, FINGERPRINT_SEED)
         };
         let fingerprint = catch_unwind(|| self.build(&Params::new()).map_or(0, fingerprint));
@@ -75,7 +75,8 @@ impl Definition {
             return Err(PlanError::HiddenPart(part));
         }
         let (shape, params) = (graph.shape(), params.clone());
-        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape })
+        let first_outputs = first_outputs(&graph);
+        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape, first_outputs })
     }
 
     /// The `changes`, and those `earlier` parameters that this version still has.
@@ -91,4 +92,8 @@ impl Definition {
     pub(crate) fn build(&self, params: &Params) -> Result<Graph, PlanError> {
         Job::define(self.define, params).into_graph()
     }
+}
+
+fn first_outputs(graph: &Graph) -> BTreeSet<String> {
+    graph.written_by(0).map(String::from).collect()
 }

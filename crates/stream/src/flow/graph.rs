@@ -333,7 +333,7 @@ impl Graph {
             let [one, other] = inlets.map(|it| &self.inlets[it].stream);
             facts.push((format!("input {one}"), format!("paced with {other}")));
         }
-        for Output { stage, stream, .. } in &self.outputs {
+        for Output { stage, stream, .. } in self.outputs.iter().filter(|it| it.stage > 0) {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));
         }
         for (subject, anatomy, _) in self.anatomies() {

@@ -32,7 +32,14 @@ pub struct StageOutline {
 impl Outline {
     /// The outline of a job that this library planned. That of any other is empty.
     pub fn of(job: &Job) -> Self {
-        take::<Layout>(&mut &job.plan.layout[..]).map(|layout| layout.outline).unwrap_or_default()
+        let Ok(Layout { mut outline, .. }) = take(&mut &job.plan.layout[..]) else {
+            return Self::default();
+        };
+        if let Some(StageOutline { writes, .. }) = outline.stages.first_mut() {
+            let added = job.plan.release.first_outputs.iter().filter(|it| !writes.contains(it));
+            writes.extend(Vec::from_iter(added.cloned()));
+        }
+        outline
     }
 
     pub(crate) fn draw(graph: &Graph) -> Self {

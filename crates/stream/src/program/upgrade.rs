@@ -55,7 +55,7 @@ impl UpgradeArgs {
             let release = self.release(&job, definitions)?;
             let code = release.code.clone();
             if self.check {
-                job.plan.release.check_successor(&release).map_err(Rejection::Misfit)?;
+                job.check_upgrade(&release).map_err(Rejection::Misfit)?;
                 return Ok(format!("{code} fits the state of {name}"));
             }
             let mut asked = release.params.clone();

@@ -76,8 +76,7 @@ fn queues_keep_the_type_of_their_own_keys() {
 
 /// The error of a job that a bad record has stopped advises this very change.
 #[test]
-#[should_panic(expected = "the upgrade is refused")]
-fn known_issue_an_upgrade_cannot_begin_to_write_rejects() {
+fn an_upgrade_can_begin_to_write_rejects_and_cannot_drop_an_output() {
     fn copy(job: &mut Job) {
         job.read(Source::<u32>::json("a")).write(Sink::json("b"));
     }
@@ -86,11 +85,14 @@ fn known_issue_an_upgrade_cannot_begin_to_write_rejects() {
         job.rejects().write(Sink::json("bad"));
     }
     assert_eq!(verdict(copy, copy_or_reject), Ok(()), "the upgrade is refused");
+    assert_eq!(verdict(copy_or_reject, copy), Err("output bad would be gone".into()));
 }
 
 /// A job that was started can be resumed, whatever was accepted in between.
 mod resuming {
-    use tagline_control::{Catalog, Edit, Founder, Plan, Settings, genesis};
+    use tagline_control::{
+        Access, Catalog, Change, Edit, Founder, Movable, Plan, Settings, TaskId, genesis,
+    };
     use tagline_log::NodeId;
     use tagline_stream::JobSpec;
 
@@ -138,6 +140,39 @@ mod resuming {
             Edit::UpgradeJob { name: "counts".into(), from: (job.id, job.revision), release };
         let definition = if make(catalog, upgrade).is_ok() { SECOND } else { FIRST };
         assert_eq!(resume(catalog, definition), Ok(()));
+    }
+
+    #[test]
+    fn a_new_output_goes_where_its_tasks_are_and_the_job_can_be_rolled_back_and_resumed() {
+        const REJECTING: Definition = Definition::new("counts", |job| {
+            counts(job, ["read", "count"]);
+            job.rejects().write(Sink::json("bad"));
+        });
+        let catalog = &mut cluster();
+        resume(catalog, FIRST).unwrap();
+        make(catalog, Edit::StopJob("counts".into())).unwrap();
+        let (name, id) = (String::from("counts"), catalog.job("counts").unwrap().id);
+        let release = REJECTING.release(&Params::new()).unwrap();
+        let upgrade = Edit::UpgradeJob { name: name.clone(), from: (id, 1), release };
+
+        let task = Movable::Task { job: name.clone(), task: "read-0".into() };
+        let to = catalog.job("counts").unwrap().plan.tasks[1].home;
+        make(catalog, Edit::Move(task, to)).unwrap();
+        assert!(make(catalog, upgrade.clone()).is_err_and(|it| it.contains("is being moved")));
+        let number = catalog.moves().next().unwrap().0;
+        catalog.apply(&Change::MoveEnded(number, true));
+        make(catalog, upgrade).unwrap();
+
+        let job = catalog.job("counts").unwrap();
+        let is_beside = |(task, _): (TaskId, _)| {
+            let home = catalog.home(job.changelog(task.index));
+            job.partitions(task, Access::Write).all(|tag| catalog.home(tag) == home)
+        };
+        assert!(job.tasks().all(is_beside));
+        assert_eq!(catalog.stream("bad").unwrap().owner, Some(id));
+        assert_eq!(resume(&mut catalog.clone(), REJECTING), Ok(()));
+        make(catalog, Edit::RollBackJob { name, from: (id, 2) }).unwrap();
+        assert_eq!(resume(catalog, FIRST), Ok(()));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tagline_control::status::Status;
 use tagline_control::{Admin, Phase};
 use tagline_log::{Seek, Tag};
-use tagline_stream::program::{StartArgs, WorkerArgs};
+use tagline_stream::program::{StartArgs, UpgradeArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Sink, Source};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process};
 
@@ -246,4 +246,29 @@ async fn a_panic_after_a_shuffle_names_the_input_record() {
     .await;
     let is_named = error.contains("numbers partition 0 offset 2");
     assert!(is_named, "the error does not name the input record: {error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_a_bad_record_has_stopped_goes_on_after_the_upgrade_that_its_error_advises() {
+    fn copy(job: &mut Job) {
+        job.read(Source::<u32>::json("numbers")).write(Sink::json("copies"));
+    }
+    fn copy_or_reject(job: &mut Job) {
+        copy(job);
+        job.rejects().map(|reject| reject.offset).write(Sink::json("bad"));
+    }
+    const JOBS: &[Definition] =
+        &[Definition::new("copy", copy), Definition::new("copy", copy_or_reject).version(2)];
+    let cluster = cluster(1, &[]);
+    let (admin, address) = (connect(&cluster).await, cluster.address().to_owned());
+    let worker = Line::<WorkerArgs>::parse_from(["", "--threads", "1"]).args;
+    tokio::spawn(async move { worker.serve(&address, None, JOBS).await });
+    let start = Line::<StartArgs>::parse_from(["", "copy", "--partitions", "2"]).args;
+    start.start(&admin, &JOBS[..1]).await.unwrap();
+
+    tagline(&cluster, "stream write numbers -p 1 11 twelve 13");
+    status_when(&admin, "it fails", |it| it.tasks[1].report.phase == Phase::Failed).await;
+    Line::<UpgradeArgs>::parse_from(["", "copy"]).args.upgrade(&admin, JOBS).await.unwrap();
+    assert_eq!(rows(&cluster, "copies -p 1", 2).await, [11, 13]);
+    assert_eq!(rows(&cluster, "bad -p 1", 1).await, [1]);
 }
