@@ -43,7 +43,7 @@ attempt made its new worker look overloaded, so that a healthy task was moved aw
 
 One impression can release 200,000 waiting clicks, and that turn takes over a second. The first version abandoned the thread twice before an attempt was
 given long enough, so the outcomes came after 7 s, which `audit/test_avalanches.py` caught. Now each event that a process emits, and each item of a queue that
-it visits, counts as progress. The price is that a process which emits for ever, or cycles a queue for ever, is not taken for hung. Its job still shows as stalled.
+it visits, counts as progress. That holds for the first minute of a turn, so a process which emits for ever, or cycles a queue for ever, is taken for hung after that.
 
 ## What was checked
 
@@ -55,4 +55,4 @@ plays out both kinds of hang under the real controller.
 
 - An abandoned thread keeps its memory and its connections until it wakes or the worker restarts. If it spins, it does so at the lowest priority.
 - Progress is counted in turns. Job code that takes over a second for one turn's records is treated as hung, until its allowance has grown.
-- A task that turns and commits nothing, for a cause other than its thread, shows as stalled and is not replaced.
+- A task that turns and commits nothing, for a cause other than its thread, is [replaced only after a minute](bugs/stalled-task-is-never-replaced.md).

@@ -63,6 +63,8 @@ pub struct TaskReport {
     pub instance: u64,
     /// How many markers that instance has saved.
     pub markers: u64,
+    /// Whether it has a further marker that is not saved yet.
+    pub is_committing: bool,
     /// How many records and shuffled events it has processed.
     pub records: u64,
     /// How long its markers with output came after their input.

@@ -17,6 +17,7 @@ mod replica_moves;
 mod restore;
 mod scribe;
 mod sick_hosts;
+mod stalls;
 mod weights;
 mod word;
 
@@ -33,6 +34,7 @@ use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use sick_hosts::SickHosts;
+use stalls::Stalls;
 use tagline_log::{Failure, Policy, ShardId};
 use weights::Weights;
 use word::Word;
@@ -86,6 +88,7 @@ pub struct Controller {
     placer: Placer,
     healer: Healer,
     hangs: Hangs,
+    stalls: Stalls,
     enforcement: Enforcement,
     weights: Weights,
     sick_hosts: SickHosts,
@@ -113,6 +116,7 @@ impl Controller {
             liveness: Liveness::new(now, catalog.workers.keys().copied()),
             names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
             hangs: Hangs::new(now, &catalog),
+            stalls: Stalls::default(),
             enforcement: Enforcement::new(&catalog),
             roll: DutyRoll::new(catalog.clone()),
             scribe: Scribe::new(catalog),
@@ -233,6 +237,7 @@ impl Controller {
         }
         self.words.insert(id, Word::of(beat));
         self.hangs.handle_beat(now, id, beat);
+        self.stalls.handle_worker(now, self.scribe.ahead(), id, beat);
         if !self.scribe.is_backlogged() {
             self.scribe.stage(restore::catch_up(self.scribe.ahead(), beat));
         }
@@ -261,6 +266,7 @@ impl Controller {
             if **known != beat.node {
                 self.scribe.stage([Change::Node(beat.id, Arc::new(beat.node.clone()))]);
             }
+            self.stalls.handle_node(now, beat);
             let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
             self.scribe.stage(settled);
             for &(shard, checked, newer) in &beat.milestones {
@@ -314,7 +320,10 @@ impl Controller {
         if self.scribe.is_backlogged() {
             return;
         }
-        let hung = self.hangs.overdue(now, self.scribe.ahead());
+        let mut hung = self.hangs.overdue(now, self.scribe.ahead());
+        if let Some(task) = self.stalls.poll_overdue(now, self.scribe.ahead()) {
+            hung.entry(task).or_insert(false);
+        }
         if !hung.is_empty() {
             self.stir(now);
         }

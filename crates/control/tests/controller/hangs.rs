@@ -1,7 +1,7 @@
 //! What the controller does about tasks whose thread hangs while their worker's beats go on.
 
 use tagline_control::controller::TICK;
-use tagline_control::{Hang, TaskId};
+use tagline_control::{Hang, TaskId, TaskReport};
 
 use crate::world::{World, millis};
 
@@ -71,12 +71,53 @@ fn nothing_moves_while_most_workers_hang_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "the stalled task was never replaced")]
-fn known_issue_a_task_whose_thread_turns_is_not_replaced_although_it_commits_nothing() {
+fn a_task_whose_thread_turns_is_replaced_if_it_commits_nothing() {
     let mut world = World::with_job(2, 2, 1);
     let task = world.running(0)[0];
     let claim = world.catalog.assignments[&task].claim;
     world.workers[0].stalled = Some(task);
     world.run(millis(600_000));
     assert!(world.catalog.assignments[&task].claim > claim, "the stalled task was never replaced");
+}
+
+/// The seconds at which a task is replaced, if at each second every worker says this of it.
+fn replacements(world: &mut World, seconds: u64, report: fn(u64) -> TaskReport) -> Vec<u64> {
+    let task = *world.catalog.assignments.keys().next().unwrap();
+    let is_replaced = |&second: &u64| {
+        let claim = world.catalog.assignments[&task].claim;
+        world.workers.iter_mut().for_each(|it| it.figures = [(task, report(second))].into());
+        world.run(millis(1000));
+        world.catalog.assignments[&task].claim != claim
+    };
+    (0..seconds).filter(is_replaced).collect()
+}
+
+#[test]
+fn a_task_whose_marker_is_never_saved_is_replaced_ever_less_often() {
+    let report = |records| TaskReport { records, is_committing: true, ..TaskReport::default() };
+    let seconds = replacements(&mut World::with_job(1, 1, 0), 1500, report);
+    assert_eq!(Vec::from_iter(seconds.iter().map(|it| it / 60)), [1, 5, 21]);
+}
+
+#[test]
+fn a_task_that_is_paced_or_slow_or_commits_seldom_is_left_alone() {
+    let reports: [fn(u64) -> TaskReport; 3] = [
+        |lag| TaskReport { lag, paced: lag, ..TaskReport::default() },
+        |at| TaskReport { lag: 9, markers: at / 50, is_committing: true, ..TaskReport::default() },
+        |records| TaskReport { lag: 9, records, ..TaskReport::default() },
+    ];
+    for report in reports {
+        assert!(replacements(&mut World::with_job(2, 2, 1), 300, report).is_empty());
+    }
+}
+
+#[test]
+fn nor_is_one_replaced_that_may_be_waiting_for_a_shard() {
+    let mut world = World::with_job(2, 2, 1);
+    let report = |_| TaskReport { lag: 9, ..TaskReport::default() };
+    let nodes = std::mem::take(&mut world.live_nodes);
+    assert!(replacements(&mut world, 300, report).is_empty());
+    world.live_nodes = nodes;
+    assert!(replacements(&mut world, 50, report).is_empty());
+    assert_eq!(replacements(&mut world, 30, report).len(), 1);
 }

@@ -34,6 +34,8 @@ pub struct Process {
     pub hangs: BTreeMap<TaskId, Hang>,
     /// A task of its own whose input piles up, while it commits nothing.
     pub stalled: Option<TaskId>,
+    /// What it says of some tasks' progress.
+    pub figures: BTreeMap<TaskId, TaskReport>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -262,6 +264,7 @@ impl World {
             let error = (is_broken && phase == Phase::Running).then(|| "panicked".into());
             let is_refused = matches!(*duty, Duty::Run { claim } if claim < process.claim_in_log);
             let usage = self.usage.map(|usage| usage(task.index, self.now));
+            let figures = process.figures.get(&task).cloned().unwrap_or_default();
             let higher_claim = is_refused.then_some(process.claim_in_log);
             (
                 task,
@@ -274,8 +277,12 @@ impl World {
                     millicores: usage.map(|usage| usage.0),
                     state_bytes: usage.map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
-                    lag: if process.stalled == Some(task) { self.now.as_secs() } else { 0 },
-                    ..TaskReport::default()
+                    lag: if process.stalled == Some(task) {
+                        self.now.as_secs()
+                    } else {
+                        figures.lag
+                    },
+                    ..figures
                 },
             )
         };

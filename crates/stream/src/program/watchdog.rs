@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::board::Board;
+use crate::worker::PulseWatch;
 use crate::{Pulse, Supervisor, ThreadId};
 
 const PERIOD: Duration = Duration::from_millis(200);
@@ -43,7 +44,7 @@ struct Thread {
     handle: JoinHandle<()>,
     kernel_id: Arc<OnceLock<Pid>>,
     pulse: Arc<Pulse>,
-    last_count: u64,
+    progress: PulseWatch,
     stuck: Duration,
     /// Its processor time when it was last found stuck.
     used: Option<Duration>,
@@ -146,14 +147,14 @@ impl Thread {
                 _ = number.and_then(Pid::from_raw).map(|id| own_id.set(id));
                 run(launch);
             })?;
-        let (last_count, stuck, used) = (0, Duration::ZERO, None);
-        Ok(Self { duties, runtime, handle, kernel_id, pulse, last_count, stuck, used })
+        let (progress, stuck, used) = (PulseWatch::default(), Duration::ZERO, None);
+        Ok(Self { duties, runtime, handle, kernel_id, pulse, progress, stuck, used })
     }
 
     /// Brings `stuck` up to date, and gives the task whose turn it is.
     fn sample(&mut self) -> Option<TaskId> {
         let (count, task) = self.pulse.read();
-        if std::mem::replace(&mut self.last_count, count) != count {
+        if self.progress.has_advanced(count, PERIOD) {
             (self.stuck, self.used) = (Duration::ZERO, None);
         } else if self.stuck.is_zero() {
             // It may only be idle, or waiting for the log. If so, it will run this.

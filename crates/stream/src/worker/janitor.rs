@@ -53,7 +53,7 @@ struct Round {
     chores: Chores,
 }
 
-/// The offset at which one of a task's inputs ends on one shard.
+/// The offset at which one of a task's inputs ends on one shard, or zero if none of it is left.
 pub(super) struct End {
     pub task: TaskId,
     pub input: (Tag, ShardId),
@@ -138,10 +138,12 @@ impl Janitor {
                 let end = |(((task, tag), seen), info): ((_, Seen), &TagInfo)| {
                     // A deleted tag has no last slice, only a trim point.
                     let last = info.last.unwrap_or_default().stamp.max(info.trimmed);
+                    // A task that starts after all was trimmed never comes to the end, and is not behind.
+                    let offset = if last > info.trimmed { info.end_offset() } else { 0 };
                     End {
                         task,
                         input: (tag, round.shard),
-                        offset: info.end_offset(),
+                        offset,
                         lacks_slice_seen_at: (last < seen.stamp).then_some(seen.at),
                     }
                 };

@@ -29,6 +29,7 @@ use cpu::ThreadCpu;
 use janitor::Janitor;
 use link::{Link, Owners};
 pub use pulse::Pulse;
+pub(crate) use pulse::PulseWatch;
 use rota::Rota;
 use runner::{Recipe, Runner, recipe};
 pub use supervisor::{Supervisor, ThreadId};
