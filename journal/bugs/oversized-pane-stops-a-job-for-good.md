@@ -7,6 +7,7 @@ lies between a pane and its shuffle.
 
 **Fix.** A pane of over 1 MiB is shuffled in pieces, which the receiver keeps as state until the last has come (`stream/src/flow/parcels.rs`). That covers tumbling, hopping and session windows.
 Any other event of over 4 MiB is still a panic, which a new version can mend, because the job's own code makes that event.
+The limit leaves out headers. While it counted them, a record within a few bytes of it could be committed to one shuffle, and be refused by a later stage that only passes it on.
 
 **Tests.** `stream/tests/jobs/oversized_panes.rs`. One test has two senders, and a takeover after each step in turn.
 A first version named a sender by its partition, which tasks of a later stage can share, and so mixed their pieces. Another test there shows that.

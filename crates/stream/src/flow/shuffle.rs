@@ -213,7 +213,9 @@ impl<T: Data> Stream<T> {
             step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
                 put(out, &(time, record));
+                let start = out.len();
                 put_readable(out, &event);
+                out.len() - start
             });
         });
         next

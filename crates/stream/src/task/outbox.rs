@@ -16,7 +16,8 @@ use crate::plan::Wiring;
 const FULL_BYTES: usize = 256 << 10;
 /// A slice takes nothing more once it is this large. Only one enormous step can get it there.
 const SLICE_BYTES: usize = 1 << 20;
-/// One record or event must leave room in a marker for a slice's worth of others.
+/// One record or event must leave room in a marker for a slice's worth of others. Headers do not count,
+/// because they differ from stage to stage, and what one stage has committed the next must be able to pass on.
 const MAX_ITEM_BYTES: usize = 4 << 20;
 
 pub(crate) struct Outbox {
@@ -97,28 +98,29 @@ impl Outbox {
         let batch = self.batches.entry(tag).or_default();
         let before = batch.size();
         batch.push(time.max(0), key, Some(value));
-        self.bytes += checked(batch.size() - before);
+        check_size(key.map_or(0, <[u8]>::len) + value.len());
+        self.bytes += batch.size() - before;
         if batch.size() >= SLICE_BYTES {
             self.closed.extend(self.batches.remove_entry(&tag).map(batch_part));
         }
     }
 
     /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has
-    /// `hash`.
+    /// `hash`. `encode` gives the event's size without its header.
     pub fn send(
         &mut self,
         shuffle: usize,
         to: usize,
         hash: u32,
-        encode: impl FnOnce(&mut Vec<u8>),
+        encode: impl FnOnce(&mut Vec<u8>) -> usize,
     ) {
         let tag = self.wiring.events(shuffle, to, self.wiring.layout.stages[to].task_for(hash));
         let (count, events) =
             self.shuffled.entry(tag).or_insert_with(|| (0, Vec::with_capacity(256)));
         let before = events.len();
-        encode(events);
+        check_size(encode(events));
         *count += 1;
-        self.bytes += checked(events.len() - before);
+        self.bytes += events.len() - before;
         if events.len() >= SLICE_BYTES {
             self.closed.extend(self.shuffled.remove_entry(&tag).map(shuffle_part));
         }
@@ -134,12 +136,11 @@ impl Outbox {
     }
 }
 
-fn checked(bytes: usize) -> usize {
+fn check_size(bytes: usize) {
     assert!(
         bytes <= MAX_ITEM_BYTES,
         "an event of {bytes} bytes is over the limit of 4 MiB; split it"
     );
-    bytes
 }
 
 fn batch_part((tag, mut batch): (Tag, BatchBuilder)) -> Part {

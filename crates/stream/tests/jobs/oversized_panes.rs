@@ -139,3 +139,24 @@ fn the_pieces_of_two_tasks_that_share_a_partition_are_kept_apart() {
     let sums = [0, 1, 2, 3].map(|letter| rows.iter().map(|row| row[letter]).sum::<usize>());
     assert_eq!(sums, [WORD_BYTES; 4]);
 }
+
+/// No code of the job lies between those stages, so no new version could get it past a second limit.
+#[test]
+fn a_record_that_has_been_committed_on_its_way_to_a_later_stage_is_not_too_large_there() {
+    fn define(job: &mut Job) {
+        let sink = || Sink::new("out", |&bytes: &usize, out| out.resize(bytes, b'1'));
+        let (sizes, copies) = job.read(Source::json("sizes").timed_by(|_| 0)).branch(usize::clone);
+        sizes.write(sink());
+        let none = copies.filter(|_| false).key_by(usize::clone).shuffled();
+        none.key_by(usize::clone).shuffled().write(sink());
+    }
+    for bytes in (4 << 20) - 40..=4 << 20 {
+        let spec = JobSpec { partitions: Some(1), tasks: Some(3), ..JobSpec::default() };
+        let mut job = Rehearsal::with(Definition::new("relay", define), &spec).unwrap();
+        job.send("sizes", "", &bytes);
+        if catch_unwind(AssertUnwindSafe(|| job.run())).is_err() {
+            let is_committed = job.stored().any(|slice| slice.data.len() > 1 << 20);
+            assert!(!is_committed, "a record of {bytes} bytes was committed and then refused");
+        }
+    }
+}
