@@ -32,6 +32,8 @@ const STALE: Duration = Duration::from_secs(1);
 const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a search goes beyond the control shard's replicas.
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
+/// If no controller has answered for this long, the nodes that the worker knows may all be gone.
+const LOST: Duration = Duration::from_secs(2);
 /// A worker that is leaving does not wait longer than this for a controller.
 const ABANDONED: Duration = Duration::from_secs(2);
 /// A worker is idle when its duties and its tasks' progress have been the same for this long.
@@ -52,6 +54,8 @@ pub struct Attendant {
     /// Their [`Duties::asked_at`], which is no news in itself.
     asked_at: Duration,
     version: u64,
+    /// The last [`Duties::topology_version`].
+    topology_version: u64,
     has_news: bool,
     /// If it is leaving, when it will go unless the controller tells it to wait.
     leave_at: Option<Duration>,
@@ -65,6 +69,8 @@ pub struct Attendant {
     busy_at: Duration,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
+    /// When a controller last answered.
+    answered_at: Duration,
     /// How long it kept the last beat.
     pace: Duration,
     search_at: Duration,
@@ -92,6 +98,7 @@ impl Attendant {
             fingerprints: BTreeMap::new(),
             asked_at: now,
             version: 0,
+            topology_version: 0,
             has_news: false,
             leave_at: None,
             reports: BTreeMap::new(),
@@ -100,6 +107,7 @@ impl Attendant {
             has_progress: false,
             busy_at: now,
             controller: None,
+            answered_at: now,
             pace: SLOW_BEAT,
             search_at: now,
             wide_search_at: now,
@@ -206,9 +214,9 @@ impl Attendant {
             Some(log::Reply::Owner(Some(bytes))) => decode(bytes),
             _ => None,
         };
-        if let (Some(at), Some(Reply::Noted | Reply::Duties { .. })) = (&mut self.leave_at, &reply)
-        {
-            *at = now + ABANDONED;
+        if let Some(Reply::Noted | Reply::Duties { .. }) = reply {
+            self.answered_at = now;
+            self.leave_at = self.leave_at.and(Some(now + ABANDONED));
         }
         match reply {
             Some(Reply::Dismissed) => self.leave_at = self.leave_at.and(Some(now)),
@@ -247,6 +255,9 @@ impl Attendant {
             // If one of these is the controller later, it will be on a connection that works.
             let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
             stale.for_each(|it| session.hang_up(it.node));
+            if session.topology().version < self.topology_version {
+                self.topology_calls.insert(session.linger(node, Inquiry::Topology));
+            }
             self.beat(now, node, session);
         }
         let overdue_at = self.sent_at(node)? + self.pace + OVERDUE;
@@ -263,6 +274,9 @@ impl Attendant {
     fn search(&mut self, now: Duration, session: &mut Session) -> Duration {
         if now < self.search_at {
             return self.search_at;
+        }
+        if now >= self.answered_at + LOST {
+            session.request_search();
         }
         let topology = session.topology();
         let control = topology.shards.get(&ShardId::CONTROL);
@@ -337,6 +351,7 @@ impl Attendant {
             }
         }
         if version >= self.version {
+            self.topology_version = std::mem::take(&mut duties.topology_version);
             // A rollout stays halted only while every beat tells of the failure.
             self.reports.retain(|task, report| match duties.tasks.get(task) {
                 Some(Duty::Run { .. }) if report.doubted_claim.is_some() => true,

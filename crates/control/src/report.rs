@@ -21,6 +21,8 @@ pub struct Duties {
     /// have undone them.
     #[serde(skip)]
     pub asked_at: Duration,
+    /// The version of the controller's topology. A worker that has an older one asks for this one.
+    pub topology_version: u64,
 }
 
 /// A worker's part in one task.

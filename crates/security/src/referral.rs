@@ -9,8 +9,12 @@ use crate::sasl::plain;
 
 /// Checks the value of an HTTP `Authorization` header with the nodes at `addresses`. While none of
 /// them answers, everyone is denied.
-pub async fn refer_basic(addresses: &str, member: &Membership, header: &str) -> Result<(), Denied> {
+pub async fn refer_basic(
+    cluster: &Contact,
+    member: &Membership,
+    header: &str,
+) -> Result<(), Denied> {
     let (name, password) = parse_basic(header).ok_or(Denied)?;
     let credentials = member.as_visitor(plain(&name, &password).into());
-    discover(Contact::new(addresses, credentials)).await.map(drop).or(Err(Denied))
+    discover(cluster.with_credentials(credentials)).await.map(drop).or(Err(Denied))
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
+use tagline_log::ShardId;
 
 use crate::{Assignment, Catalog, Duties, Duty, JobId, TaskId, WorkerId};
 
@@ -67,6 +68,10 @@ impl DutyRoll {
             let has_part = |sheet: &Sheet| sheet.tasks.keys().any(|task| task.job == job);
             touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
         }
+        // A worker must know where to look for the next controller before it loses this one.
+        if before.shards.get(&ShardId::CONTROL) != self.saved.shards.get(&ShardId::CONTROL) {
+            touched.extend(self.sheets.keys());
+        }
         for &worker in &touched {
             self.sheets.entry(worker).or_default().version = self.saved.version;
         }
@@ -110,7 +115,8 @@ impl DutyRoll {
         let hangs = tasks.keys().map(|task| (*task, self.saved.assignments[task].hangs));
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
         let jobs = jobs.map(|job| (job.id, job.clone())).collect();
-        Some(Duties { jobs, tasks, hangs, ..Duties::default() })
+        let topology_version = self.saved.topology_version();
+        Some(Duties { jobs, tasks, hangs, topology_version, ..Duties::default() })
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_control::protocol::{self, Reply, WorkerBeat, decode, encode};
-use tagline_control::{Attendant, Duty, Founder, TaskReport, Worker, genesis};
+use tagline_control::{Attendant, Catalog, Duty, Edit, Founder, TaskReport, Worker, genesis};
 use tagline_log::protocol::{self as log, Inquiry, Request, RequestId, Response};
-use tagline_log::{NodeId, Session, TICK, Transmit};
+use tagline_log::{NodeId, Session, ShardId, TICK, Topology, Transmit};
 
 use crate::world::{World, millis};
 
@@ -19,6 +19,8 @@ struct Caller {
     session: Session,
     beats: BTreeMap<NodeId, RequestId>,
     last_beat: Option<WorkerBeat>,
+    /// What the nodes say of the topology, if not what the worker knows.
+    topology: Option<Topology>,
     pings: usize,
     hung_up: Vec<NodeId>,
 }
@@ -33,6 +35,7 @@ impl Caller {
             session: Session::new(genesis(&founders, 1, 3).unwrap(), 1),
             beats: BTreeMap::new(),
             last_beat: None,
+            topology: None,
             pings: 0,
             hung_up: Vec::new(),
         };
@@ -76,7 +79,8 @@ impl Caller {
                 self.beats.insert(node, id);
             }
             Transmit::Send(node, Request::Inquire(id, _)) => {
-                let topology = log::Reply::Topology(self.session.topology().clone());
+                let topology = self.topology.as_ref().unwrap_or(self.session.topology());
+                let topology = log::Reply::Topology(topology.clone());
                 self.session.handle_response(node, Response::Reply(id, topology));
             }
             Transmit::Send(..) => {}
@@ -135,4 +139,23 @@ fn a_failure_stays_in_the_beats_while_its_tasks_claim_is_renewed() {
     let doubting = TaskReport { doubted_claim: Some(claim), ..failed.clone() };
     assert_eq!(errors_after(Some(doubting), claim + 1), 1);
     assert_eq!(errors_after(Some(failed), claim + 2), 0);
+}
+
+#[test]
+fn a_worker_learns_where_the_control_shard_has_gone_while_its_controller_stays() {
+    let mut world = World::new(1);
+    let follower = world.catalog.shards[&ShardId::CONTROL].replicas[1];
+    world.edit(Edit::Drain(follower.0, true)).unwrap();
+    world.run(millis(60_000));
+    let (mut caller, duties) = (Caller::paced(100), world.workers[0].duties.clone());
+    let told = world.log.iter().scan(Catalog::default(), |catalog, draft| {
+        catalog.follow(decode(&draft.data).unwrap());
+        Some(catalog.topology())
+    });
+    caller.topology = told.filter(|it| it.version <= duties.topology_version).last();
+    caller.run(10);
+    caller.answer(NODES[0], &Reply::Duties { version: world.catalog.version, duties });
+    caller.run(10);
+    let control = caller.session.topology().shards[&ShardId::CONTROL].clone();
+    assert_eq!(control, world.catalog.shards[&ShardId::CONTROL]);
 }

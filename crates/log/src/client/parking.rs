@@ -49,6 +49,11 @@ impl Parking {
         }
     }
 
+    /// For how many ticks the oldest trouble has lasted.
+    pub fn longest_trouble(&self, now: u64) -> u64 {
+        self.0.values().map(|trouble| now - trouble.since).max().unwrap_or_default()
+    }
+
     /// The first tick at which something is due.
     pub fn next_due(&self) -> Option<u64> {
         self.0.values().filter(|it| !it.work.is_empty()).map(|it| it.due).min()

@@ -73,6 +73,15 @@ impl Router {
         }
     }
 
+    /// The same for a node that our topology need not list. If it is of another history, it may be
+    /// left over from before a restore, so it is heard only while our control shard is out of reach.
+    pub fn hear_stranger(&mut self, node: NodeId, topology: &Topology) {
+        let is_in_touch = control_replicas(&self.topology).any(|it| self.is_usable(it));
+        if !(is_in_touch && topology.conflicts_with(&self.topology)) {
+            self.hear(node, topology);
+        }
+    }
+
     fn adopt(&mut self, topology: &Topology) {
         let is_gone = |shard| !topology.shards.contains_key(shard);
         self.shards_lost += self.topology.shards.keys().filter(|&it| is_gone(it)).count() as u64;
@@ -291,21 +300,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no node of the backup is ever asked")]
-    fn known_issue_a_client_is_lost_if_all_the_nodes_that_it_last_knew_were_added_after_the_backup()
-    {
-        let backup = topology(1, 1);
-        let mut undone = Topology { version: 9, ..Topology::default() };
-        undone.nodes.extend((6..=8).map(|id| (NodeId(id), String::new())));
-        undone.shards.insert(ShardId::CONTROL, Placement::new((6..=8).map(NodeId).collect()));
-        let mut router = Router::new(backup.clone());
-        router.learn(&undone);
-        let is_found = (0..10_000).any(|turn| {
-            router.tick();
-            let node = router.informant(turn);
-            node.into_iter().for_each(|node| router.lost(node));
-            node.is_some_and(|node| backup.nodes.contains_key(&node))
-        });
-        assert!(is_found, "no node of the backup is ever asked");
+    fn a_stranger_of_another_history_is_heard_only_while_the_control_shard_is_out_of_reach() {
+        let branch = |id| vec![Branch { since: 2, id }];
+        let ours = Topology { lineage: branch(20), ..topology(4, 2) };
+        let other = Topology { lineage: branch(50), ..topology(9, 3) };
+        let mut router = Router::new(ours.clone());
+        for node in (1..=3).map(NodeId) {
+            router.hear_stranger(NodeId(6), &other);
+            assert_eq!(router.topology(), &ours);
+            router.lost(node);
+        }
+        router.hear_stranger(NodeId(6), &other);
+        assert_eq!(router.topology(), &other);
     }
 }

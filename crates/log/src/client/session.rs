@@ -19,6 +19,8 @@ use crate::{Failure, NodeId, Position, ShardId, Stamp, Topology};
 
 /// The least time between two requests for a newer topology.
 const REFRESH_TICKS: u64 = 20;
+/// Work that has waited for longer than an election takes may be waiting for nodes that are gone.
+const SEARCH_TICKS: u64 = 200;
 
 /// A client of the log, without I/O or a clock.
 ///
@@ -45,6 +47,7 @@ pub struct Session {
     last_key: u64,
     ticks: u64,
     refreshed_tick: u64,
+    wants_search: bool,
 }
 
 /// What a request is sent for.
@@ -77,6 +80,7 @@ impl Session {
             last_key: 0,
             ticks: 0,
             refreshed_tick: 0,
+            wants_search: false,
         }
     }
 
@@ -88,6 +92,21 @@ impl Session {
     /// Takes `topology` if it is newer.
     pub fn learn(&mut self, topology: &Topology) {
         self.router.learn(topology);
+    }
+
+    /// Asks the driver to look for the cluster beyond the nodes of the session's topology.
+    pub fn request_search(&mut self) {
+        self.wants_search = true;
+    }
+
+    /// Whether a search has been asked for since the last call.
+    pub(crate) fn take_search_request(&mut self) -> bool {
+        std::mem::take(&mut self.wants_search)
+    }
+
+    /// Takes the topology of a node that a search has found, unless that node is only behind.
+    pub(crate) fn hear_topology(&mut self, node: NodeId, topology: &Topology) {
+        self.router.hear_stranger(node, topology);
     }
 
     /// The node that calls to `shard` go to at present. A guess until one has been answered.
@@ -242,6 +261,7 @@ impl Session {
             if let Some(node) = self.router.informant(self.rng.random()) {
                 self.attempt(node, Work::Refresh, |id| Request::Inquire(id, Inquiry::Topology));
             }
+            self.wants_search |= self.parked.longest_trouble(self.ticks) >= SEARCH_TICKS;
         }
         self.ready.extend(due);
     }

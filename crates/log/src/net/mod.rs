@@ -1,9 +1,11 @@
 //! The thin layer that gives the cores sockets, threads and a clock.
 
+mod address_book;
 mod caller_check;
 mod client_budget;
 mod connections;
 mod delayed_ack;
+mod discovery;
 mod door;
 mod driver;
 mod frame;
@@ -24,6 +26,7 @@ mod transport;
 mod visitor;
 
 pub use connections::{MAX_STRANGERS_PER_HOST, Slot};
+pub use discovery::discover;
 pub use door::MAX_REQUEST_BYTES;
 pub use frame::WireError;
 pub use guard::ADMISSION_TIME;
@@ -34,5 +37,5 @@ pub use server::{Presence, Question, Server, ServerConfig};
 pub use socket::Socket;
 pub use tls::*;
 pub use traffic::{Traffic, Volume};
-pub use transport::{Transport, discover};
+pub use transport::Transport;
 pub use visitor::*;

@@ -3,6 +3,7 @@
 //! A member holds a certificate from the cluster's authority that bears [`MEMBER_NAME`]. Both ends
 //! check for that name, and not for an address, so members may be reached through any proxy.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -20,6 +21,7 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use super::address_book::AddressBook;
 use crate::ClusterId;
 
 /// The DNS name that marks a certificate as a member's. No public authority can issue it.
@@ -145,12 +147,26 @@ pub struct Contact {
     pub credentials: Credentials,
     /// The only cluster that it leads to. Clones share this, and the first to connect sets it.
     pub(super) cluster_id: Arc<OnceLock<ClusterId>>,
+    /// Where its sessions have seen that cluster. Clones share this too.
+    pub(super) seen_at: AddressBook,
 }
 
 impl Contact {
     /// For whichever cluster first answers at these addresses.
     pub fn new(addresses: &str, credentials: Credentials) -> Self {
-        Self { addresses: addresses.into(), credentials, cluster_id: Arc::default() }
+        let (cluster_id, seen_at) = Default::default();
+        Self { addresses: addresses.into(), credentials, cluster_id, seen_at }
+    }
+
+    /// The addresses that it was given, and those at which it has seen its cluster since.
+    pub fn known_addresses(&self) -> BTreeSet<String> {
+        let given = self.addresses.split(',').map(|address| address.trim().to_owned());
+        given.chain(self.seen_at.addresses()).collect()
+    }
+
+    /// The same cluster and addresses, with other credentials.
+    pub fn with_credentials(&self, credentials: Credentials) -> Self {
+        Self { credentials, ..self.clone() }
     }
 
     /// The same, but if an id is given, for that cluster alone.

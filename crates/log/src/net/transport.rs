@@ -13,13 +13,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
+use super::discovery::{Rediscovery, discover};
 use super::link::{Backlog, ConnectError, Hello, Link, MAX_NODE_FRAME_BYTES, Stream};
 use super::metronome::Metronome;
 use crate::protocol::{End, Request, RequestId, Response};
-use crate::store::FolderState;
 use crate::{
-    ClusterIdentity, Contact, Credentials, Introduction, NodeId, Route, Session, Topology,
-    Transmit, WireError,
+    ClusterIdentity, Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError,
 };
 
 /// Frames that may wait for the session. Their sizes are bounded by the session's own windows.
@@ -44,6 +43,8 @@ pub struct Transport {
     inbox: (mpsc::Sender<News>, mpsc::Receiver<News>),
     metronome: Metronome,
     refusals: RefusalLog,
+    /// None in a node, which has its topology from the catalog.
+    rediscovery: Option<Rediscovery>,
 }
 
 /// When a refusal was last logged. A session dials again and again, since its cluster may return.
@@ -100,7 +101,9 @@ impl Transport {
         let contact = contact.into();
         let (cluster, topology) = discover(contact.clone()).await?;
         let (transport, session) = Self::new(cluster, topology);
-        Ok((Self { credentials: contact.credentials, ..transport }, session))
+        let credentials = contact.credentials.clone();
+        let rediscovery = Some(Rediscovery::new(contact));
+        Ok((Self { credentials, rediscovery, ..transport }, session))
     }
 
     /// For an unsecured cluster whose identity and shape are known already. Needs a tokio runtime.
@@ -115,6 +118,7 @@ impl Transport {
             inbox,
             metronome: Metronome::new(),
             refusals: RefusalLog::default(),
+            rediscovery: None,
         };
         (transport, Session::new(topology, rand::random()))
     }
@@ -239,6 +243,7 @@ impl Transport {
     }
 
     fn flush(&mut self, session: &mut Session) {
+        self.rediscovery.iter_mut().for_each(|it| it.poll(session));
         while let Some(transmit) = session.poll_transmit() {
             match transmit {
                 Transmit::HangUp(node) => self.hang_up(node),
@@ -339,36 +344,5 @@ async fn carry(
         biased;
         error = backlog.drain_into(output) => error,
         error = receive => error,
-    }
-}
-
-/// The identity and shape of the cluster, from the first to answer of some `HOST:PORT`s with commas
-/// between. From then on `contact` and its clones lead to no other cluster.
-pub async fn discover(
-    contact: impl Into<Contact>,
-) -> Result<(ClusterIdentity, Topology), ConnectError> {
-    let Contact { addresses, credentials, cluster_id } = contact.into();
-    let mut attempts = tokio::task::JoinSet::new();
-    for address in addresses.split(',').map(|address| address.trim().to_owned()) {
-        let (credentials, cluster_id) = (credentials.clone(), Arc::clone(&cluster_id));
-        attempts.spawn(async move {
-            let Introduction {
-                folder: FolderState::Used(owner, topology), is_running: true, ..
-            } = Introduction::ask(address.clone(), credentials).await?
-            else {
-                return Err(ConnectError::Starting(address));
-            };
-            match *cluster_id.get_or_init(|| owner.cluster.id) {
-                id if id == owner.cluster.id => Ok((owner.cluster, topology)),
-                id => Err(ConnectError::OtherCluster(address, owner.cluster, id)),
-            }
-        });
-    }
-    loop {
-        let outcome = attempts.join_next().await.expect("a split is never empty");
-        let outcome = outcome.expect("dialling does not panic");
-        if outcome.is_ok() || attempts.is_empty() {
-            return outcome;
-        }
     }
 }

@@ -9,5 +9,6 @@ mod hostile;
 mod links;
 mod lost_records;
 mod reads_and_writes;
+mod rediscovery;
 mod trio;
 mod twins;

@@ -58,8 +58,7 @@ impl Board {
         cluster: Contact,
         membership: Option<Membership>,
     ) -> std::io::Result<()> {
-        let guard =
-            from_fn_with_state(Arc::new((cluster.addresses.clone(), membership.clone())), admit);
+        let guard = from_fn_with_state(Arc::new((cluster.clone(), membership.clone())), admit);
         let log = Arc::new(Reachability::new(cluster));
         let routes = Router::new()
             .route("/metrics", get(metrics).layer(guard))
@@ -104,7 +103,7 @@ impl Row {
 }
 
 async fn admit(
-    State(cluster): State<Arc<(String, Option<Membership>)>>,
+    State(cluster): State<Arc<(Contact, Option<Membership>)>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Challenge> {
