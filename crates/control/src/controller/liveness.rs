@@ -95,6 +95,11 @@ impl Liveness {
         self.workers.get(&id).map_or(Standing::Awaited, |watch| watch.standing)
     }
 
+    /// When the worker's next beat should come, or should have.
+    pub fn expected(&self, id: WorkerId) -> Option<Duration> {
+        self.workers.get(&id).map(|watch| watch.expected)
+    }
+
     /// Whether the worker is connected and its last beat is still fresh.
     pub fn is_beating(&self, now: Duration, id: WorkerId) -> bool {
         let is_fresh = |watch: &Watch| now < watch.due(Duration::ZERO, self.patience());

@@ -4,6 +4,7 @@
 //! appends each [`Draft`] and reports when it is saved. Nothing that a controller says depends on
 //! an unsaved change, so one that has been replaced without knowing it can only be out of date.
 
+mod admission;
 mod duties;
 mod enforcement;
 mod hangs;
@@ -29,7 +30,7 @@ use duties::DutyRoll;
 use enforcement::Enforcement;
 use hangs::Hangs;
 use healing::Healer;
-use liveness::{Liveness, Standing};
+use liveness::Liveness;
 use placement::{Placer, Scene};
 pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
@@ -40,8 +41,7 @@ use weights::Weights;
 use word::Word;
 
 use crate::{
-    Account, Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, Worker, WorkerBeat,
-    WorkerId,
+    Account, Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, WorkerBeat, WorkerId,
 };
 
 /// How often [`Controller::handle_tick`] should be called.
@@ -63,9 +63,6 @@ const PROMPT_HEADROOM: f64 = 1.25;
 const CALM: Duration = Duration::from_secs(2);
 /// How often placing is looked at again while something is unsettled.
 const PLACE_AGAIN: Duration = Duration::from_millis(100);
-/// A worker that has been down so long is dropped from the catalog.
-const FORGET_AFTER: Duration = Duration::from_secs(3600);
-const MAX_WORKERS: usize = 10_000;
 
 /// The driver's name for an unanswered request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -216,6 +213,7 @@ impl Controller {
             self.place_at = Some(now);
         }
         if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
+            self.names.retain(|_, it| it.0 != id);
             self.drop_worker(WorkerId(id));
         }
         self.enforcement.handle_edit(now, asker, edit.subjects());
@@ -371,49 +369,6 @@ impl Controller {
     /// The next reply to send.
     pub fn poll_reply(&mut self) -> Option<(Asker, Reply)> {
         self.replies.pop_front()
-    }
-
-    /// The worker's id, unless another process is beating under its name or there is no room.
-    fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
-        let catalog = self.scribe.ahead();
-        let id = match self.names.get(&worker.name) {
-            Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
-            Some(&id) if self.liveness.is_beating(now, id) => return None,
-            Some(&id) => id,
-            None if self.names.len() >= MAX_WORKERS => return None,
-            None => catalog.next_worker(),
-        };
-        let arrival = [Change::Worker(id, Arc::new(worker.clone()))];
-        if self.scribe.is_backlogged() || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
-            return None;
-        }
-        tracing::info!(worker = %id, name = worker.name, rack = worker.rack, "a worker has joined");
-        self.names.insert(worker.name.clone(), id);
-        self.liveness.forget(id);
-        self.scribe.stage(arrival);
-        self.forget_the_long_gone(now);
-        Some(id)
-    }
-
-    fn forget_the_long_gone(&mut self, now: Duration) {
-        let is_gone = |&id: &WorkerId| {
-            let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
-            matches!(self.liveness.standing(id), Standing::Down(since) if long(since))
-        };
-        for id in Vec::from_iter(self.names.values().copied().filter(is_gone)) {
-            self.scribe.stage([Change::WorkerGone(id)]);
-            self.drop_worker(id);
-        }
-    }
-
-    /// Drops all that is known of a worker that the catalog no longer has.
-    fn drop_worker(&mut self, id: WorkerId) {
-        self.names.retain(|_, it| *it != id);
-        self.words.remove(&id);
-        self.hangs.forget(id);
-        self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
-        self.liveness.forget(id);
-        self.roll.forget(id);
     }
 
     /// Whether another worker could take over a task that this one runs.
