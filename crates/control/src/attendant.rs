@@ -61,6 +61,8 @@ pub struct Attendant {
     leave_at: Option<Duration>,
     reports: BTreeMap<TaskId, TaskReport>,
     hangs: BTreeMap<TaskId, Hang>,
+    /// See [`WorkerBeat::missed_nodes`].
+    missed_nodes: BTreeSet<NodeId>,
     /// Whether the next beat should go without waiting for the last one's answer.
     has_new_hang: bool,
     /// Whether a task has made progress, or duties have changed, since the last beat.
@@ -78,8 +80,8 @@ pub struct Attendant {
     searches: usize,
     /// The unanswered beats: at most one for each node.
     beats: BTreeMap<CallId, Beat>,
-    /// Each goes ahead of a beat, on the same connection.
-    topology_calls: BTreeSet<CallId>,
+    /// Inquiries that are put only for what the session learns from them.
+    side_calls: BTreeSet<CallId>,
 }
 
 struct Beat {
@@ -103,6 +105,7 @@ impl Attendant {
             leave_at: None,
             reports: BTreeMap::new(),
             hangs: BTreeMap::new(),
+            missed_nodes: BTreeSet::new(),
             has_new_hang: false,
             has_progress: false,
             busy_at: now,
@@ -113,7 +116,7 @@ impl Attendant {
             wide_search_at: now,
             searches: 0,
             beats: BTreeMap::new(),
-            topology_calls: BTreeSet::new(),
+            side_calls: BTreeSet::new(),
         }
     }
 
@@ -204,7 +207,7 @@ impl Attendant {
     pub fn handle_event(&mut self, now: Duration, event: &Event) -> bool {
         let Event::Told { call, reply } = event else { return false };
         let Some(Beat { node, sent_at, is_searching }) = self.beats.remove(call) else {
-            let is_ours = self.topology_calls.remove(call);
+            let is_ours = self.side_calls.remove(call);
             if is_ours && reply.is_none() {
                 self.wide_search_at = now;
             }
@@ -256,8 +259,9 @@ impl Attendant {
             let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
             stale.for_each(|it| session.hang_up(it.node));
             if session.topology().version < self.topology_version {
-                self.topology_calls.insert(session.linger(node, Inquiry::Topology));
+                self.side_calls.insert(session.linger(node, Inquiry::Topology));
             }
+            self.review_missed_nodes(node, session);
             self.beat(now, node, session);
         }
         let overdue_at = self.sent_at(node)? + self.pace + OVERDUE;
@@ -266,6 +270,18 @@ impl Attendant {
             (self.controller, self.search_at, self.wide_search_at) = (None, now, now + STALE);
         }
         self.controller.and(Some(overdue_at))
+    }
+
+    /// Watches the nodes that tasks have missed, so that it can still tell of them once the tasks
+    /// have been taken away. Otherwise those would be given back, and stall again.
+    fn review_missed_nodes(&mut self, controller: NodeId, session: &mut Session) {
+        let reported = self.reports.values().flat_map(|report| &report.missed_nodes);
+        let reported = BTreeSet::from_iter(reported.copied());
+        for &node in reported.difference(&self.missed_nodes).filter(|&&it| it != controller) {
+            self.side_calls.insert(session.inquire(node, Inquiry::Status));
+        }
+        self.missed_nodes.retain(|&node| session.is_suspect(node));
+        self.missed_nodes.extend(reported);
     }
 
     /// Leaves a beat with each replica of the control shard, for whichever becomes the controller.
@@ -286,7 +302,7 @@ impl Attendant {
             let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
             (self.wide_search_at, self.searches) = (now + WIDE_SEARCH_PAUSE, self.searches + 1);
             if let Some(node) = other.filter(|&it| self.sent_at(it).is_none()) {
-                self.topology_calls.insert(session.linger(node, Inquiry::Topology));
+                self.side_calls.insert(session.linger(node, Inquiry::Topology));
                 nodes.insert(node);
             }
         }
@@ -319,6 +335,7 @@ impl Attendant {
             idle: now >= self.busy_at + IDLE_AFTER,
             jobs: self.fingerprints.iter().map(|(&id, &fingerprint)| (id, fingerprint)).collect(),
             reports: self.abridged_reports(),
+            missed_nodes: self.missed_nodes.clone(),
         };
         let question = Inquiry::Owner(encode(&Request::Worker(beat)));
         let call = session.linger(node, question);

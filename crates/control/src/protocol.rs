@@ -1,5 +1,6 @@
 //! The messages that travel in the log's opaque questions, and their encoding.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -115,6 +116,8 @@ pub struct WorkerBeat {
     pub jobs: Vec<(JobId, u64)>,
     /// How its duties are going.
     pub reports: Vec<(TaskId, TaskReport)>,
+    /// The nodes that its tasks have [missed](TaskReport::missed_nodes), until it reaches them again.
+    pub missed_nodes: BTreeSet<NodeId>,
 }
 
 /// A log node's sign of life.

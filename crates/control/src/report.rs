@@ -1,10 +1,11 @@
 //! What passes between a worker and the controller: duties one way, reports the other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::NodeId;
 
 use crate::{Job, JobId, TaskId};
 
@@ -95,6 +96,8 @@ pub struct TaskReport {
     pub hang: Option<Hang>,
     /// Its claim, if that may be from before a restore. It waits until it is given another.
     pub doubted_claim: Option<u64>,
+    /// The [nodes that its thread needs](tagline_log::Session::missed_nodes) and cannot reach.
+    pub missed_nodes: BTreeSet<NodeId>,
 }
 
 /// Says that a task is on a thread that has stopped turning.

@@ -82,6 +82,7 @@ impl Controller {
     pub(super) fn drop_worker(&mut self, id: WorkerId) {
         self.words.remove(&id);
         self.hangs.forget(id);
+        self.cut_workers.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
         self.roll.forget(id);

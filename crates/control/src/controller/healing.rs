@@ -44,6 +44,11 @@ impl Healer {
         self.is_content && catalog.nodes.keys().all(|id| self.heard.contains(id) || is_given_up(id))
     }
 
+    /// Whether the node is beating.
+    pub fn is_alive(&self, catalog: &Catalog, node: NodeId) -> bool {
+        self.heard.contains(&node) && ROUND * self.silent[&node] <= fresh_for(catalog)
+    }
+
     /// Notes a beat, and ends the moves that it reports complete.
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeBeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);

@@ -5,6 +5,7 @@
 //! an unsaved change, so one that has been replaced without knowing it can only be out of date.
 
 mod admission;
+mod cut_workers;
 mod duties;
 mod enforcement;
 mod hangs;
@@ -26,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cut_workers::CutWorkers;
 use duties::DutyRoll;
 use enforcement::Enforcement;
 use hangs::Hangs;
@@ -89,6 +91,7 @@ pub struct Controller {
     enforcement: Enforcement,
     weights: Weights,
     sick_hosts: SickHosts,
+    cut_workers: CutWorkers,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, Word>,
     held: BTreeMap<WorkerId, Held>,
@@ -121,6 +124,7 @@ impl Controller {
             weights: Weights::default(),
             healer: Healer::new(now),
             sick_hosts: SickHosts::default(),
+            cut_workers: CutWorkers::default(),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
             last_beats: BTreeMap::new(),
@@ -230,7 +234,9 @@ impl Controller {
             self.busy_at = now;
         }
         let interval = self.beat_interval(now);
-        if self.liveness.heard(now, id, interval) {
+        let mut missed = beat.missed_nodes.iter();
+        let is_cut = missed.any(|&node| self.healer.is_alive(self.scribe.ahead(), node));
+        if self.liveness.heard(now, id, interval) | self.cut_workers.handle_beat(now, id, is_cut) {
             self.stir(now);
         }
         self.words.insert(id, Word::of(beat));
@@ -311,6 +317,7 @@ impl Controller {
             }
             self.words.retain(|id, _| !lost.contains(id));
             lost.iter().for_each(|&id| self.hangs.forget(id));
+            lost.iter().for_each(|&id| _ = self.cut_workers.forget(id));
             self.stir(now);
         }
         self.prompt(now);
@@ -374,8 +381,9 @@ impl Controller {
     /// Whether another worker could take over a task that this one runs.
     fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let (hung, sick_hosts) = (&BTreeMap::new(), Default::default());
-        let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, calm: false };
+        let (hung, (sick_hosts, cut_workers)) = (&BTreeMap::new(), Default::default());
+        let scene =
+            Scene { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm: false };
         let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
         let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
         jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
@@ -415,7 +423,8 @@ impl Controller {
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
         let sick_hosts = self.sick_hosts.avoided(catalog);
-        let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, calm };
+        let cut_workers = self.cut_workers.avoided(words.keys().copied());
+        let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm };
         let mut changes = self.placer.place(&scene, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {

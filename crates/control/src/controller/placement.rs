@@ -35,6 +35,8 @@ pub(crate) struct Scene<'a> {
     pub hung: &'a BTreeMap<TaskId, bool>,
     /// The machines whose workers count as draining.
     pub sick_hosts: BTreeSet<&'a str>,
+    /// Workers that count as draining because they cannot reach some node.
+    pub cut_workers: BTreeSet<WorkerId>,
     /// Whether workers have stopped coming and going.
     pub calm: bool,
 }
@@ -124,6 +126,7 @@ impl Scene<'_> {
     pub fn is_draining(&self, worker: WorkerId) -> bool {
         let host = || self.catalog.workers.get(&worker).map(|worker| worker.host.as_str());
         self.catalog.draining.contains(&worker.0)
+            || self.cut_workers.contains(&worker)
             || !self.sick_hosts.is_empty() && host().is_some_and(|it| self.sick_hosts.contains(it))
     }
 

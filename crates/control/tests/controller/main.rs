@@ -1,6 +1,7 @@
 //! The controller's decisions, with no sockets and no real time.
 
 mod attending;
+mod cuts;
 mod edits;
 mod hangs;
 mod large;

@@ -1,6 +1,6 @@
 //! A controller among scripted workers and nodes, on a clock that the test turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +36,8 @@ pub struct Process {
     pub stalled: Option<TaskId>,
     /// What it says of some tasks' progress.
     pub figures: BTreeMap<TaskId, TaskReport>,
+    /// The nodes that it cannot reach.
+    pub missed_nodes: BTreeSet<NodeId>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -301,6 +303,7 @@ impl World {
             idle: self.is_idle,
             jobs,
             reports,
+            missed_nodes: process.missed_nodes.clone(),
         };
         self.controller.handle_worker(self.now, asker, &beat);
     }

@@ -49,6 +49,11 @@ impl Parking {
         }
     }
 
+    /// The shards that work is waiting for, or was a moment ago.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.0.keys().copied()
+    }
+
     /// For how many ticks the oldest trouble has lasted.
     pub fn longest_trouble(&self, now: u64) -> u64 {
         self.0.values().map(|trouble| now - trouble.since).max().unwrap_or_default()

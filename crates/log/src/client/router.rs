@@ -153,7 +153,12 @@ impl Router {
         Some(next)
     }
 
-    fn is_usable(&self, node: NodeId) -> bool {
+    /// For how many ticks the node has been suspect.
+    pub fn suspect_ticks(&self, node: NodeId) -> u32 {
+        self.links.get(&node).map_or(0, |link| link.suspect_ticks)
+    }
+
+    pub fn is_usable(&self, node: NodeId) -> bool {
         self.topology.nodes.contains_key(&node)
             && !self.links.get(&node).is_some_and(|it| it.is_suspect)
     }

@@ -21,6 +21,8 @@ use crate::{Failure, NodeId, Position, ShardId, Stamp, Topology};
 const REFRESH_TICKS: u64 = 20;
 /// Work that has waited for longer than an election takes may be waiting for nodes that are gone.
 const SEARCH_TICKS: u64 = 200;
+/// A node that has been suspect for so long is not merely busy.
+const UNREACHABLE_TICKS: u32 = 200;
 
 /// A client of the log, without I/O or a clock.
 ///
@@ -112,6 +114,19 @@ impl Session {
     /// The node that calls to `shard` go to at present. A guess until one has been answered.
     pub fn leader(&mut self, shard: ShardId) -> Option<NodeId> {
         self.router.leader(shard)
+    }
+
+    /// The nodes that have been out of reach for seconds, and hold a shard that work is waiting for.
+    pub fn missed_nodes(&self) -> BTreeSet<NodeId> {
+        let places = self.parked.shards().filter_map(|shard| self.topology().shards.get(&shard));
+        let holders = places.flat_map(|place| place.holders());
+        holders.filter(|&node| self.router.suspect_ticks(node) >= UNREACHABLE_TICKS).collect()
+    }
+
+    /// Whether the node is listed, and has not answered since its connection broke or could not be
+    /// made. The session goes on calling it.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.topology().nodes.contains_key(&node) && !self.router.is_usable(node)
     }
 
     /// How many connections have broken. Failing again to reach a node does not count.

@@ -77,6 +77,8 @@ pub(super) struct Vigil {
     slowness_ticks: u32,
     /// It gets nothing but pings until it answers one.
     pub is_suspect: bool,
+    /// For how long it has been suspect without a break.
+    pub suspect_ticks: u32,
 }
 
 impl Vigil {
@@ -137,7 +139,7 @@ impl Vigil {
     pub fn heard(&mut self, is_pong: bool) -> bool {
         let usual = self.usual_silence_ticks;
         self.usual_silence_ticks = self.silent_ticks.max(usual - usual.div_ceil(SILENCE_DECAY));
-        (self.silent_ticks, self.has_respite) = (0, is_pong);
+        (self.silent_ticks, self.suspect_ticks, self.has_respite) = (0, 0, is_pong);
         if let Some(round_trip_ticks) = self.ping_ticks.take_if(|_| is_pong) {
             self.slowness_ticks = 4 * round_trip_ticks;
         }
@@ -160,6 +162,7 @@ impl Vigil {
 
     pub fn tick(&mut self) -> Option<Step> {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.suspect_ticks = self.suspect_ticks.saturating_add(self.is_suspect.into());
         let patience = self.patience();
         if let Some(age) = &mut self.ping_ticks {
             *age = MAX_PATIENCE_TICKS.min(*age + 1);

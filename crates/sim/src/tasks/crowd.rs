@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tagline_control::{Edit, Phase, TaskId, TaskReport};
-use tagline_log::{NodeId, TICK};
+use tagline_log::{NodeId, ShardId, TICK};
 
 use super::agent::Agent;
 use super::{Deployment, Setup, WorkerId, WorkerProcess};
@@ -121,6 +121,26 @@ impl Crowd {
         cluster.workers.iter().for_each(|&it| cluster.world.resume(it));
         let breach = cluster.deployment.finish(&mut cluster.world).pop();
         breach.map_or(Ok(Starved { needless_takeovers, replacement }), Err)
+    }
+
+    /// Makes a run in which one worker loses its link to a data shard's leader, for good. Gives the
+    /// number of its tasks before that, and after each of 30 seconds. Fails if any output is wrong,
+    /// or never comes.
+    pub fn cut_one_link(self) -> Result<Vec<usize>, Breach> {
+        let mut cluster = Cluster::gather(self)?;
+        cluster.start_job()?;
+        cluster.work_for(RUN_IN);
+        let (worker, world) = (cluster.workers[0], &mut cluster.world);
+        let leader = world.leader(ShardId(1)).expect("the job runs");
+        assert_ne!(Some(leader), world.leader(ShardId::CONTROL));
+        world.cut(worker, leader);
+        world.cut(leader, worker);
+        let mut counts = Vec::new();
+        for _ in 0..=30 {
+            counts.push(reports(&mut cluster.world, &[worker]).count());
+            cluster.work_for(ms(1000));
+        }
+        cluster.deployment.finish(&mut cluster.world).pop().map_or(Ok(counts), Err)
     }
 
     /// Makes a run of half a minute in which a task hangs, once or wherever it is run. In the second

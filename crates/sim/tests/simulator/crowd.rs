@@ -38,6 +38,14 @@ fn a_task_whose_thread_hangs_commits_again_within_two_seconds() {
 }
 
 #[test]
+fn a_worker_that_cannot_reach_one_leader_loses_its_tasks_and_is_not_given_them_again() {
+    for seed in 1..=3 {
+        let tasks = Crowd { workers: 10, seed }.cut_one_link().unwrap();
+        assert!(tasks[0] > 0 && tasks[8..].iter().all(|&count| count == 0), "{tasks:?}");
+    }
+}
+
+#[test]
 fn a_task_that_hangs_everywhere_is_tried_a_few_times_and_then_disturbs_no_other() {
     let hung = Crowd { workers: 10, seed: 1 }.hang(true).unwrap();
     assert!((3..=4).contains(&hung.attempts) && hung.late_disturbances == 0, "{hung:?}");

@@ -314,8 +314,10 @@ impl Worker {
             let scale = cpu.end_period(self.runners.values().map(|runner| runner.cpu.busy).sum());
             self.runners.values_mut().for_each(|runner| runner.measure_cpu(scale));
         }
+        let missed_nodes = session.missed_nodes();
         for task in self.runners.keys().copied().collect::<Vec<_>>() {
             let runner = self.runners.get_mut(&task).expect("just listed");
+            runner.note_missed_nodes(&missed_nodes);
             runner.sweep(now, task, &mut self.janitor);
             if runner.pass_time(now) {
                 self.wake(task);

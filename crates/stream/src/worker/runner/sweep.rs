@@ -1,8 +1,10 @@
 //! What a runner does once a second: chores for the janitor, and comparing the task with the log.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tagline_control::TaskId;
+use tagline_log::NodeId;
 
 use super::{FIRST_BACKOFF, Runner, State};
 use crate::Time;
@@ -16,6 +18,10 @@ impl Runner {
     pub fn measure_cpu(&mut self, cores_per_second: f64) {
         let is_running = matches!(self.state, State::Running(..));
         self.report.millicores = self.cpu.end_period(is_running, cores_per_second);
+    }
+
+    pub fn note_missed_nodes(&mut self, nodes: &BTreeSet<NodeId>) {
+        self.report.missed_nodes.clone_from(nodes);
     }
 
     /// Tells the task the time, and says whether it needs a turn.
