@@ -8,7 +8,7 @@ use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagline_log::store::Committed;
-use tagline_log::{Failure, NodeId, Policy, ShardId, Symptom};
+use tagline_log::{Failure, NodeId, Policy, ShardId, Symptom, Topology};
 
 use crate::retention::SizeReport;
 use crate::{Account, Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
@@ -58,6 +58,9 @@ pub enum Request {
         /// If the copy has this version, [`Reply::Noted`] is given instead.
         known: u64,
     },
+    /// For a node that the controller does not hear, and that may know none of the present nodes.
+    /// Gives [`Reply::Noted`].
+    Topology(Topology),
 }
 
 /// A node's answer to a [`Request`].

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::office::Office;
-use super::{Leading, offer, policies};
+use super::{Leading, offer, policies, recall};
 use crate::controller::{Asker, TICK};
 use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
 use crate::retention::Sizes;
@@ -148,6 +148,10 @@ impl Desk {
                 drop(reply.send(encode(&Reply::Enforced(outcome))));
             }));
         }
+        if let Some(Request::Topology(topology)) = request {
+            tokio::spawn(recall::answer(self.client.clone(), topology));
+            return drop(reply.send(encode(&Reply::Noted)));
+        }
         match self.answer(asker, request) {
             Some(answer) => drop(reply.send(encode(&answer))),
             None => drop(self.open.insert(asker, reply)),
@@ -161,7 +165,9 @@ impl Desk {
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
-            (None | Some(Request::Enforce(..)), _) => return Some(Reply::Unreadable),
+            (None | Some(Request::Enforce(..) | Request::Topology(_)), _) => {
+                return Some(Reply::Unreadable);
+            }
             (Some(Request::CatalogAfter(known)), _) => {
                 let live = self.catalogs.live.borrow().clone();
                 return Some(if live.version > known { show(live) } else { Reply::Noted });

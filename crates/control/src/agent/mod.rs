@@ -11,6 +11,7 @@ mod mover;
 mod new_shards;
 mod office;
 mod policies;
+mod recall;
 mod retention;
 mod saved_catalog;
 

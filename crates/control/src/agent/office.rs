@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::mover::Mover;
+use super::recall::Recall;
 use super::{RETRY_PAUSE, policies};
 use crate::controller::Controller;
 use crate::protocol::decode;
@@ -31,6 +32,7 @@ pub(super) struct Office {
     unsaved: VecDeque<(Appended, bool)>,
     last_snapshot: Stamp,
     mover: Mover,
+    recall: Recall,
     /// The policies that shards have yet to answer.
     policies: JoinSet<(ShardId, Result<(), Failure>)>,
     epoch: Instant,
@@ -59,6 +61,7 @@ impl Office {
                     unsaved: VecDeque::new(),
                     last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
+                    recall: Recall::new(),
                     policies: JoinSet::new(),
                     epoch,
                 };
@@ -71,6 +74,7 @@ impl Office {
     /// that it has saved.
     pub async fn flush(&mut self) {
         self.mover.follow(&self.client, self.controller.catalog());
+        self.recall.poll(&self.client, &self.controller);
         while let Some((shard, policy)) = self.controller.poll_policy() {
             let placement = self.controller.catalog().shards.get(&shard);
             let replicas = placement.into_iter().flat_map(|it| it.holders()).collect();

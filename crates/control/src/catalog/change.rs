@@ -88,6 +88,7 @@ impl Catalog {
             }
             Change::NodeGone(id) => {
                 self.nodes.remove(&id);
+                self.removed_nodes.insert(id);
                 self.draining.remove(&id.0);
                 self.topology_version += 1;
             }

@@ -82,6 +82,8 @@ pub struct Catalog {
     lineage: Vector<Branch>,
     /// An entry that each data shard has committed, by which it can tell that it was rolled back.
     pub milestones: OrdMap<ShardId, Committed>,
+    /// The ids of the nodes that have been removed, which no node may have again.
+    pub removed_nodes: OrdSet<NodeId>,
 }
 
 impl Catalog {

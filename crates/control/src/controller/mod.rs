@@ -38,7 +38,7 @@ pub use scribe::Draft;
 use scribe::{ROOM_FOR_EDITS, ROOM_FOR_WORKERS, Scribe};
 use sick_hosts::SickHosts;
 use stalls::Stalls;
-use tagline_log::{Failure, Policy, ShardId};
+use tagline_log::{Failure, NodeId, Policy, ShardId};
 use weights::Weights;
 use word::Word;
 
@@ -160,6 +160,12 @@ impl Controller {
     /// Whether tasks, standbys or replicas may yet be moved although nothing more happens.
     pub fn is_placing(&self) -> bool {
         self.place_at.is_some() || !self.healer.is_content(self.scribe.ahead())
+    }
+
+    /// The listed nodes that are not beating.
+    pub fn silent_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.catalog().nodes.keys().copied();
+        nodes.filter(|&node| !self.healer.is_alive(self.catalog(), node))
     }
 
     /// Makes these random bytes the [decoy key](Catalog::decoy_key), unless there is one.

@@ -18,6 +18,11 @@ impl Catalog {
         let clash = others.find(|&(&other, it)| (other == id) != (it.address == node.address));
         let reason = if !(1..WorkerId::FIRST.0).contains(&id.0) {
             format!("a node's id must be between 1 and {}", WorkerId::FIRST.0 - 1)
+        } else if self.removed_nodes.contains(&id) {
+            format!(
+                "node {id} has been removed from this cluster. To add its machine again, empty its \
+                 folder and give it a new id"
+            )
         } else if let Some((other, it)) = clash {
             format!("node {other} is at {}; a new node needs its own id and address", it.address)
         } else {

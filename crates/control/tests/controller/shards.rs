@@ -145,8 +145,7 @@ fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_a
 
 /// A node sends this edit at each start at which the topology does not list it.
 #[test]
-#[should_panic(expected = "the removed node is a member again")]
-fn known_issue_a_removed_node_that_is_switched_on_enrols_itself_again() {
+fn a_removed_node_that_is_switched_on_cannot_enrol_itself_again() {
     let mut world = World::new(0);
     let enrolment = || Edit::AddNode(NodeId(77), Node::at("host:77"));
     world.edit(enrolment()).unwrap();

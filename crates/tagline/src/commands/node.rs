@@ -216,8 +216,8 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let outcome = tokio::select! {
         reason = failed => Err(anyhow!(reason)),
         crash = agent.failed() => Err(crash.into()),
-        Err(error) = keep_address(&startup, topologies) => Err(error),
-        Err(error) = enrol(&admin, id, node) => Err(error),
+        Err(error) = keep_address(&startup, topologies.clone()) => Err(error),
+        Err(error) = stay_enrolled(&admin, id, node, topologies) => Err(error),
         _ = terminate.recv() => {
             admin.step_down(id).await;
             Ok(())
@@ -248,12 +248,21 @@ async fn keep_address(
     Ok(())
 }
 
-/// Adds the node to the catalog, unless it is there.
-async fn enrol(admin: &Admin, id: NodeId, node: Node) -> anyhow::Result<()> {
-    while !admin.client().topology().await.nodes.contains_key(&id) {
+/// Adds the node to the catalog whenever that does not list it, and fails if it has been removed.
+/// It may learn that only some time after its start.
+async fn stay_enrolled(
+    admin: &Admin,
+    id: NodeId,
+    node: Node,
+    mut topologies: watch::Receiver<Topology>,
+) -> anyhow::Result<()> {
+    while topologies.wait_for(|it| !it.nodes.contains_key(&id)).await.is_ok() {
         match admin.edit(Edit::AddNode(id, node.clone())).await {
             Err(AdminError::Unavailable) => tracing::warn!("waiting for the controller, to join"),
-            outcome => return Ok(outcome.map(drop)?),
+            outcome => {
+                outcome?;
+                _ = topologies.wait_for(|it| it.nodes.contains_key(&id)).await;
+            }
         }
     }
     Ok(())

@@ -1,7 +1,5 @@
 //! A node that comes back after every node that it knew has been replaced.
 
-use std::time::{Duration, Instant};
-
 use tagline_control::status::Status;
 use tagline_control::{Admin, Edit};
 use tagline_log::Client;
@@ -9,12 +7,9 @@ use tagline_testbed::cluster::{Cli, free_ports};
 
 use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
 
-/// How long the node is given to find the others, from its first answer.
-const SEARCH: Duration = Duration::from_secs(5);
-
 #[tokio::test]
-#[should_panic(expected = "the node runs on alone")]
-async fn known_issue_a_node_whose_peers_were_all_replaced_while_it_was_off_runs_on_alone() {
+async fn a_node_whose_peers_were_all_replaced_while_it_was_off_is_found_and_can_be_removed_for_good()
+ {
     let mut cluster = cluster(1, &[]);
     let (admin, port) = (connect(&cluster).await, free_ports(2).unwrap());
     let [sleeper, successor] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
@@ -39,13 +34,14 @@ async fn known_issue_a_node_whose_peers_were_all_replaced_while_it_was_off_runs_
     admin.edit(Edit::Forget(1)).await.unwrap();
     kill(founder).await;
 
-    cluster.spawn(&start_sleeper).unwrap();
+    let process = cluster.spawn(&start_sleeper).unwrap();
     let cli = Cli::new(TAGLINE, sleeper);
-    let status = async || cli.run(&["status"]).ok();
-    eventually("node 2 answers", status).await;
-    let began = Instant::now();
-    while !eventually("node 2 answers", status).await.contains(&successor) {
-        assert!(began.elapsed() < SEARCH, "the node runs on alone");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+    let has_found = async || cli.run(&["status"]).ok().filter(|it| it.contains(&successor));
+    eventually("node 2 has found its cluster", has_found).await;
+
+    kill(process).await;
+    admin.edit(Edit::Forget(2)).await.unwrap();
+    let process = cluster.spawn(&start_sleeper).unwrap();
+    eventually("the removed node gives up", async || process.has_ended().then_some(())).await;
+    assert!(admin.status().await.nodes.iter().all(|node| node.id != 2));
 }
