@@ -34,6 +34,8 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 /// If no controller has answered for this long, the nodes that the worker knows may all be gone.
 const LOST: Duration = Duration::from_secs(2);
+/// The least time between two requests for the controller's topology.
+const REFRESH_PAUSE: Duration = Duration::from_secs(1);
 /// A worker that is leaving does not wait longer than this for a controller.
 const ABANDONED: Duration = Duration::from_secs(2);
 /// A worker is idle when its duties and its tasks' progress have been the same for this long.
@@ -56,6 +58,8 @@ pub struct Attendant {
     version: u64,
     /// The last [`Duties::topology_version`].
     topology_version: u64,
+    /// The earliest that it may ask for that topology.
+    refresh_at: Duration,
     has_news: bool,
     /// If it is leaving, when it will go unless the controller tells it to wait.
     leave_at: Option<Duration>,
@@ -101,6 +105,7 @@ impl Attendant {
             asked_at: now,
             version: 0,
             topology_version: 0,
+            refresh_at: now,
             has_news: false,
             leave_at: None,
             reports: BTreeMap::new(),
@@ -258,7 +263,8 @@ impl Attendant {
             // If one of these is the controller later, it will be on a connection that works.
             let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
             stale.for_each(|it| session.hang_up(it.node));
-            if session.topology().version < self.topology_version {
+            if session.topology().version < self.topology_version && now >= self.refresh_at {
+                self.refresh_at = now + REFRESH_PAUSE;
                 self.side_calls.insert(session.linger(node, Inquiry::Topology));
             }
             self.review_missed_nodes(node, session);
