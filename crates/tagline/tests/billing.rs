@@ -14,7 +14,6 @@ const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribu
                           --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                           --shards 3 --input-retention 10s \
                           --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
-const TOO_LATE: &str = "the load had ended before the last fault";
 
 fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
@@ -42,6 +41,15 @@ fn with_job(job: &str) -> LocalCluster {
 fn await_load(cli: &Cli) {
     let has_load = |status: &Status| status.tasks.iter().any(|task| task.markers > 20);
     cli.wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
+}
+
+/// Runs a test whose faults must all fall within its load, whose length is fixed in advance. How long
+/// faults take depends on the machine, so a run that says that its load ended first is followed by one
+/// that is twice as long. Every run must pass all of its checks.
+fn with_long_enough_load(first_seconds: u64, run: impl Fn(&str) -> bool) {
+    let load = |seconds| MESSY_LOAD.replace("--seconds 4", &format!("--seconds {seconds} --audit"));
+    let is_covered = (0..6).any(|doublings| run(&load(first_seconds << doublings)));
+    assert!(is_covered, "every load ended before the last fault");
 }
 
 #[test]
@@ -169,49 +177,51 @@ fn run_three_shares(options: &str, lead_s: u64) -> [Output; 3] {
 
 #[test]
 fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
-    let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
-    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
-    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
-    cluster.cli().run(&words(job)).unwrap();
-    let status = cluster.cli().status().unwrap();
-    let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
+    with_long_enough_load(10, |load| {
+        let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
+        let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+        let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+        cluster.cli().run(&words(job)).unwrap();
+        let status = cluster.cli().status().unwrap();
+        let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
 
-    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 10 --audit");
-    let (report, success) = std::thread::scope(|scope| {
-        let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
-        await_load(cluster.cli());
-        for node in leaving.map(Option::unwrap) {
-            cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
-            node.process().kill().unwrap();
-        }
-        assert!(!run.is_finished(), "{TOO_LATE}");
-        run.join().unwrap()
+        let (is_covered, (report, success)) = std::thread::scope(|scope| {
+            let run = scope.spawn(|| report(&mut bench(&cluster, load)));
+            await_load(cluster.cli());
+            for node in leaving.map(Option::unwrap) {
+                cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
+                node.process().kill().unwrap();
+            }
+            (!run.is_finished(), run.join().unwrap())
+        });
+        assert!(success, "{:#}", report["violations"]);
+        assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
+        is_covered
     });
-    assert!(success, "{:#}", report["violations"]);
-    assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
 }
 
 #[test]
 fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
-    let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
-    let cluster = with_job(job);
-    let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
+    with_long_enough_load(8, |load| {
+        let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
+        let cluster = with_job(job);
+        let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
 
-    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 8 --audit");
-    let (report, success) = std::thread::scope(|scope| {
-        let run = scope.spawn(|| report(&mut bench(&cluster, &load)));
-        await_load(cluster.cli());
-        json("shard add 3 --json").unwrap();
-        let moves = json("shard rebalance --json").unwrap();
-        assert_ne!(moves, Value::Array(Vec::new()));
-        assert!(!run.is_finished(), "{TOO_LATE}");
-        run.join().unwrap()
+        let (is_covered, (report, success)) = std::thread::scope(|scope| {
+            let run = scope.spawn(|| report(&mut bench(&cluster, load)));
+            await_load(cluster.cli());
+            json("shard add 3 --json").unwrap();
+            let moves = json("shard rebalance --json").unwrap();
+            assert_ne!(moves, Value::Array(Vec::new()));
+            (!run.is_finished(), run.join().unwrap())
+        });
+        assert!(success, "{:#}", report["violations"]);
+        let shards = json("shard list --json").unwrap();
+        let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
+        assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
+        assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
+        is_covered
     });
-    assert!(success, "{:#}", report["violations"]);
-    let shards = json("shard list --json").unwrap();
-    let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
-    assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
-    assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
 }
 
 #[test]
@@ -263,30 +273,33 @@ fn every_answer_is_right_with_no_memory_for_state_when_caches_are_deleted_and_da
 
 #[test]
 fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
-    let layout = Layout { restart: false, ..Layout::default() };
-    let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
-    let cli = cluster.cli().clone();
-    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
-    cli.run(&words(job)).unwrap();
-    let load = MESSY_LOAD.replace("--seconds 4", "--seconds 15 --audit");
-    let mut command = bench(&cluster, &load);
-    let run = std::thread::spawn(move || report(&mut command));
-    std::thread::sleep(Duration::from_secs(2));
-    await_load(&cli);
+    with_long_enough_load(15, |load| {
+        let layout = Layout { restart: false, ..Layout::default() };
+        let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+        let cli = cluster.cli().clone();
+        let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+        cli.run(&words(job)).unwrap();
+        let mut command = bench(&cluster, load);
+        let run = std::thread::spawn(move || report(&mut command));
+        std::thread::sleep(Duration::from_secs(2));
+        await_load(&cli);
 
-    for node in cli.status().unwrap().nodes {
-        assert!(!run.is_finished(), "{TOO_LATE}");
-        let command_line = node.process().command_line().unwrap();
-        node.process().terminate().unwrap();
-        while !node.process().has_ended() {
-            std::thread::sleep(Duration::from_millis(10));
+        let mut is_covered = true;
+        for node in cli.status().unwrap().nodes {
+            is_covered &= !run.is_finished();
+            let command_line = node.process().command_line().unwrap();
+            node.process().terminate().unwrap();
+            while !node.process().has_ended() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            assert!(cli.run(&words("wait --timeout 0s")).is_err(), "{} is missed", node.name());
+            cluster.spawn(&command_line).unwrap();
+            cli.run(&words("wait --timeout 1m")).unwrap();
         }
-        assert!(cli.run(&words("wait --timeout 0s")).is_err(), "{} is missed", node.name());
-        cluster.spawn(&command_line).unwrap();
-        cli.run(&words("wait --timeout 1m")).unwrap();
-    }
-    let (report, success) = run.join().unwrap();
-    assert!(success, "{:#}", report["violations"]);
+        let (report, success) = run.join().unwrap();
+        assert!(success, "{:#}", report["violations"]);
+        is_covered
+    });
 }
 
 #[test]
