@@ -84,7 +84,7 @@ mod tests {
 
     fn ids(instance: u64, stamp_ns: u64) -> Range<i64> {
         let position = Position { stamp: Stamp(stamp_ns), shard: ShardId(1) };
-        ids_of(Fence { instance, position, last: None, since_cold_start_ms: None })
+        ids_of(Fence { instance, position, last: None, previous: None, cold_start: None })
     }
 
     #[test]

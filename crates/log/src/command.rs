@@ -323,9 +323,11 @@ pub struct Fence {
     pub position: Position,
     /// The last record of the earlier instances, if they saved any.
     pub last: Option<Position>,
-    /// If all of the shard's replicas have ever restarted together, as in a restore from a backup:
-    /// at least this long before the fence.
-    pub since_cold_start_ms: Option<u64>,
+    /// The position of the fence before this one, if the shard knows of any.
+    pub previous: Option<Position>,
+    /// Names the last time that all of the shard's replicas restarted together, as they do in a
+    /// restore from a backup. Two restores from one backup have different names.
+    pub cold_start: Option<u64>,
 }
 
 /// Where an [`Item`] is stored.

@@ -167,7 +167,7 @@ impl ShardState {
     /// Every replica has restarted, perhaps from a backup, unless this is the shard's first proposal.
     pub fn start_cold(&mut self) {
         if self.last_stamp > Stamp::ZERO {
-            self.writers.interrupt_all(self.clock.uptime_ms());
+            self.writers.interrupt_all();
         }
     }
 
@@ -226,14 +226,7 @@ impl ShardState {
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
             Command::Fence { writer, claim, token } => {
                 let position = Position { stamp: self.next_stamp(), shard: self.shard };
-                let fence = self.writers.fence(
-                    writer,
-                    claim,
-                    token,
-                    position,
-                    self.clock.uptime_ms(),
-                    &mut self.counters,
-                );
+                let fence = self.writers.fence(writer, claim, token, position, &mut self.counters);
                 return fence.map(Answer::Fenced);
             }
             Command::Admit { guest, mut tags } => {

@@ -22,8 +22,13 @@ pub(super) struct Writers {
     forgotten_instance: u64,
     pub stays: Register<WriterId>,
     retired: Spaces,
-    /// The uptime of the last cold start.
-    interrupted_at_ms: Option<u64>,
+    last_cold_start: Option<ColdStart>,
+}
+
+/// The first fence after a cold start names it, from its own stamp and its random token.
+#[derive(Default, Serialize, Deserialize)]
+struct ColdStart {
+    name: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +78,6 @@ impl Writers {
         claim: u64,
         token: u64,
         position: Position,
-        uptime_ms: u64,
         counters: &mut Counters,
     ) -> Result<Fence, Refusal> {
         if self.is_retired(id) {
@@ -93,8 +97,10 @@ impl Writers {
             None => (self.forgotten_instance + 1, None),
         };
         counters.fences += 1;
-        let since_cold_start_ms = self.interrupted_at_ms.map(|at| uptime_ms.saturating_sub(at));
-        let fence = Fence { instance, position, last, since_cold_start_ms };
+        let previous = self.writers.get(&id).map(|old| old.fence.position);
+        let name = |it: &mut ColdStart| *it.name.get_or_insert(token ^ position.stamp.0);
+        let cold_start = self.last_cold_start.as_mut().map(name);
+        let fence = Fence { instance, position, last, previous, cold_start };
         let recent = VecDeque::new();
         let (next_number, is_interrupted) = (1, false);
         let writer = Writer { claim, token, fence, next_number, last, recent, is_interrupted };
@@ -103,8 +109,8 @@ impl Writers {
     }
 
     /// Takes no new [bound](Append::is_bound) run from any instance that there is now.
-    pub fn interrupt_all(&mut self, uptime_ms: u64) {
-        self.interrupted_at_ms = Some(uptime_ms);
+    pub fn interrupt_all(&mut self) {
+        self.last_cold_start = Some(ColdStart::default());
         self.writers.values_mut().for_each(|writer| writer.is_interrupted = true);
     }
 
@@ -150,7 +156,8 @@ impl Writers {
                 instance: self.forgotten_instance,
                 position,
                 last: None,
-                since_cold_start_ms: None,
+                previous: None,
+                cold_start: None,
             };
             return Writer {
                 claim: 0,

@@ -106,11 +106,6 @@ impl Task {
         self.pinning.watermarks.clear();
     }
 
-    /// Whether the last marker that [`Task::confirm_with_marker`] asked for is saved.
-    pub fn is_confirmed(&self) -> bool {
-        self.markers.is_saved_to(self.pinning.withheld_until)
-    }
-
     /// Called just before a commit.
     pub(super) fn save_trim_point(&mut self) {
         let (now, history) = (self.pinning.running_time, self.lanes[0].graph.history);

@@ -14,6 +14,8 @@ mod replay;
 mod rota;
 mod runner;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -23,7 +25,7 @@ use std::time::{Duration, Instant};
 
 use tagline_batch::Unpacker;
 use tagline_control::{Duties, JobId, TaskId, TaskReport};
-use tagline_log::{Event, Session};
+use tagline_log::{Event, Fence, Session, ShardId};
 
 use cpu::ThreadCpu;
 use janitor::Janitor;
@@ -67,6 +69,8 @@ pub struct Worker {
     connections_lost: u64,
     /// The same for [`Session::shards_lost`].
     shards_lost: u64,
+    /// Each shard's last [cold start](Fence::cold_start), and when a fence first told of it.
+    cold_starts: BTreeMap<ShardId, (u64, Duration)>,
     /// The last report that was queued for each task.
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
@@ -93,6 +97,7 @@ impl Worker {
             next_sweep: Duration::ZERO,
             connections_lost: 0,
             shards_lost: 0,
+            cold_starts: BTreeMap::new(),
             reported: BTreeMap::new(),
             reports: BTreeMap::new(),
             last_polled: None,
@@ -146,7 +151,7 @@ impl Worker {
                     self.runners.insert(task, runner);
                 }
             }
-            self.runners.get_mut(&task).expect("it has a duty").asked_at = Some(duties.asked_at);
+            self.runners.get_mut(&task).expect("it has a duty").asked_at = duties.asked_at;
             self.reported.remove(&task);
             self.reports.remove(&task);
             self.wake(task);
@@ -160,6 +165,9 @@ impl Worker {
         self.notice_lost_connections(session);
         if let Some(task) = self.owners.of(event) {
             let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
+            if let Event::Opened { fence, .. } = event {
+                runner.judge_claim(fence, note_cold_start(&mut self.cold_starts, now, fence));
+            }
             let was_steady = runner.is_steady();
             runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
             // A saved marker seldom gives a task anything to do.
@@ -328,4 +336,18 @@ impl Worker {
         }
         self.janitor.start(session);
     }
+}
+
+/// When the fence's cold start was first heard of, if it has one.
+fn note_cold_start(
+    known: &mut BTreeMap<ShardId, (u64, Duration)>,
+    now: Duration,
+    fence: &Fence,
+) -> Option<Duration> {
+    let name = fence.cold_start?;
+    let seen = known.entry(fence.position.shard).or_insert((name, now));
+    if seen.0 != name {
+        *seen = (name, now);
+    }
+    Some(seen.1)
 }

@@ -1,4 +1,4 @@
-//! What it costs a task that its worker cannot tell a restore from other broken connections.
+//! When a task needs a new claim, because a restore may have undone the one that it has.
 
 use super::*;
 
@@ -46,8 +46,7 @@ fn tasks_need_no_controller_to_go_on_after_crashes_or_a_power_cut_of_all_nodes()
 }
 
 #[test]
-#[should_panic(expected = "a task waits for the controller")]
-fn known_issue_a_task_that_fails_just_after_a_broken_connection_needs_the_control_shard() {
+fn a_task_that_fails_just_after_a_broken_connection_needs_no_controller() {
     let mut scene = Scene::shaped(TRIO, |world, setup| {
         let mut job = Deployment::new(world, Setup { ballast_bytes: 5000, ..setup });
         job.cramp_memory(0.3);
@@ -65,8 +64,7 @@ fn known_issue_a_task_that_fails_just_after_a_broken_connection_needs_the_contro
 }
 
 #[test]
-#[should_panic(expected = "tasks have committed by an undone plan")]
-fn known_issue_a_worker_whose_clock_stood_still_through_a_restore_begins_an_undone_plan() {
+fn a_worker_whose_clock_stood_still_through_a_restore_begins_no_undone_plan() {
     let mut scene = Scene::new(Deployment::new);
     scene.job.renew_claims(&mut scene.world, scene.worker, false);
     scene.world.pause(scene.worker);

@@ -95,10 +95,12 @@ pub(super) struct Runner {
     started_at: Duration,
     /// Whether a connection has broken since then.
     has_lost_connection: bool,
-    /// Whether a connection has broken since the log last showed that it knows the task's claim.
+    /// Whether a restore may have undone its claim, so that it needs a new one.
     is_claim_in_doubt: bool,
-    /// The [`asked_at`](tagline_control::Duties::asked_at) of its duty, until it has fenced for that.
-    pub asked_at: Option<Duration>,
+    /// The [`asked_at`](tagline_control::Duties::asked_at) of its duty.
+    pub asked_at: Duration,
+    /// The last fence that showed its claim to be good.
+    good_fence: Option<Position>,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), u64>,
     report: TaskReport,
@@ -126,7 +128,8 @@ impl Runner {
             started_at: Duration::ZERO,
             has_lost_connection: false,
             is_claim_in_doubt: false,
-            asked_at: None,
+            asked_at: Duration::ZERO,
+            good_fence: None,
             ends: BTreeMap::new(),
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -169,16 +172,19 @@ impl Runner {
             || (is_same || is_older) && self.duty == duty && duty != Duty::Standby
     }
 
-    /// A standby that is told to run keeps its state. Any other change starts afresh.
+    /// A standby that is told to run keeps its state, even if it then has to ask for another claim.
+    /// Any other change starts afresh.
     pub fn reassign(&mut self, link: &mut Link<'_>, duty: Duty) {
         match (self.take_state(), duty) {
             (State::Following(replay, goal), Duty::Run { claim }) => {
                 if let Goal::Asked(call) = goal {
                     link.cancel(call);
                 }
-                (self.duty, self.report.phase) = (duty, Phase::Restoring);
-                self.is_claim_in_doubt = false;
-                self.fence(link, claim, replay);
+                self.report.phase = Phase::Restoring;
+                self.take_claim(link, claim, replay);
+            }
+            (State::Fencing(replay), Duty::Run { claim }) if self.is_claim_in_doubt => {
+                self.take_claim(link, claim, replay);
             }
             (state, _) => {
                 self.state = state;
@@ -225,7 +231,6 @@ impl Runner {
                 let task = self.task.as_mut().expect("a running task is in memory");
                 let stamps = (0..numbers.end - numbers.start).map(|it| first.stamp.plus(it));
                 stamps.for_each(|stamp| task.saved(Position { stamp, ..*first }));
-                self.is_claim_in_doubt &= !task.is_confirmed();
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
                     task.count(now, &mut self.report);
@@ -236,9 +241,8 @@ impl Runner {
                 live.handle_readable(read);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
-                if self.may_have_fenced_across_a_restore(now, fence) {
-                    self.is_claim_in_doubt = true;
-                    return self.restart(now, link);
+                if self.waits_for_claim(link) {
+                    return;
                 }
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 let last = fence.last.unwrap_or_default().stamp;
@@ -261,7 +265,6 @@ impl Runner {
                 self.report.higher_claim = *higher_claim;
             }
             (Event::Ended { refusal: Refusal::OutOfOrder, .. }, _) => {
-                self.is_claim_in_doubt = false;
                 self.handle_rollback(now, link);
             }
             (Event::Ended { refusal, .. }, _) => {

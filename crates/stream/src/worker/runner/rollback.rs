@@ -5,10 +5,10 @@
 //! trimmed. The log takes that marker only if it has all the earlier ones, and has had no cold start
 //! since the task's fence.
 //!
-//! A restore may also undo the task's claim, and the plan that came with it. The log's answer to that
-//! marker shows whether it has the task's fence, and so the claim. A task that has to start again
-//! without knowing that gets a new claim from the controller first. So does one whose fence shows
-//! that there has been a cold start since it was given its claim.
+//! A restore may also undo the task's claim, and the plan that came with it. So a task goes on from a
+//! fence only if that shows the claim to be good: the log still has the task's fence before it, or the
+//! shard has had no cold start since the worker asked for the claim. Otherwise the task gets a new claim
+//! from the controller first. No length of time enters into this, since a clock may stand still.
 
 use std::time::Duration;
 
@@ -18,11 +18,12 @@ use tagline_log::Fence;
 use super::{Runner, State};
 use crate::task::Fault;
 use crate::worker::link::Link;
+use crate::worker::replay::Replay;
 
 impl Runner {
     /// Notes that a connection has broken. The task needs a turn after this.
     pub fn handle_lost_connection(&mut self) {
-        (self.has_lost_connection, self.is_claim_in_doubt) = (true, true);
+        self.has_lost_connection = true;
         match (&self.state, &mut self.task) {
             (&State::Stopped(until), _) => self.state = State::Waiting(until),
             (State::Running(..), Some(task)) => task.confirm_with_marker(),
@@ -37,25 +38,34 @@ impl Runner {
         self.handle_rollback(Duration::ZERO, link);
     }
 
-    /// Whether the shard may have had a cold start since the claim was last known to be good.
-    pub(super) fn may_have_fenced_across_a_restore(
-        &mut self,
-        now: Duration,
-        fence: &Fence,
-    ) -> bool {
-        let known_at = self.asked_at.take().or(self.is_claim_in_doubt.then_some(self.started_at));
-        let times = known_at.zip(fence.since_cold_start_ms.map(Duration::from_millis));
-        times.is_some_and(|(known_at, since_cold_start)| {
-            since_cold_start < now.saturating_sub(known_at)
-        })
+    /// Decides whether the claim is good. `cold_start_seen_at` is when the worker first heard of the
+    /// fence's cold start, which must have happened before then.
+    pub fn judge_claim(&mut self, fence: &Fence, cold_start_seen_at: Option<Duration>) {
+        let follows_own = self.good_fence.is_some() && fence.previous == self.good_fence;
+        if follows_own || cold_start_seen_at.is_none_or(|seen_at| seen_at <= self.asked_at) {
+            self.good_fence = Some(fence.position);
+        } else {
+            self.is_claim_in_doubt = true;
+        }
     }
 
-    /// Says whether the task must not start, and has the controller asked for a new claim if so.
+    /// Says whether the task must not go on, and has the controller asked for a new claim if so.
     pub(super) fn waits_for_claim(&mut self, link: &mut Link<'_>) -> bool {
         let (Duty::Run { claim }, true) = (self.duty, self.is_claim_in_doubt) else { return false };
-        self.stop(link);
-        (self.state, self.report.doubted_claim) = (State::Stopped(Duration::ZERO), Some(claim));
+        self.writer.take().into_iter().for_each(|writer| link.close_writer(writer));
+        self.report.doubted_claim = Some(claim);
+        // One that has just fenced keeps the state that it had as a standby.
+        if self.task.is_none() {
+            self.state = State::Stopped(Duration::ZERO);
+        }
         true
+    }
+
+    /// Fences for a new claim, with the state that it has.
+    pub(super) fn take_claim(&mut self, link: &mut Link<'_>, claim: u64, replay: Replay) {
+        (self.duty, self.report.doubted_claim) = (Duty::Run { claim }, None);
+        (self.is_claim_in_doubt, self.good_fence) = (false, None);
+        self.fence(link, claim, replay);
     }
 
     /// A claim that is only renewed mends nothing. To forget the failure would set a halted rollout
