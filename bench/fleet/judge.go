@@ -157,8 +157,8 @@ func (j *judge) complete() bool {
 }
 
 // finish makes the checks that need all rows, and counts the clicks that lateness cost their charge (rule 6).
-// That is wrong unless some impression really took longer than the lateness.
-func (j *judge) finish(slowestImpression time.Duration) (late int64) {
+// That is wrong for any click of which lateness has not been proved.
+func (j *judge) finish(provedLate map[int64]bool) (late int64) {
 	for index, got := range j.outcomes {
 		n := int64(index)
 		_, expected := j.recipe.click(n)
@@ -167,7 +167,7 @@ func (j *judge) finish(slowestImpression time.Duration) (late int64) {
 		}
 		switch {
 		case got == expected:
-		case got == noImpression && slowestImpression > j.options.lateness:
+		case got == noImpression && provedLate[n]:
 			late++
 		default:
 			names := [...]string{"unanswered", "charged", "duplicate", "no_impression"}

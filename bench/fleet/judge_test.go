@@ -82,7 +82,7 @@ func faultsAfter(t *testing.T, topic, text string, replace func(output) []output
 	for _, row := range slices.Replace(rows, at, at+1, replace(rows[at])...) {
 		j.read(row.topic, []byte(row.key), []byte(row.value), 2*time.Minute)
 	}
-	j.finish(0)
+	j.finish(nil)
 	return j.wrong
 }
 

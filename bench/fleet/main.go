@@ -24,6 +24,7 @@ type options struct {
 	rate, producers                         int64
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
+	attribution                             time.Duration
 	separateClicks, separateBids, keyedBids bool
 	seed                                    uint64
 	startMs                                 int64
@@ -51,6 +52,7 @@ func parseOptions() *options {
 	flag.BoolVar(&o.separateBids, "separate-bids", false, "send bids from as many producers again, of their own")
 	flag.BoolVar(&o.keyedBids, "keyed-bids", false, "key bids by their id, which spreads them into smaller batches")
 	flag.DurationVar(&o.lateness, "lateness", 5*time.Second, "the job's parameter of that name")
+	flag.DurationVar(&o.attribution, "attribution", 10*time.Minute, "the job's parameter of that name")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
 	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
 	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go the timeouts that docs/kafka.md advises")

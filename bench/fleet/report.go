@@ -22,6 +22,7 @@ type sending struct {
 	SentBytesPerEvent float64 `json:"sent_bytes_per_event"`
 	Unacknowledged    int64   `json:"unacknowledged"`
 	Held              bool    `json:"held"`
+	SlowestImpression float64 `json:"slowest_impression_ms"`
 }
 
 type waits struct {
@@ -80,6 +81,7 @@ func (t *trial) reportSending(samples []progress) sending {
 	events := to.events() - from.events()
 	s := sending{Rate: o.rate, PerSecond: t.wholeFleet(events) / int64(o.seconds-o.warmup),
 		SentBytesPerEvent: math.Round(10*float64(to.wireBytes-from.wireBytes)/float64(max(events, 1))) / 10,
+		SlowestImpression: milliseconds(samples[len(samples)-1].slowestImpression),
 		Unacknowledged:    -samples[len(samples)-1].events()}
 	for index := o.share; index < o.producers; index += o.shares {
 		for _, count := range t.recipe.count {
@@ -92,7 +94,7 @@ func (t *trial) reportSending(samples []progress) sending {
 
 func (t *trial) report(samples []progress) report {
 	o, j := t.options, t.judge
-	late := j.finish(samples[len(samples)-1].slowestImpression)
+	late := j.finish(t.proveLateness())
 	r := report{sending: t.reportSending(samples), waits: summarize(merged(j.chargeWaits[o.warmup:])),
 		Cutoffs: summarize(&j.cutoffWaits), WindowLagMs: milliseconds(j.windowLag()), LateClicks: late,
 		Right: j.wrong == 0, Wrong: j.wrong, Problems: j.problems}

@@ -1,0 +1,44 @@
+// A lost charge is excused only by the order of its own partitions, to the millisecond.
+
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// isExcused says whether the last charged click may be no_impression, if a heartbeat comes just before its event in the
+// stream. The heartbeat puts the watermark of its partition so far beyond the limit of rule 6.
+func isExcused(s stream, heartbeatPartition int32, beyondLimitMs int64) bool {
+	j, _ := rightRun()
+	j.options.attribution = time.Minute
+	r, n := j.recipe, j.recipe.count[clicks]-1
+	for _, expected := r.click(n); expected != charged; _, expected = r.click(n) {
+		n--
+	}
+	j.outcomes[n] = noImpression
+	impression, _ := r.click(n)
+	shown, _ := r.number(impressions, impression)
+	event, limit := shown, r.ts(clicks, n)
+	if s == clicks {
+		event, limit = n, r.ts(impressions, shown)+j.options.attribution.Milliseconds()
+	}
+	l := j.newLateness()
+	heartbeat := fmt.Appendf(nil, `{"heartbeat":true,"ts":%d}`, limit+j.options.lateness.Milliseconds()+beyondLimitMs)
+	l.read(inputPartition{s, heartbeatPartition}, heartbeat)
+	_, value := r.appendEvent(nil, s, event, r.ts(s, event))
+	l.read(inputPartition{s, 0}, value)
+	// What comes after the event proves nothing.
+	l.read(inputPartition{s, 0}, fmt.Appendf(nil, `{"heartbeat":true,"ts":%d}`, limit+3_600_000))
+	return j.finish(l.proved) == 1
+}
+
+func TestALostChargeIsExcusedOnlyByAWatermarkBeyondTheLimitInItsOwnPartition(t *testing.T) {
+	for _, s := range []stream{impressions, clicks} {
+		got := [3]bool{isExcused(s, 0, 1), isExcused(s, 0, 0), isExcused(s, 1, 1)}
+		if got != [3]bool{true, false, false} {
+			t.Errorf("in %s, beyond the limit, at it, and in another partition: %v", topics[s], got)
+		}
+	}
+}
