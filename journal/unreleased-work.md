@@ -16,8 +16,9 @@ Its journal and its tests' names were read for bugs that `76aff74` has too. Its 
 | One impression released all of its waiting clicks in one step. | It is the bug `one-hot-impression-id-kills-every-worker`. |
 | Long runs on one machine stalled. | Not traced. The case `refuses-producers-before-it-reclaims` may be the cause. |
 | With packet loss on all links, one node is blamed by chance and hands over its leads. The test in `sick.rs` allowed that. | [Carried over](proving-loss.md), with its strict test. |
-| Scraping the controller's node keeps idle shards awake, and state that was written in large markers is mostly read at a takeover. `test_idle` and `test_large_state` avoid both. | Not carried over. Both cost time, and no answer. The takeover's fix needs subscriptions to ranges of bytes, and [architecture.md](../docs/architecture.md) states the cost. |
-| The judge in `bench/fleet` excuses every lost charge once one impression was slow. | Not carried over yet. That judge serves benchmarks only; the audit proves each click. |
+| Scraping the controller's node keeps idle shards awake. `test_idle` avoids that. | It breaks no promise, so it was left. [monitoring.md](../docs/monitoring.md) says that a scrape costs a few commits. The change there answered questions about lag without a commit, which saves only those. |
+| State that was written in large markers is mostly read at a takeover. `test_large_state` avoids that. | Not carried over. It costs time, and no answer. The takeover's fix needs subscriptions to ranges of bytes, and [architecture.md](../docs/architecture.md) states the cost. |
+| The judge in `bench/fleet` excuses every lost charge once one impression was slow. | Carried over, with its test. The judge proves each lost charge from the input partitions (`bench/fleet/lateness.go`). |
 | A node hung up on requests for metadata for ever while the five nodes with the next ids were frozen. | Tried here with eleven nodes, and the node answered. It needs the surveys that the commit added. |
 | A mixed producer switched off the throttle on bulk, a leader short of CPU was taken for one with a slow disk, clients dialled dead nodes too often, and a restarted node cost franz-go seconds. | These are matters of speed, and were left. |
 

@@ -1,5 +1,11 @@
-# A node that was off while all its peers were replaced runs on alone (open)
+# A node that was off while all its peers were replaced ran on alone
 
-It calls only the addresses that its folder and its command line give. If nobody is there, it starts with its old topology, and tells clients that no shard has a leader. No fix was tried.
+**How it showed.** The node started with its old topology, and told clients that no shard had a leader.
 
-**Test.** `known_issue_a_node_whose_peers_were_all_replaced_while_it_was_off_runs_on_alone` in `tagline/tests/control/replaced_peers.rs`.
+**Cause.** It called only the addresses that its folder and its command line gave. It held no replica any more, so no peer had a reason to call it.
+
+**Fix.** The controller sends the topology to listed nodes that it does not hear, 16 of them every two seconds (`control/src/agent/recall.rs`). A node ignores one of another history.
+
+**Test.** `a_node_whose_peers_were_all_replaced_while_it_was_off_is_found_and_can_be_removed_for_good` in `tagline/tests/control/replaced_peers.rs`.
+
+**Cost.** The controller goes on dialling dead nodes until they are removed. The control protocol has a new request.

@@ -1,6 +1,12 @@
-# A removed node that is switched on enrols itself again (open)
+# A removed node that was switched on enrolled itself again
 
-A node that the topology does not list asks to be added, and the catalog does not remember removed nodes. It may then be given replicas. No fix was tried. The node cannot
-decide this alone, because one that joined after the backup from which a cluster was restored looks the same. Empty or disable a machine that you remove.
+**How it showed.** A machine that had been drained and removed was started with its old folder. It became a member again, and could be given replicas.
 
-**Test.** `known_issue_a_removed_node_that_is_switched_on_enrols_itself_again` in `control/tests/controller/shards.rs`.
+**Cause.** A node that the topology does not list asks to be added, and the catalog did not remember removed nodes. The node cannot decide this alone, because one that joined
+after the backup from which a cluster was restored looks the same.
+
+**Fix.** The catalog keeps the ids of removed nodes, and refuses to add them. The node then exits, and says that its machine needs an empty folder and a new id.
+
+**Tests.** `a_removed_node_that_is_switched_on_cannot_enrol_itself_again` in `control/tests/controller/shards.rs`, and `tagline/tests/control/replaced_peers.rs`.
+
+**Cost.** The catalog grows by one id for each removed node, and has a new format.

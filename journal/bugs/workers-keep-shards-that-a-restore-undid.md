@@ -16,5 +16,4 @@ have the anchor admit a shard that does not exist. An unfinished join now begins
 
 **Cost.** A worker notices an undone shard only once the restored cluster has a controller.
 
-**What remains.** A worker asks only the nodes that its last topology lists. If all of those were added after the backup, it must be restarted.
-See `known_issue_a_client_is_lost_if_all_the_nodes_that_it_last_knew_were_added_after_the_backup`.
+A worker all of whose nodes were added after the backup [searches at earlier addresses](a-new-task-thread-finds-the-cluster.md) too.
