@@ -223,16 +223,18 @@ fn an_idle_task_commits_again_what_a_restore_has_undone() {
 #[test]
 fn a_frozen_worker_adds_nothing_when_the_restored_log_has_reached_its_instance_and_record_again() {
     let mut scene = Scene::new(Deployment::new);
-    scene.job.kill(&mut scene.world, scene.worker);
-    scene.start_new_worker();
-    scene.world.run_for(ms(100));
+    // The heir will fence twice, as the first after a cold start does.
+    for _ in 0..2 {
+        scene.job.kill(&mut scene.world, scene.worker);
+        scene.start_new_worker();
+        scene.world.run_for(ms(100));
+    }
     let (frozen, task, lost) = (scene.worker, scene.task(OTHER_READER), scene.report(OTHER_READER));
     // These payments wait in its socket, and the restore then loses them.
     scene.world.pause(frozen);
     scene.job.pay(&mut scene.world, 1, 0);
     scene.world.run_for(ms(20));
     scene.restore(&ALL_NODES);
-    // A task that is assigned before its shard is at work again fences twice.
     scene.world.run_for(ms(1000));
     scene.start_new_worker();
     while scene.report(OTHER_READER).markers < lost.markers.max(1) {
