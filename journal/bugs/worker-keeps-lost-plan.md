@@ -22,5 +22,5 @@ It also made a task that failed just after any broken connection wait for the co
 `a_worker_whose_clock_stood_still_through_a_restore_begins_no_undone_plan` and `a_task_that_fails_just_after_a_broken_connection_needs_no_controller` are in `restores/claims.rs`.
 The controller's side is in `crates/control/tests/controller/restores.rs`.
 
-**Cost.** After a shard has had a cold start, the first tasks that each thread takes over there wait for one more beat, which is sent at once, and fence twice.
+**Cost.** After a shard has had a cold start, the first tasks that each thread takes over there wait for one more beat, and fence twice.
 A task whose claim was undone fences once before it finds out, which restarts its rightful successor. Beats and fences have a new format.

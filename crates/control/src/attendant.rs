@@ -68,7 +68,7 @@ pub struct Attendant {
     /// See [`WorkerBeat::missed_nodes`].
     missed_nodes: BTreeSet<NodeId>,
     /// Whether the next beat should go without waiting for the last one's answer.
-    is_beat_urgent: bool,
+    has_new_hang: bool,
     /// Whether a task has made progress, or duties have changed, since the last beat.
     has_progress: bool,
     /// When a beat last had such news.
@@ -111,7 +111,7 @@ impl Attendant {
             reports: BTreeMap::new(),
             hangs: BTreeMap::new(),
             missed_nodes: BTreeSet::new(),
-            is_beat_urgent: false,
+            has_new_hang: false,
             has_progress: false,
             busy_at: now,
             controller: None,
@@ -192,15 +192,13 @@ impl Attendant {
         if self.duties.tasks.contains_key(&task) {
             let progress = |it: &TaskReport| (it.phase, it.markers, it.records);
             self.has_progress |= self.reports.get(&task).map(progress) != Some(progress(&report));
-            let doubted = self.reports.get(&task).and_then(|it| it.doubted_claim);
-            self.is_beat_urgent |= report.doubted_claim > doubted;
             self.reports.insert(task, report);
         }
     }
 
     /// Says which tasks are on threads that have stopped turning.
     pub fn set_hangs(&mut self, hangs: BTreeMap<TaskId, Hang>) {
-        self.is_beat_urgent |= self.hangs.is_empty() && !hangs.is_empty();
+        self.has_new_hang |= self.hangs.is_empty() && !hangs.is_empty();
         self.hangs = hangs;
     }
 
@@ -261,7 +259,7 @@ impl Attendant {
         node: NodeId,
         session: &mut Session,
     ) -> Option<Duration> {
-        if std::mem::take(&mut self.is_beat_urgent) || self.sent_at(node).is_none() {
+        if std::mem::take(&mut self.has_new_hang) || self.sent_at(node).is_none() {
             // If one of these is the controller later, it will be on a connection that works.
             let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
             stale.for_each(|it| session.hang_up(it.node));
