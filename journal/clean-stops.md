@@ -35,7 +35,7 @@ So the witness has heard of any such life, and has bound the record to the first
 | The record quotes a token, which changes whenever the witness hears another life. | A delayed record arrives after the next life has begun. | `a_record_that_arrives_…` |
 | The record is in memory. | It would go back with the witness's disk. | |
 
-A virtual machine that is restored *with its memory* is a running replica that has forgotten acknowledgements. [No rule among the nodes can cover that](bugs/machine-restored-with-its-memory.md).
+A virtual machine that is restored *with its memory* is a running replica that has forgotten acknowledgements. [Only a peer that has heard it since can tell](bugs/machine-restored-with-its-memory.md).
 
 **Vouching** is the one way in that bypasses the witness. It is meant for a peer that is gone, and a process that is gone keeps no record. But suppose that an
 operator vouches while the witness is running and cut off, that it stays cut off through that whole life, and that the disk is then rolled back. The witness

@@ -1,15 +1,29 @@
-# A virtual machine that is restored with its memory is not noticed
+# A virtual machine that was restored with its memory was not noticed
 
-**This is open.** `known_issue_a_machine_that_is_restored_with_its_memory_is_not_noticed` shows a lost record.
+**How it showed.** A restored process has forgotten votes and acknowledgements, but has not restarted, so it did not poll its peers. A restored follower helped to elect a
+replica that lacked records as soon as its leader died. A restored leader wrote new entries with the terms and indexes of those that it had forgotten.
 
-**Why no rule among the nodes can fix it.** Take replicas A, B and C, with C cut off, and a snapshot of B.
+**Fix.** Each message between replicas carries a count, and echoes the highest count that its sender has heard from the receiver (`replica/rewind.rs`). A replica raises its count
+at most ten times a second, and only after the peer has echoed it. So a restored replica cannot catch up with the counts that it has forgotten, and no clock is trusted.
+
+- A peer ignores messages whose count is more than one behind, and answers them with its echo.
+- A node that gets an echo of a count which it has not sent takes all its replicas out of Raft, and polls as after a restart.
+- A replica that has uncommitted entries from a term that it led is also copied anew, since Raft would take those for the forgotten ones.
+
+**Tests.** `crates/sim/tests/simulator/rewinds.rs`.
+
+**Cost.** Each message between replicas grows by two to eight bytes. One that is overtaken by more than a tenth of a second can be dropped.
+
+**What remains.** Only a peer that has heard the node for about 0.2 s of the undone time, or for two keepalives of an idle shard, can tell, and only until that peer restarts.
+Without such a peer no rule among the nodes can help. Take replicas A, B and C, with C cut off, and a snapshot of B.
 
 1. B is paused at the moment of the snapshot. A dies, B is resumed, and C can be reached again.
 2. B runs on, and acknowledges a record with A. A dies, B is restored from the snapshot, and C can be reached again.
 
-B and C have the same memory, disks and messages in both. In the first, only a minority is lost, so they must elect a leader. So they do in the second too, and the record is gone.
+B and C have the same memory, disks and messages in both. In the first, only a minority is lost, so they must elect a leader. So they do in the second too, and the record is gone
+(`known_issue_a_restored_machine_is_not_noticed_if_all_who_heard_it_since_are_gone`). For the same reason, C takes the entries of a restored leader.
 Treating every long pause as a restart would stop the first case until A is back, and would still trust a clock that the snapshot may restore too. Only the hypervisor knows the difference.
 
-**What could be done.** A peer that has heard from B since the snapshot could tell it so when they connect again. That would shorten the time in which A's death loses records, and is not built.
+The restored store also keeps its salt, so files of its two histories pass for sound if someone mixes them (`known_issue_a_machine_that_is_restored_with_its_memory_keeps_its_salt`).
 
 **What to do instead.** Restore only a machine's disk, or kill the node's process before the restored machine has a network. A new process polls its peers like any other.

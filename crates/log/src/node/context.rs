@@ -104,6 +104,11 @@ impl Context {
         self.now.monotonic
     }
 
+    /// This node's own wall clock, which may be wrong.
+    pub fn wall_ns(&self) -> u64 {
+        self.now.wall_ns
+    }
+
     /// The monotonic time, less its leaps. Peers' clocks are taken to have run on by this since they
     /// were last heard, so that a leap of this node's clock does not pass for the word of them all.
     pub fn running_time(&self) -> Duration {

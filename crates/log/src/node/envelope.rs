@@ -108,6 +108,10 @@ impl Node {
             Contents::Receipt | Contents::Sightings(_) => {}
             Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
+                if self.replicas.get(&shard).is_some_and(|it| it.is_shown_rewound(from, &letter)) {
+                    tracing::error!(peer = %from, "this process has gone back in time, as if restored with its memory; polling again");
+                    self.replicas.values_mut().for_each(|replica| replica.handle_rewind(cx));
+                }
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);
                 }

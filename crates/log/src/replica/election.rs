@@ -328,8 +328,12 @@ impl Replica {
             return self.standing.forget_reports();
         }
         tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
+        self.begin_life(Life(cx.rng.random()), cx);
+    }
+
+    pub(super) fn begin_life(&mut self, life: Life, cx: &mut Context) {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        (self.life, self.stopping) = (Life(cx.rng.random()), None);
+        (self.life, self.stopping) = (life, None);
         self.standing = Standing::new(cx.me, self.lost());
         self.witness.forget_stops();
         self.wake();

@@ -38,6 +38,7 @@ impl Replica {
         first.data = entry::encode(&Payload::Begin(self.life.0 as u32), 0).into();
         unstable.entries_size += first.data.len();
         let first = first.clone();
+        self.last_led_term = term;
         let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
         sent.filter(|copy| copy.term == term).for_each(|copy| *copy = first.clone());
     }

@@ -5,19 +5,20 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use super::message::{Letter, Message, RaftMessage};
 use crate::NodeId;
-use crate::node::{Context, Route};
+use crate::node::Context;
 
 impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: Letter, cx: &mut Context) {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
+            self.counts.note_new_life(from);
             self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;
         }
         match letter.message {
-            _ if !letter.message.is_in_range() => {}
+            _ if !letter.message.is_in_range() || !self.check_counts(from, &letter, cx) => {}
             _ if self.stopping.is_some() && letter.to != Some(self.life) => {}
             _ if self.stopping.is_some() => self.handle_while_stopping(from, &letter.message, cx),
             Message::Poll { outline, .. }
@@ -112,19 +113,13 @@ impl Replica {
         self.post(to, self.letter(to, message), cx);
     }
 
-    pub(super) fn post(&self, to: NodeId, letter: Letter, cx: &mut Context) {
-        let route = match letter.message {
-            Message::Snapshot { .. }
-            | Message::State(_)
-            | Message::Copied { .. }
-            | Message::Trims { .. } => Route::Bulk,
-            _ => Route::Live,
-        };
-        cx.send(to, route, self.shard, letter);
+    pub(super) fn post(&self, to: NodeId, mut letter: Letter, cx: &mut Context) {
+        self.fill_counts(to, &mut letter);
+        cx.send(to, letter.message.route(), self.shard, letter);
     }
 
     pub(super) fn letter(&self, to: NodeId, message: Message) -> Letter {
-        Letter { from: self.life, to: self.lives.get(&to).copied(), message }
+        Letter { from: self.life, to: self.lives.get(&to).copied(), count: 0, echo: 0, message }
     }
 
     /// Addresses one of Raft's messages to the life that Raft had in mind.

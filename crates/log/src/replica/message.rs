@@ -3,6 +3,7 @@
 use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
+use crate::node::Route;
 use crate::shard::{Members, Outline};
 use crate::store::{Checkpoint, Committed, Entry, LogEnd};
 use crate::vetting::MAX_COUNT;
@@ -19,6 +20,9 @@ pub(crate) struct Life(pub u64);
 pub(crate) struct Letter {
     pub from: Life,
     pub to: Option<Life>,
+    /// These two show a process that has [gone back in time](super::rewind).
+    pub count: u64,
+    pub echo: u64,
     pub message: Message,
 }
 
@@ -134,6 +138,15 @@ impl Letter {
 }
 
 impl Message {
+    pub fn route(&self) -> Route {
+        match self {
+            Self::Snapshot { .. } | Self::State(_) | Self::Copied { .. } | Self::Trims { .. } => {
+                Route::Bulk
+            }
+            _ => Route::Live,
+        }
+    }
+
     /// Whether its terms and indexes leave room to count on from.
     pub fn is_in_range(&self) -> bool {
         let highest = match self {

@@ -29,6 +29,7 @@ mod quiescence;
 mod reading;
 mod ready;
 mod relief;
+mod rewind;
 mod room;
 mod standing;
 mod steering;
@@ -53,6 +54,7 @@ use patience::Patience;
 use quiescence::Quiescence;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
+use rewind::Counts;
 use room::Room;
 use standing::Standing;
 use tail::Tail;
@@ -68,6 +70,9 @@ pub(crate) struct Replica {
     life: Life,
     /// The life in which each peer was last heard.
     lives: BTreeMap<NodeId, Life>,
+    counts: Counts,
+    /// The last term that this process began as the leader, or zero.
+    last_led_term: u64,
     /// The last life of each peer that was found to be of another history.
     conflicts: BTreeMap<NodeId, Life>,
     /// What an earlier life knew to have committed, until this one has come as far.
@@ -141,6 +146,8 @@ impl Replica {
             shard,
             life,
             lives: BTreeMap::new(),
+            counts: Counts::default(),
+            last_led_term: 0,
             conflicts: BTreeMap::new(),
             past: ballot.committed,
             milestone: None,

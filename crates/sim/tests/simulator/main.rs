@@ -19,6 +19,7 @@ mod regrouping;
 mod restores;
 mod retention;
 mod returning;
+mod rewinds;
 mod ruined;
 mod sample;
 mod sick;

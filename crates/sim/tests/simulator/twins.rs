@@ -179,27 +179,3 @@ fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
     assert_eq!(stage.coverage().count("polling again"), 1);
     stage.finish();
 }
-
-/// To the two that are left, this is just as if the restored node had only been paused.
-#[test]
-#[should_panic(expected = "a record that the restored node had acknowledged is lost")]
-fn known_issue_a_machine_that_is_restored_with_its_memory_is_not_noticed() {
-    let [first, restored, laggard, ..] = NODES;
-    let begin = || {
-        let mut stage = Stage::group(3);
-        let writer = stage.writer(HOME);
-        stage.isolate(laggard);
-        stage.wait_for("its disk to be idle", |it| it.now() > ms(1000));
-        (stage, writer)
-    };
-    let ((mut stage, writer), (earlier, _)) = (begin(), begin());
-    let saved = stage.save(writer, ORDERS);
-
-    stage.stop(first, Stop::PowerCut);
-    stage.restore_with_memory(restored, earlier.into_world());
-    stage.heal();
-    let read = stage.read(ReadSpec::new([ORDERS]));
-    stage.run_for(ms(8000));
-    let is_lost = stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved);
-    assert!(!is_lost, "a record that the restored node had acknowledged is lost");
-}
