@@ -1,9 +1,13 @@
 # Founders whose disks are all unmounted create a new cluster, whose records are then stranded
 
-**This is open** for founders without `--cluster-id`. `known_issue_founders_whose_disks_are_all_unmounted_take_writes_that_are_then_stranded` shows it.
+**Fix, for disks in `/etc/fstab`.** A node does not start on an empty folder if `/etc/fstab` lists a file system above that folder which is not mounted. It writes nothing, and names the mount point.
+The unit tests of `crates/tagline/src/commands/mounts.rs` show it. The cost is that a disk which is gone for good must be taken out of that file before its node runs without it.
 
-**Why it cannot be fixed while `--create` stays on the command line.** At a first start, each founder has an empty folder, a command line with `--create`, and peers that say that their folders are empty. With every disk unmounted it has
-just the same, so it must do the same. Some input has to differ, and there are three candidates.
+**This is open** for founders without `--cluster-id` whose disks are mounted in another way, such as a container's volumes.
+`known_issue_founders_whose_disks_are_all_unmounted_take_writes_that_are_then_stranded` shows it.
+
+**Why the rest cannot be fixed while `--create` stays on the command line.** At a first start, each founder has an empty folder, a command line with `--create`, and peers that say that their folders are empty. With every disk unmounted it has
+just the same, so it must do the same. Some input has to differ, and there are three more candidates.
 
 - **The command line.** That is `--cluster-id`, with which a node never creates a cluster. `deploy/cluster` adds it after the first start. A separate step that formats the folders, as Kafka has, would force this on everyone, and break every script that starts a cluster.
 - **A file outside the folder.** A service or a container may have no other place to write. And the file would refuse an operator who empties the folders in order to start again, which looks the same.

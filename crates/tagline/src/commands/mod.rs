@@ -6,6 +6,7 @@ mod clock;
 mod drain;
 mod job;
 mod log;
+mod mounts;
 mod node;
 mod remove;
 mod settings;

@@ -24,6 +24,7 @@ use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
+use super::mounts::check_mounted;
 use super::startup::{check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
@@ -164,6 +165,9 @@ async fn give_up_lost_records(admin: &Admin, status: &NodeStatus) -> anyhow::Res
 async fn serve(args: Serve) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
+    if is_empty(&args.dir) {
+        check_mounted(&args.dir)?;
+    }
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
