@@ -7,8 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
-use tagline_log::{Client, ConnectionId, Failure, Presence, Question, ShardId};
+use tagline_log::{Client, ConnectionId, Failure, NodeId, Presence, Question, ShardId};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::office::Office;
@@ -22,6 +23,8 @@ use crate::{Catalog, Reply, Request, WorkerBeat};
 const SIGHTING: Duration = Duration::from_secs(1);
 /// How long a node that is not the controller keeps the beat of a worker that is looking for one.
 const PARKING: Duration = Duration::from_millis(500);
+/// How long a node that has begun to beat may take to answer at its own address.
+const CALL_BACK: Duration = Duration::from_secs(5);
 const MAX_SIGHTINGS: usize = 20_000;
 
 /// The catalogs that a node has: see [`saved_catalog`](super::saved_catalog).
@@ -53,6 +56,10 @@ pub(super) struct Desk {
     parked: VecDeque<(Instant, Asker, WorkerBeat)>,
     /// The controller's last question on each connection, whether or not it has been answered.
     lines: BTreeMap<ConnectionId, (Asker, Presence)>,
+    /// The connections of nodes that have answered at their listed addresses since they first beat.
+    reached: BTreeMap<ConnectionId, Presence>,
+    /// Each gives a connection's first beat back if its node answers.
+    call_backs: JoinSet<Option<Question>>,
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
@@ -71,6 +78,8 @@ impl Desk {
             open: BTreeMap::new(),
             parked: VecDeque::new(),
             lines: BTreeMap::new(),
+            reached: BTreeMap::new(),
+            call_backs: JoinSet::new(),
             askers: 0,
             sightings: BTreeMap::new(),
             sizes: Sizes::default(),
@@ -94,6 +103,12 @@ impl Desk {
                     let now = leading.borrow_and_update().get(&ShardId::CONTROL).copied();
                     if std::mem::replace(&mut term, now) != now {
                         takeover = self.start_over(term);
+                    }
+                }
+                Some(called) = self.call_backs.join_next() => {
+                    if let Some(beat) = called.expect("a call does not panic") {
+                        self.reached.insert(beat.connection, beat.presence.clone());
+                        self.handle(beat);
                     }
                 }
                 office = &mut takeover => self.take_office(office),
@@ -138,7 +153,7 @@ impl Desk {
         self.askers += 1;
         let asker = Asker(self.askers);
         if self.office.is_some() {
-            self.lines.insert(connection, (asker, presence));
+            self.lines.insert(connection, (asker, presence.clone()));
         }
         let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
         if let Some(Request::Enforce(shard, policy)) = request {
@@ -152,10 +167,23 @@ impl Desk {
             tokio::spawn(recall::answer(self.client.clone(), topology));
             return drop(reply.send(encode(&Reply::Noted)));
         }
+        if let Some(Request::Node(beat)) = &request
+            && self.office.is_some()
+            && !self.reached.contains_key(&connection)
+        {
+            return self.call_back(beat.id, Question { connection, presence, body, reply });
+        }
         match self.answer(asker, request) {
             Some(answer) => drop(reply.send(encode(&answer))),
             None => drop(self.open.insert(asker, reply)),
         }
+    }
+
+    /// Holds a beat until its node has answered. A copy that runs elsewhere while the node is down
+    /// would otherwise keep the node's replicas from being replaced.
+    fn call_back(&mut self, node: NodeId, beat: Question) {
+        let client = self.client.with_patience(CALL_BACK);
+        self.call_backs.spawn(async move { client.status(node).await.is_ok().then_some(beat) });
     }
 
     /// The answer, unless the controller will give it later.
@@ -240,6 +268,7 @@ impl Desk {
     }
 
     fn notice_hangups(&mut self) {
+        self.reached.retain(|_, presence| !presence.is_over());
         let lines = self.lines.extract_if(.., |_, it| it.1.is_over()).map(|(_, (asker, _))| asker);
         let open = self.open.extract_if(.., |_, it| it.is_closed()).map(|(asker, _)| asker);
         let closed: BTreeSet<_> = lines.chain(open).collect();

@@ -272,6 +272,25 @@ async fn a_copy_of_a_node_that_runs_is_refused() {
     machines.await_cluster().await;
 }
 
+#[tokio::test]
+async fn the_beats_of_a_copy_do_not_count_while_its_node_is_down() {
+    let mut machines = Machines::new();
+    machines.start_all("real").await;
+    machines.kill("3");
+    let dir = machines.folder(3, "copy");
+    fs::rename(machines.folder(3, "real"), &dir).unwrap();
+    let founders = NODES.map(|id| format!("{id}={}", machines.address(id))).join(",");
+    let place = format!("--id 3 --listen {} --dir {}", machines.address(4), dir.display());
+    machines.spawn("copy", &format!("node {place} --create {founders}"));
+    machines.await_log("copy", "the node has started").await;
+
+    // A beat that counts puts its sender's folder in the catalog.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let read = async || machines.cli(1).run(&["status", "--json"]).ok();
+    let status = eventually("the status can be read", read).await;
+    assert!(status.contains("real-1") && !status.contains("copy-3"), "{status}");
+}
+
 /// With its peers silent, a node cannot tell that its folder is foreign, and `status` needs it to run.
 #[tokio::test]
 #[should_panic(expected = "the foreign folder was written to")]
