@@ -23,6 +23,14 @@ the undone history looked newer.
 the topology have new formats. While a refused replica runs, its shard is as with a dead node.
 
 **What remains.** A later disk that starts before the restored shard has gone on is taken for the best log, as in any mixed restore
-(`known_issue_a_later_disk_that_starts_together_with_the_restored_nodes_wins`). Entries that an undone
+(`known_issue_a_later_disk_that_starts_together_with_the_restored_nodes_wins`). No rule can prevent that. Take replicas A, B and C, all backed up on Monday.
+
+1. C stays off. A and B acknowledge records on Tuesday. B alone is restored from Monday's backup, and all three start.
+2. C stays off, and A and B write the same. The operator restores Monday's backup in order to undo Tuesday, but A gets Tuesday's disk. All three start.
+
+The disks and messages are the same in both. In the first, one disk of three was rolled back, so Tuesday's records must survive. So they do in the second too. Had C taken part on Tuesday, A could
+know that a majority went back, but not whether on purpose, and keeping acknowledged records is the safer guess. None is lost, since the restored shard has acknowledged nothing yet. It is the restore that fails.
+
+Entries that an undone
 disk cannot show to have committed, at the end of a term that both histories share, are overwritten like any uncommitted tail. Histories that parted more than
 4,096 terms or 256 branches ago may not be told apart.

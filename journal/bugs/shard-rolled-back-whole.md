@@ -18,3 +18,11 @@ catalog back too, so nothing stops.
 **What remains.** The loss itself cannot be undone. It goes unnoticed if it is less than about ten seconds of one term, or if the control shard was rolled back as far
 (`known_issue_a_shard_that_is_rolled_back_no_further_than_its_milestone_does_not_notice`).
 A shard does not wait for the catalog, so it serves until its leader's node has read it.
+
+**Why the rest has no fix.** In one run, all of a shard's replicas lose power at some moment. In another they go on, acknowledge a record, and are then restored to that moment. Their disks are the same, and they
+must serve in the first run. So only something outside the shard that has heard of the record can stop the second.
+
+- **The catalog** would have to hear of every record before it is acknowledged. Every write would then wait for the control shard, and stop with it. A shorter interval only narrows the gap, at the price of as many more changes to the catalog.
+- **The client** has heard of it, but it has also heard of all that a deliberate restore undoes, and workers must be able to run on through such a restore.
+- **Nodes that were not rolled back** remember a later catalog, if the control shard went back too. But so does a node that was added after a backup and returns after a deliberate restore, and that one must not stop
+  the cluster (`added-node-returns-after-restore`). Where the nodes that remember are a majority of the cluster, the two could be told apart by counting. That has not been built.
