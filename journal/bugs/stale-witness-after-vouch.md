@@ -7,12 +7,18 @@ commits with the third replica. The node is then restored from a copy made at th
 
 **Fix.** Such a life can commit only with the third replica, so the witness asks the third ten times a second which life it last heard. It gives the record up if
 that is a new one, if a third that was running falls silent for two seconds without closing its connection, or if the witness was itself frozen for as long.
+`tagline node vouch` also tells the peers that the node waits for to give their records up, before it vouches. That covers a witness that is cut off from the other replicas but not from the operator.
 
-**Tests.** The three tests of a witness that was frozen, cut off or told by the third, in `crates/sim/tests/simulator/clean_stops.rs`.
+**Tests.** The four tests of a witness that was frozen, cut off, or told by the third or by the operator, in `crates/sim/tests/simulator/clean_stops.rs`.
 
 **Cost.** If the third replica freezes or loses power *while* the node is stopped, the node now needs an operator's word to return. One that was dead before the
-stop, or whose process is killed during it, is no obstacle. There are two new messages.
+stop, or whose process is killed during it, is no obstacle. There are three new messages, and a vouch waits up to a second for silent peers.
 
-**What remains.** The third may be dead at the stop, and come back while the witness is running but cut off from both. If an operator then vouches although the
-witness runs, and the node is later rolled back and meets only the witness, the record is stale. To those two, that is exactly a restart beside a dead peer, so
-no rule can refuse the one and allow the other. See `known_issue_a_witness_that_is_cut_off_while_the_third_comes_back_keeps_a_stale_record`.
+**What remains.** The witness may be running, but out of reach of both replicas and of the operator. Take a witness W, a node S that has stopped cleanly, and a third replica T that is dead.
+
+1. S is started again after an hour, and reaches only W.
+2. During that hour W hears nobody. S and T are started, are vouched for, and commit a record. S is restored from a copy made at its stop, is started, and reaches only W.
+
+W and S have the same memory, disks and messages in both. In the first, S must return on W's word, which is the purpose of a clean stop. So it does in the second too, and the two go on
+without the record (`known_issue_a_witness_that_is_cut_off_while_the_third_comes_back_keeps_a_stale_record`). A record that expired would only help if every vouch waited until it had, and would
+limit a clean stop to the same time. The second run needs an operator who vouches against a peer that is running, and then a rollback before the shard has healed.

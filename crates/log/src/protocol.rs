@@ -139,6 +139,9 @@ pub enum Inquiry {
         /// The word has no effect if the node has heard of more since.
         other_processes: u64,
     },
+    /// Says that an operator is about to vouch for this peer, so that the record of its last clean
+    /// stop will be out of date. Gets [`Reply::Status`].
+    ForgetStop(crate::NodeId),
 }
 
 /// The outcome of an [`Inquiry`].

@@ -41,6 +41,7 @@ impl Screen {
             Request::Inquire(
                 id,
                 Inquiry::Vouch
+                | Inquiry::ForgetStop(_)
                 | Inquiry::StepDown
                 | Inquiry::PrepareToStop
                 | Inquiry::Skip(..)

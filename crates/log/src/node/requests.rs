@@ -119,6 +119,10 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
                 Reply::Status(self.status())
             }
+            Inquiry::ForgetStop(peer) => {
+                self.replicas.values_mut().for_each(|replica| replica.forget_stop(peer));
+                Reply::Status(self.status())
+            }
             Inquiry::StepDown => {
                 self.context.shuns_lead_until = self.context.ticks + STEP_DOWN_TICKS;
                 Reply::Status(self.status())

@@ -13,7 +13,8 @@
 //!
 //! An operator who vouches lets a life in without the witness, though, and that life can commit with
 //! the third replica. So the witness also watches the third, and gives the record up whenever those
-//! two may have been together out of its sight: see [`Stop::may_have_missed_a_life`].
+//! two may have been together out of its sight: see [`Stop::may_have_missed_a_life`]. The operator's
+//! command tells the witness too, if it can reach it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -231,6 +232,10 @@ impl Replica {
             self.send(third, Message::WhichLife(peer), cx);
             self.send(peer, Message::StopRecorded, cx);
         }
+    }
+
+    pub fn forget_stop(&mut self, peer: NodeId) {
+        self.witness.stops.remove(&peer);
     }
 
     /// How the peer's last life ended, if this replica can be sure that there was none since.

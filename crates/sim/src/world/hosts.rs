@@ -232,6 +232,12 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
     }
 
+    /// Tells a node that an operator is about to vouch for `peer`, as the command does if it can.
+    pub fn announce_vouch(&mut self, id: NodeId, peer: NodeId) {
+        let request = Request::Inquire(RequestId(0), Inquiry::ForgetStop(peer));
+        self.tell_node(id, Input::Request(CONSOLE, request));
+    }
+
     /// Tells a node of an entry that a shard has committed, as its agent would from the catalog.
     pub fn tell_milestone(&mut self, id: NodeId, shard: ShardId, entry: Committed) {
         let request = Request::Inquire(RequestId(0), Inquiry::Milestones(vec![(shard, entry)]));

@@ -259,6 +259,19 @@ fn the_record_outlasts_a_third_replica_that_is_killed_during_the_stop() {
     stage.finish();
 }
 
+#[test]
+fn a_witness_that_only_the_operator_can_reach_gives_its_record_up_before_a_vouch() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(THIRD, Stop::Kill);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.isolate(WITNESS);
+    stage.start(THIRD).unwrap();
+    stage.announce_vouch(WITNESS, STOPPED);
+    vouch_and_roll_back(&mut stage, writer);
+    stage.finish();
+}
+
 /// To the witness and to the restored node, this is no different from a restart beside a dead peer.
 #[test]
 #[should_panic(expected = "a stale record was believed")]

@@ -13,7 +13,7 @@ use tagline_control::{
     Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, default_shards, genesis,
 };
 use tagline_kafka::{Door, Host};
-use tagline_log::protocol::{Inquiry, Reply};
+use tagline_log::protocol::Reply;
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
     ClusterId, Command, Foreign, Membership, NodeConfig, NodeId, NodeStatus, Role, Server,
@@ -120,7 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (Some(args), _) => serve(args).await,
         (None, Some(Action::Vouch { id, cluster })) => {
             let admin = cluster.connect().await?;
-            let reply = admin.client().inquire(NodeId(id), Inquiry::Vouch).await;
+            let reply = admin.vouch(NodeId(id)).await;
             let reply = reply.ok().with_context(|| format!("node {id} does not answer"))?;
             let Reply::Status(status) = reply else {
                 bail!("you have no right to vouch for a node")
