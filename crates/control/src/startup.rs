@@ -108,6 +108,12 @@ impl Startup {
             && self.id.is_none_or(|id| id == cluster.id)
     }
 
+    /// Whether a node that starts has more than an old folder's word for which cluster it is of.
+    pub fn is_confirmed(&self, folder: &FolderState, answers: &Answers) -> bool {
+        let FolderState::Used(owner, _) = folder else { return true };
+        self.id.is_some() || answers.values().any(|peer| cluster_of(peer) == Some(&owner.cluster))
+    }
+
     /// For a folder that says which cluster it is of.
     fn resume(&self, folder: &FolderState, cluster: &ClusterIdentity, answers: &Answers) -> Step {
         let is_ours = |peer: &Introduction| cluster_of(peer) == Some(cluster);

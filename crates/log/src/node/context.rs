@@ -245,6 +245,13 @@ impl Context {
         self.connections.get(&connection).is_some_and(|connection| connection.is_congested)
     }
 
+    /// Lets a store that was opened read-only write. False if it cannot, which ends the node.
+    pub(super) fn begin_writing(&mut self) -> bool {
+        let failure = self.store.begin_writing().err();
+        let failure = failure.map(|error| format!("cannot write to the data folder: {error}"));
+        failure.map(|why| self.outputs.push_front(Output::Failed(why))).is_none()
+    }
+
     pub fn await_store(&mut self, ticket: Ticket, shard: ShardId, errand: Errand) {
         self.errands.insert(ticket, (shard, errand));
     }

@@ -80,7 +80,8 @@ impl Node {
     /// Takes in a message from another node.
     pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
         let cx = &mut self.context;
-        if from == cx.me {
+        // Only a node of the same cluster can send one.
+        if from == cx.me || !cx.begin_writing() {
             return;
         }
         let epoch_ns = envelope.wall_ns.saturating_sub(cx.running_time().as_nanos() as u64);

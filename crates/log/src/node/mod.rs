@@ -154,6 +154,11 @@ impl Node {
             push_limiter: Default::default(),
             peers: BTreeMap::new(),
         };
+        // No peer could confirm the cluster before such a shard has to serve.
+        let is_alone = |shard| context.wanted(shard) == [context.me];
+        if context.topology.shards.keys().copied().any(is_alone) {
+            context.store.begin_writing()?;
+        }
         let mut replicas = BTreeMap::new();
         for (shard, placement) in context.topology.shards.clone() {
             if let Some(disk) = recovered.shards.remove(&shard) {
@@ -204,8 +209,10 @@ impl Node {
         } else if topology.version <= cx.topology.version {
             return;
         }
-        cx.topology = topology;
-        self.follow_topology();
+        if cx.begin_writing() {
+            cx.topology = topology;
+            self.follow_topology();
+        }
     }
 
     fn follow_topology(&mut self) {
@@ -244,7 +251,9 @@ impl Node {
         if cx.store.is_about_to_cut() {
             self.replicas.values_mut().for_each(|replica| replica.remember_applied(cx));
         }
-        cx.store.handle_tick(cx.now.monotonic);
+        if !cx.store.is_read_only() {
+            cx.store.handle_tick(cx.now.monotonic);
+        }
         if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
             cx.judge_health();
             cx.redirect_hung_queries(|shard| self.replicas[&shard].leading_term().is_some());
@@ -291,7 +300,9 @@ impl Node {
         }
         let cx = &mut self.context;
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
-        cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
+        if !cx.store.is_read_only() {
+            cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
+        }
         // The disk is the slowest, so its work starts first.
         while let Some(job) = self.context.store.poll_job() {
             self.context.outputs.push_front(Output::Job(job));

@@ -115,6 +115,7 @@ impl Node {
         let reply = match inquiry {
             Inquiry::Topology => Reply::Topology(self.context.topology.clone()),
             Inquiry::Status => Reply::Status(self.status()),
+            Inquiry::Vouch if !self.context.begin_writing() => return,
             Inquiry::Vouch => {
                 self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
                 Reply::Status(self.status())

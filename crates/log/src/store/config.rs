@@ -13,6 +13,9 @@ pub struct StoreConfig {
     /// Goes into the checksums of the files that this opening makes. If each gets another, no file
     /// from before a wipe, or that a restore undid, can pass for its namesake. A node draws its own.
     pub salt: u32,
+    /// Whether a sound folder stays unchanged until [`begin_writing`](super::Store::begin_writing).
+    /// No job is given out till then. A node begins once a peer has confirmed its cluster.
+    pub is_read_only: bool,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -50,6 +53,7 @@ impl Default for StoreConfig {
         Self {
             page_bytes: 4096,
             salt: 0,
+            is_read_only: false,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -75,6 +79,7 @@ impl StoreConfig {
         Self {
             page_bytes: 128,
             salt: 0,
+            is_read_only: false,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

@@ -175,6 +175,20 @@ impl Store {
     pub(super) fn cut_at_once(&mut self) -> io::Result<()> {
         self.begin_cut();
         (self.cuts.is_save_due, self.cuts.has_unsaved_changes) = (true, true);
+        if self.config.is_read_only { Ok(()) } else { self.finish_first_cut() }
+    }
+
+    /// See [`StoreConfig::is_read_only`](super::StoreConfig::is_read_only).
+    pub fn is_read_only(&self) -> bool {
+        self.config.is_read_only
+    }
+
+    /// Does the writing that a read-only opening has left out, if it has. This blocks.
+    pub fn begin_writing(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.config.is_read_only) { self.finish_first_cut() } else { Ok(()) }
+    }
+
+    fn finish_first_cut(&mut self) -> io::Result<()> {
         while self.cuts.cutting.is_some()
             && (!self.upkeep.is_resting || self.cuts.is_save_due)
             && let Some(mut chore) = self.poll_chore()

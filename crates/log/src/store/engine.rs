@@ -70,7 +70,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Recovers a folder, or formats an empty one. This is the only call that blocks.
+    /// Recovers a folder, or formats an empty one. Only this and [`Store::begin_writing`] block.
     pub fn open(
         disk: Arc<dyn Disk>,
         identity: &Identity,
@@ -333,7 +333,7 @@ impl Store {
 
     /// The next work to do. Call it until there is none, after anything else was called.
     pub fn poll_job(&mut self) -> Option<Job> {
-        if self.has_failed {
+        if self.has_failed || self.config.is_read_only {
             return None;
         }
         let limit = self.stream_limit();

@@ -25,7 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use super::mounts::check_mounted;
-use super::startup::{check_address, find_cluster};
+use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
 
@@ -172,7 +172,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
         TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
-    let (cluster, topology) =
+    let Found { cluster, topology, is_confirmed } =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     topology.iter().try_for_each(|it| check_address(&startup, it))?;
     if membership.is_some() {
@@ -182,6 +182,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     }
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
+    let store = StoreConfig { is_read_only: !is_confirmed, ..store };
     let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
     let mut server =
         Server::start(ServerConfig { dir: args.dir.clone(), listener, membership, node: config })?;

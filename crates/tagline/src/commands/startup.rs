@@ -33,14 +33,21 @@ const EXPLAIN_INTERVAL: Duration = Duration::from_secs(10);
 /// How each explanation begins.
 pub const NOT_STARTED: &str = "the node has not started: ";
 
-/// The node's cluster, and its shape unless the node must go by what its folder remembers.
+pub struct Found {
+    pub cluster: ClusterIdentity,
+    /// The cluster's shape, unless the node must go by what its folder remembers.
+    pub topology: Option<Topology>,
+    /// False if only the folder says that this is the right cluster.
+    pub is_confirmed: bool,
+}
+
 pub async fn find_cluster(
     startup: &Startup,
     dir: &Path,
     store: &StoreConfig,
     listener: &TcpListener,
     membership: Option<&Membership>,
-) -> anyhow::Result<(ClusterIdentity, Option<Topology>)> {
+) -> anyhow::Result<Found> {
     let disk = FileDisk::open(dir)?;
     let folder = Store::inspect(&disk)?;
     if let Some(owner) = folder.owner().cloned()
@@ -97,7 +104,7 @@ async fn take_steps(
     own: &watch::Sender<Introduction>,
     callers: &watch::Receiver<VecDeque<String>>,
     credentials: &Credentials,
-) -> anyhow::Result<(ClusterIdentity, Option<Topology>)> {
+) -> anyhow::Result<Found> {
     let began = Instant::now();
     let (mut outvoted_since, mut explain_at) = (None, began + EXPLAIN_AFTER);
     loop {
@@ -108,11 +115,14 @@ async fn take_steps(
             callers.borrow().iter().filter(|_| folder.owner().is_none()).cloned().collect();
         let (answers, failure) = ask_around(startup, &folder, callers, credentials, deadline).await;
         let reason = match startup.decide(&folder, &answers, rand::random()) {
-            Step::Start(cluster, topology) => return Ok((cluster, topology)),
+            Step::Start(cluster, topology) => {
+                let is_confirmed = startup.is_confirmed(&folder, &answers);
+                return Ok(Found { cluster, topology, is_confirmed });
+            }
             Step::Rejoin(cluster, topology) => {
                 check_address(startup, &topology)?;
                 Store::mark_as_lost(disk)?;
-                return Ok((cluster, Some(topology)));
+                return Ok(Found { cluster, topology: Some(topology), is_confirmed: true });
             }
             Step::Refuse(reason) => bail!(reason),
             Step::Format(cluster) => {

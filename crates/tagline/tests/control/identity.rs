@@ -293,13 +293,15 @@ async fn the_beats_of_a_copy_do_not_count_while_its_node_is_down() {
 
 /// With its peers silent, a node cannot tell that its folder is foreign, and `status` needs it to run.
 #[tokio::test]
-#[should_panic(expected = "the foreign folder was written to")]
-async fn known_issue_a_foreign_folder_that_starts_before_the_other_nodes_is_written_to() {
-    let (mut machines, ..) = Machines::with_old_and_new_cluster().await;
+async fn a_foreign_folder_that_starts_before_the_other_nodes_is_not_written_to() {
+    let (mut machines, _, new) = Machines::with_old_and_new_cluster().await;
     machines.kill_nodes();
     let before = machines.contents(3, "old");
     machines.start(3, "old", "");
     machines.await_log("3", "the node has").await;
+    machines.start(1, "new", "");
+    machines.start(2, "new", "");
+    machines.await_log("3", &format!("(id {new}), not node")).await;
     machines.kill("3");
     assert!(machines.contents(3, "old") == before, "the foreign folder was written to");
 }
@@ -327,4 +329,19 @@ async fn a_new_disk_finds_its_cluster_through_the_peers_that_call_it() {
     let options = format!("--create 1=127.0.0.1:1,2={gone},3={listen} --cluster-id {real}");
     machines.spawn("3", &format!("node {place} {options}"));
     assert_eq!(machines.await_cluster().await, real);
+}
+
+#[tokio::test]
+async fn a_node_that_starts_before_its_peers_shows_its_status_and_takes_part_once_they_come() {
+    let mut machines = Machines::new();
+    let real = machines.start_all("real").await;
+    machines.create_stream_of_hundred();
+    machines.kill_nodes();
+    machines.start(1, "real", "");
+    eventually("it shows its status", async || machines.cli(1).status().ok()).await;
+    [2, 3].into_iter().for_each(|node| machines.start(node, "real", ""));
+    assert_eq!(machines.await_cluster().await, real);
+    machines.kill("2");
+    machines.write_hundred();
+    assert_eq!(machines.count_records().await, 200);
 }
