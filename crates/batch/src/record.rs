@@ -32,6 +32,17 @@ impl<'a> Record<'a> {
         Headers(self.headers)
     }
 
+    /// A checksum of its contents and its time, which does not depend on the batch that it is in.
+    pub fn checksum(&self) -> u32 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        digest.update(&self.timestamp_ms.to_le_bytes());
+        for field in [self.key, self.value, Some(self.headers)] {
+            digest.update(&field.map_or(u32::MAX, |it| it.len() as u32).to_le_bytes());
+            digest.update(field.unwrap_or_default());
+        }
+        digest.finalize() as u32
+    }
+
     pub(crate) fn has_sound_headers(&self) -> bool {
         let mut rest = self.headers;
         (0..self.header_count).all(|_| take_header(&mut rest).is_some()) && rest.is_empty()

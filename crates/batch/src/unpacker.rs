@@ -1,7 +1,7 @@
 //! Opening batches: decompression into one reused buffer, and full validation.
 
 use crate::compression::{Decompressor, Trust};
-use crate::{Batch, BatchError, Compression, Records, lz4};
+use crate::{Batch, BatchError, Compression, Record, Records, lz4};
 
 /// The most that one batch's records may take once decompressed.
 pub const MAX_UNPACKED_BYTES: usize = 32 << 20;
@@ -40,6 +40,15 @@ impl Unpacker {
 
     /// Checks everything that any reader relies on.
     pub fn validate(&mut self, batch: Batch<'_>) -> Result<Validated, BatchError> {
+        self.validate_with(batch, |_| {})
+    }
+
+    /// The same, showing each record to `visit`.
+    pub fn validate_with(
+        &mut self,
+        batch: Batch<'_>,
+        mut visit: impl FnMut(&Record),
+    ) -> Result<Validated, BatchError> {
         batch.check_header()?;
         let payload = self.decompressor.decompress(
             batch.compression()?,
@@ -53,6 +62,7 @@ impl Unpacker {
                 return Err(BatchError::Malformed("a record's headers cannot be read"));
             }
             max_timestamp_ms = max_timestamp_ms.max(record.timestamp_ms);
+            visit(&record);
         }
         if batch.compression()? == Compression::Lz4 {
             lz4::check_block_endings(batch.payload())?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
@@ -52,8 +52,6 @@ pub struct Door {
     pub(crate) scout: Scout,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
-    /// When the shards that this node leads last changed.
-    pub(crate) leads_changed: Mutex<Instant>,
     pub(crate) tails: Tails,
     pub(crate) time_search: TimeSearch,
     pub(crate) seats: Seats,
@@ -71,7 +69,6 @@ impl Door {
             requests: RequestBudget::default(),
             scout: Scout::new(host.clone()),
             ended_terms: Mutex::default(),
-            leads_changed: Instant::now().into(),
             tails: Tails::new(host.client.clone()),
             time_search: TimeSearch::default(),
             seats: Seats::start(host.clone()),

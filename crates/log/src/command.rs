@@ -182,13 +182,37 @@ pub struct Item<B = Bytes> {
     pub data: B,
     /// Set if a job will judge its events by the logged time: see [`Refusal::AheadOfLog`].
     pub is_input: bool,
+    /// Set if its only part begins an epoch, and may hold records that were sent in other parts before.
+    pub opening: Option<Box<Opening>>,
+}
+
+/// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
+///
+/// Such a source gives each part the [checksum](Part::checksum) of its last record. It keeps its
+/// records in order, and never cuts the rest of a part in two. So if this item repeats any stored
+/// record, it also repeats the last one of that record's part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The time of the first record.
+    pub first_ms: u64,
+    /// The checksum of each record, or of as many of the first as can be afforded.
+    pub checksums: Vec<NonZeroU32>,
 }
 
 impl<B> Item<B> {
     /// An item that is not merged from others, and declares no time.
     pub fn new(tag: Tag, count: u32, serial: Option<Serial>, data: B) -> Self {
         let parts = Vec::from_iter(serial.map(|serial| Part::new(serial, count)));
-        Self { tag, count, time_ms: 0, parts, is_repeat: false, data, is_input: false }
+        Self {
+            tag,
+            count,
+            time_ms: 0,
+            parts,
+            is_repeat: false,
+            data,
+            is_input: false,
+            opening: None,
+        }
     }
 }
 
@@ -201,14 +225,17 @@ pub struct Part {
     pub count: u32,
     /// A checksum of its contents, if its source may send it again under a new epoch. An epoch
     /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
-    /// Such a source must not send again what is further back than its last five.
+    /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
+    /// Set if its source may count from zero again within an epoch. Such a source must give
+    /// checksums, and must not send its first part again once five later ones are stored.
+    pub may_restart: bool,
 }
 
 impl Part {
     /// One without a checksum.
     pub fn new(serial: Serial, count: u32) -> Self {
-        Self { serial, count, checksum: None }
+        Self { serial, count, checksum: None, may_restart: false }
     }
 }
 

@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
-use tagline_log::{Item, Part, Serial, Tag};
+use tagline_log::{Item, Opening, Part, Serial, Tag};
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -16,6 +16,8 @@ pub const SMALL_BYTES: usize = 4 << 10;
 const MERGED_BYTES: usize = 64 << 10;
 /// More than the log, or a merge, adds to a batch.
 const OVERHEAD_BYTES: usize = 64;
+/// The most that a checksum takes in a command.
+const CHECKSUM_BYTES: usize = 5;
 /// The log may refuse a job's input for its timestamps, which must not take other producers' along.
 const MAX_INPUT_SPREAD_MS: u64 = 60_000;
 
@@ -28,6 +30,10 @@ pub struct ProducedBatch {
     pub serial: Option<Serial>,
     /// See [`Part::checksum`].
     pub checksum: Option<NonZeroU32>,
+    /// See [`Part::may_restart`].
+    pub may_restart: bool,
+    /// See [`Item::opening`].
+    pub opening: Option<Box<Opening>>,
     /// Set to ask only whether it was stored before.
     pub is_repeat: bool,
     /// Whether a job reads its stream.
@@ -41,7 +47,8 @@ pub struct ProducedBatch {
 impl ProducedBatch {
     /// At least what it takes in a command.
     pub fn weight(&self) -> usize {
-        self.data.len() + OVERHEAD_BYTES
+        let checksums = self.opening.as_ref().map_or(0, |opening| opening.checksums.len());
+        self.data.len() + CHECKSUM_BYTES * checksums + OVERHEAD_BYTES
     }
 
     /// What its records take once decompressed, if it may be merged.
@@ -50,14 +57,24 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<Part> {
-        self.serial.map(|serial| Part { serial, count: self.count, checksum: self.checksum })
+        let Self { count, checksum, may_restart, .. } = *self;
+        self.serial.map(|serial| Part { serial, count, checksum, may_restart })
     }
 
     /// The item that stores it as it came.
     pub fn to_item(&self) -> Item {
         let Self { tag, count, max_timestamp_ms: time_ms, is_repeat, is_input, .. } = *self;
         let (parts, data) = (self.part().into_iter().collect(), self.data.clone());
-        Item { tag, count, time_ms, parts, is_repeat, data, is_input }
+        Item {
+            tag,
+            count,
+            time_ms,
+            parts,
+            is_repeat,
+            data,
+            is_input,
+            opening: self.opening.clone(),
+        }
     }
 }
 
@@ -113,6 +130,15 @@ impl Merger {
         }
         let (count, mut data) = (self.builder.count(), Vec::new());
         self.builder.finish(None, &mut data);
-        Item { tag, count, time_ms, parts, is_repeat: false, data: data.into(), is_input }
+        Item {
+            tag,
+            count,
+            time_ms,
+            parts,
+            is_repeat: false,
+            data: data.into(),
+            is_input,
+            opening: None,
+        }
     }
 }

@@ -13,6 +13,8 @@ pub enum Library {
     Librdkafka,
     Java,
     FranzGo,
+    /// It has given a name that is not known here. Applications can give franz-go one of their own.
+    Unknown,
     Other,
 }
 
@@ -25,8 +27,15 @@ impl Library {
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
-            _ => Self::Other,
+            // Sarama gives a retry new timestamps, so its checksum would differ.
+            "" | "sarama" => Self::Other,
+            _ => Self::Unknown,
         }
+    }
+
+    /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
+    pub fn may_restart_numbering(self) -> bool {
+        matches!(self, Self::FranzGo | Self::Unknown)
     }
 }
 

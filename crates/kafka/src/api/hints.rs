@@ -127,7 +127,6 @@ pub async fn watch_leads(door: Weak<Door>, mut leading: watch::Receiver<BTreeMap
             door.ended_terms.lock().extend(ended);
             door.scout.call_witnesses();
         }
-        *door.leads_changed.lock() = std::time::Instant::now();
         before = now;
     }
 }

@@ -116,7 +116,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         let stream = stream.map_err(if_sure);
-        let has_epochs = matches!(library, Library::FranzGo | Library::Other)
+        let has_epochs = !matches!(library, Library::Librdkafka | Library::Java)
             || stream.as_ref().is_ok_and(|stream| !caller.described.lock().insert(stream.space));
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {

@@ -12,6 +12,7 @@ mod describe_configs;
 mod describe_groups;
 mod fetch;
 mod find_coordinator;
+mod fingerprint;
 mod heartbeat;
 mod hints;
 mod init_producer_id;

@@ -5,7 +5,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -21,6 +20,7 @@ use tagline_log::{Capacity, Failure, Refusal, Serial, ShardId, Tag};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
+use super::fingerprint::Fingerprint;
 use super::setbacks::{Circumstances, Numbers, Setbacks};
 use super::{Caller, Complaint, Library, millis};
 use crate::FIRST_SOURCE;
@@ -74,8 +74,7 @@ pub async fn start(
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
-    let is_librdkafka = *caller.library.lock() == Library::Librdkafka;
-    let leads_age = door.leads_changed.lock().elapsed();
+    let library = *caller.library.lock();
     let (to_next, from_this) = oneshot::channel();
     let from_last = caller.setbacks.lock().replace(from_this);
 
@@ -100,7 +99,7 @@ pub async fn start(
         setbacks.amend(
             &mut response,
             &numbers,
-            Circumstances { leading: &leading.borrow(), moves, leads_age, is_librdkafka },
+            Circumstances { leading: &leading.borrow(), moves, library },
         );
         _ = to_next.send(setbacks);
         if wants_answer {
@@ -122,9 +121,7 @@ async fn pack(
     response: &mut ProduceResponse,
 ) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
-    // At a new epoch these may send all that is unanswered as new, on every partition. And franz-go
-    // numbers a topic from zero again, under the same epoch, once it has purged it.
-    let renumbers = matches!(*caller.library.lock(), Library::Librdkafka | Library::FranzGo);
+    let library = *caller.library.lock();
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
@@ -140,13 +137,10 @@ async fn pack(
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            match admit(caller.door, request, &stream, partition, &mut work_bytes) {
+            match admit(caller.door, library, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
                     batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
-                    if renumbers && batch.serial.is_some() {
-                        batch.checksum = checksum_of(partition);
-                    }
-                    numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it, batch.count)));
+                    numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it)));
                     let parcel = by_shard.entry(shard).or_insert_with(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
@@ -164,9 +158,8 @@ async fn pack(
                     parcel.places.push(((topic_index, answers.len()), objection));
                 }
                 Err(complaint) => {
-                    let is_astray = complaint.0 == NotLeaderOrFollower;
-                    numbers.push(is_astray.then(|| numbers_of(&stream, partition)).flatten());
-                    if is_astray {
+                    numbers.push(None);
+                    if complaint.0 == NotLeaderOrFollower {
                         caller.strays.lock().refuse(&topic.name, partition.index, Instant::now());
                     }
                     report(&mut answer, Err(complaint));
@@ -186,16 +179,6 @@ async fn pack(
     (parcels, numbers)
 }
 
-fn numbers_of(stream: &Found, partition: &PartitionProduceData) -> Option<Numbers> {
-    let batch = Batch::parse(partition.records.as_ref()?).ok()?;
-    Some(Numbers::new(tag_of(stream, partition.index).ok()?, serial_of(batch)?, batch.count()))
-}
-
-fn checksum_of(partition: &PartitionProduceData) -> Option<NonZeroU32> {
-    let batch = Batch::parse(partition.records.as_ref()?).ok()?;
-    NonZeroU32::new(batch.content_checksum().max(1))
-}
-
 fn serial_of(batch: Batch) -> Option<Serial> {
     batch.producer().map(|producer| Serial {
         source: FIRST_SOURCE + producer.id as u64,
@@ -209,6 +192,7 @@ fn serial_of(batch: Batch) -> Option<Serial> {
 /// retry of one that it did take. Only the log can tell, so the objection waits for its answer.
 fn admit(
     door: &Door,
+    library: Library,
     request: &ProduceRequest,
     stream: &Found,
     partition: &PartitionProduceData,
@@ -229,7 +213,7 @@ fn admit(
     } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        let batch = validate(tag, data, work_bytes)?;
+        let batch = validate(tag, data, library, work_bytes)?;
         let question = |batch| ProducedBatch {
             is_repeat: true,
             data: Bytes::new(),
@@ -259,19 +243,30 @@ fn objection(stream: &Found, batch: &[u8]) -> Option<Complaint> {
 }
 
 /// Validates a batch, adding what that cost to `work_bytes`.
-fn validate(tag: Tag, data: Bytes, work_bytes: &mut usize) -> Result<ProducedBatch, Complaint> {
+fn validate(
+    tag: Tag,
+    data: Bytes,
+    library: Library,
+    work_bytes: &mut usize,
+) -> Result<ProducedBatch, Complaint> {
     let batch = Batch::parse(&data).map_err(invalid)?;
-    let validated = UNPACKER.with_borrow_mut(|unpacker| unpacker.validate(batch));
+    let mut fingerprint = Fingerprint::new(batch, library);
+    let validated = UNPACKER
+        .with_borrow_mut(|unpacker| unpacker.validate_with(batch, |it| fingerprint.add(it)));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let validated = validated.map_err(invalid)?;
     // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
-    let is_mergeable = batch.common_timestamp_ms().is_none() && validated.max_timestamp_ms >= 0;
+    let is_mergeable = batch.common_timestamp_ms().is_none()
+        && validated.max_timestamp_ms >= 0
+        && !fingerprint.begins_epoch;
     Ok(ProducedBatch {
         tag,
         count: batch.count(),
         max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
         serial: serial_of(batch),
-        checksum: None,
+        checksum: fingerprint.checksum,
+        may_restart: library.may_restart_numbering(),
+        opening: fingerprint.opening,
         is_repeat: false,
         is_input: false,
         compression: batch.compression().map_err(invalid)?,

@@ -8,18 +8,19 @@
 //! The gap may also be for good, because the topic was made again, the cluster was restored or the
 //! producer was forgotten. Java and franz-go then take a new epoch at `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 //! For librdkafka that error is fatal. So is `UNKNOWN_PRODUCER_ID`, unless it is the first error that
-//! the batch has met, and then it takes a new epoch too. It gets that error where this can be known.
-//! Otherwise its batch fails alone after some tries, and the next ones come under a new epoch.
+//! the batch has met, which no node can know. So librdkafka gets neither. Its batch fails alone after
+//! some tries, and the next ones come under a new epoch.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use tagline_log::{Serial, ShardId, Tag};
+
+use super::Library;
 
 /// An idempotent producer has at most this many batches of a partition in flight. One that is still
 /// out of order after these has really lost count, and must hear so.
@@ -28,23 +29,20 @@ const IN_FLIGHT: u8 = 5;
 /// that failed at another node. It begins each try with its oldest batch, and waits between tries. A
 /// batch that has come this often with none before it is therefore the oldest.
 const TRIES: u8 = 10;
-/// By default librdkafka asks for metadata every five minutes, so after this it knows the leader.
-const SETTLED: Duration = Duration::from_secs(360);
 const MAX_PARTITIONS: usize = 20_000;
 
 /// A batch's place in its producer's numbering.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Numbers {
     tag: Tag,
     /// The producer and its epoch.
     run: (u64, u16),
     first: u32,
-    next: u32,
 }
 
 impl Numbers {
-    pub fn new(tag: Tag, Serial { source, epoch, first, .. }: Serial, count: u32) -> Self {
-        Self { tag, run: (source, epoch), first, next: first.wrapping_add(count) & i32::MAX as u32 }
+    pub fn new(tag: Tag, Serial { source, epoch, first, .. }: Serial) -> Self {
+        Self { tag, run: (source, epoch), first }
     }
 }
 
@@ -55,9 +53,7 @@ pub struct Circumstances<'a> {
     pub leading: &'a BTreeMap<ShardId, u64>,
     /// How many moves the cluster has made. One gives its partitions another leader too.
     pub moves: u64,
-    /// For how long `leading` has been as it is.
-    pub leads_age: Duration,
-    pub is_librdkafka: bool,
+    pub library: Library,
 }
 
 /// What one connection's producer may have been through.
@@ -74,18 +70,10 @@ pub struct Setbacks {
 struct Partition {
     /// How many more batches may be out of order, from a client other than librdkafka.
     excuses: u8,
-    last: Last,
-}
-
-/// What came of a partition's last batch.
-#[derive(Clone, Copy, Default)]
-enum Last {
-    #[default]
-    Nothing,
-    Stored(Numbers),
-    Failed,
-    /// The last batches were all out of order. This is the lowest of them, and how often it came.
-    Gap(Numbers, u8),
+    /// Set if librdkafka's last batches were all out of order: the lowest, and how often it came.
+    gap: Option<(Numbers, u8)>,
+    /// The last batch at sequence 0 that was acknowledged on this connection, and its offset.
+    opened: Option<(Numbers, i64)>,
 }
 
 impl Setbacks {
@@ -94,7 +82,7 @@ impl Setbacks {
         &mut self,
         response: &mut ProduceResponse,
         numbers: &[Option<Numbers>],
-        Circumstances { leading, moves, leads_age, is_librdkafka }: Circumstances,
+        Circumstances { leading, moves, library }: Circumstances,
     ) {
         let has_changed = moves > 0 || leading.values().any(|&term| term > 1);
         let excuses = if has_changed { IN_FLIGHT } else { 0 };
@@ -102,10 +90,6 @@ impl Setbacks {
             (self.leading, self.moves) = (leading.clone(), moves);
             for partition in self.partitions.values_mut() {
                 partition.excuses = partition.excuses.max(excuses);
-                // The batch after a stored one may have failed at another leader in between.
-                if matches!(partition.last, Last::Stored(_)) {
-                    partition.last = Last::Failed;
-                }
             }
         }
         let mut numbers = numbers.iter().copied();
@@ -115,17 +99,30 @@ impl Setbacks {
             for answer in &mut topic.partition_responses {
                 let key = self.partitions.hasher().hash_one((name, answer.index));
                 if self.partitions.len() == MAX_PARTITIONS && !self.partitions.contains_key(&key) {
-                    self.partitions.clear();
+                    self.make_room();
                 }
-                let fresh = Partition { excuses, last: Last::Nothing };
+                let fresh = Partition { excuses, ..Partition::default() };
                 let (partition, batch) =
                     (self.partitions.entry(key).or_insert(fresh), numbers.next().flatten());
-                match is_librdkafka {
-                    true => partition.amend_for_librdkafka(answer, batch, leads_age >= SETTLED),
-                    false => partition.amend(answer),
+                match library {
+                    Library::Librdkafka => partition.amend_for_librdkafka(answer, batch),
+                    _ => partition.amend(answer),
+                }
+                if let Some(batch) = batch.filter(|_| library.may_restart_numbering()) {
+                    partition.refuse_if_restarted(answer, batch);
                 }
             }
         }
+    }
+
+    /// Keeps some of the gaps that are being counted, so that even a very wide producer's come to an end.
+    fn make_room(&mut self) {
+        let mut room = MAX_PARTITIONS / 2;
+        self.partitions.retain(|_, partition| {
+            let is_kept = partition.gap.is_some() && room > 0;
+            room -= usize::from(is_kept);
+            is_kept
+        });
     }
 }
 
@@ -146,54 +143,48 @@ impl Partition {
         };
     }
 
+    /// To the log, a new count that begins with the same batch as the old one looks like a retry. But
+    /// no client retries on the very connection on which it was told that the batch is stored.
+    fn refuse_if_restarted(&mut self, answer: &mut PartitionProduceResponse, batch: Numbers) {
+        let opened = Some((batch, answer.base_offset));
+        if batch.first == 0
+            && answer.error_code == 0
+            && std::mem::replace(&mut self.opened, opened) == opened
+        {
+            replace(answer, OutOfOrderSequenceNumber, "these sequence numbers were used before");
+            answer.base_offset = -1;
+        }
+    }
+
     fn amend_for_librdkafka(
         &mut self,
         answer: &mut PartitionProduceResponse,
         batch: Option<Numbers>,
-        is_leader_settled: bool,
     ) {
         let error = ResponseError::try_from_code(answer.error_code);
         let is_gap = matches!(error, Some(OutOfOrderSequenceNumber | UnknownProducerId));
-        let Some(batch) = batch else { return self.last = Last::Failed };
-        let stored_before = match self.last {
-            Last::Stored(last) if (last.run, last.next) == (batch.run, batch.first) => Some(last),
-            _ => None,
-        };
-        // No node would take it, so it must not go to the new leader with an error behind it.
-        let is_made_again = stored_before.is_some_and(|last| last.tag != batch.tag)
-            && batch.first != 0
-            && (is_gap || error == Some(NotLeaderOrFollower));
-        let is_first_try =
-            stored_before.is_some() || is_leader_settled && matches!(self.last, Last::Nothing);
-        self.last = if is_made_again {
-            replace(answer, UnknownProducerId, "the topic was deleted and made again");
-            Last::Failed
-        } else if error == Some(UnknownProducerId) && is_first_try {
-            Last::Failed
-        } else if is_gap {
-            self.count_gap(answer, batch)
-        } else if matches!(error, None | Some(DuplicateSequenceNumber)) {
-            Last::Stored(batch)
-        } else {
-            Last::Failed
-        };
+        self.gap = batch.filter(|_| is_gap).and_then(|batch| self.count_gap(answer, batch));
     }
 
-    fn count_gap(&self, answer: &mut PartitionProduceResponse, batch: Numbers) -> Last {
-        let (lowest, tries) = match self.last {
-            Last::Gap(lowest, tries) if lowest.run == batch.run && lowest.first <= batch.first => {
+    fn count_gap(
+        &self,
+        answer: &mut PartitionProduceResponse,
+        batch: Numbers,
+    ) -> Option<(Numbers, u8)> {
+        let (lowest, tries) = match self.gap {
+            Some((lowest, tries)) if lowest.run == batch.run && lowest.first <= batch.first => {
                 (lowest, tries + u8::from(lowest.first == batch.first))
             }
             _ => (batch, 1),
         };
         if tries < TRIES {
             excuse(answer);
-            return Last::Gap(lowest, tries);
+            return Some((lowest, tries));
         }
         let message =
             "the partition lacks this producer's earlier records, so these were not stored";
         replace(answer, InvalidProducerEpoch, message);
-        Last::Failed
+        None
     }
 }
 
@@ -217,30 +208,36 @@ mod tests {
     const FAILS_ALONE: i16 = 47;
     const UNKNOWN: i16 = 59;
 
-    #[derive(Default)]
     struct Connection {
         setbacks: Setbacks,
-        is_librdkafka: bool,
+        library: Library,
         term: u64,
-        leads_age: Duration,
+        partition: i32,
         /// Another one stands for a topic that was made again.
         space: u32,
     }
 
+    impl Default for Connection {
+        fn default() -> Self {
+            let setbacks = Setbacks::default();
+            Self { setbacks, library: Library::Java, term: 0, partition: 0, space: 0 }
+        }
+    }
+
     impl Connection {
         fn of_librdkafka() -> Self {
-            Self { is_librdkafka: true, ..Self::default() }
+            Self { library: Library::Librdkafka, ..Self::default() }
         }
 
         fn answer(&mut self, first: u32, code: i16) -> PartitionProduceResponse {
-            let answer = PartitionProduceResponse::default().with_error_code(code);
-            let topic = TopicProduceResponse::default().with_partition_responses(vec![answer]);
+            let answer = PartitionProduceResponse::default().with_index(self.partition);
+            let answers = vec![answer.with_error_code(code)];
+            let topic = TopicProduceResponse::default().with_partition_responses(answers);
             let mut response = ProduceResponse::default().with_responses(vec![topic]);
             let serial = Serial { source: 1, epoch: 0, first, owner: 0 };
-            let numbers = Numbers::new(Tag::local(ShardId(1), self.space, 0), serial, 1);
-            let Self { is_librdkafka, leads_age, .. } = *self;
+            let numbers = Numbers::new(Tag::local(ShardId(1), self.space, 0), serial);
             let leading = &BTreeMap::from([(ShardId::CONTROL, self.term)]);
-            let now = Circumstances { leading, moves: 0, leads_age, is_librdkafka };
+            let now = Circumstances { leading, moves: 0, library: self.library };
             self.setbacks.amend(&mut response, &[Some(numbers)], now);
             response.responses.remove(0).partition_responses.remove(0)
         }
@@ -272,24 +269,40 @@ mod tests {
 
     #[test]
     fn batches_of_librdkafka_behind_one_that_keeps_failing_for_now_never_fail() {
-        let mut connection = Connection { leads_age: SETTLED, ..Connection::of_librdkafka() };
+        let mut connection = Connection::of_librdkafka();
         for code in [GAP, UNKNOWN].repeat(100) {
             assert_eq!([connection.told(0, AGAIN), connection.told(1, code)], [AGAIN; 2]);
         }
     }
 
+    /// Whatever this connection has seen, the batch may have failed on another one first.
     #[test]
-    fn librdkafka_is_told_at_its_first_try_that_a_topic_was_made_again_and_never_later() {
-        for code in [GAP, ELSEWHERE] {
+    fn librdkafka_that_was_forgotten_or_whose_topic_was_made_again_gets_no_fatal_error() {
+        for (has_stored, spaces_on, code) in
+            [(false, 0, UNKNOWN), (true, 0, UNKNOWN), (true, 1, GAP), (true, 1, UNKNOWN)]
+        {
             let mut connection = Connection::of_librdkafka();
-            connection.told(0, 0);
-            connection.space += 1;
-            assert_eq!(connection.told(1, code), UNKNOWN);
+            if has_stored {
+                connection.told(0, 0);
+            }
+            connection.space = spaces_on;
+            (1..TRIES).for_each(|_| assert_eq!(connection.told(1, code), AGAIN));
+            assert_eq!(connection.told(1, code), FAILS_ALONE);
         }
+    }
+
+    #[test]
+    fn a_gap_of_librdkafka_ends_although_it_writes_more_partitions_than_are_remembered() {
         let mut connection = Connection::of_librdkafka();
-        assert_eq!([connection.told(0, 0), connection.told(1, ELSEWHERE)], [0, ELSEWHERE]);
-        connection.space += 1;
-        assert_eq!(connection.told(1, GAP), AGAIN);
+        let mut round = || {
+            for partition in 1..=MAX_PARTITIONS as i32 {
+                connection.partition = partition;
+                connection.told(0, 0);
+            }
+            connection.partition = 0;
+            connection.told(1, GAP)
+        };
+        assert_eq!((0..TRIES).map(|_| round()).last(), Some(FAILS_ALONE));
     }
 
     #[test]
@@ -301,21 +314,6 @@ mod tests {
             (connection.term, connection.space) = (2, spaces_on);
             assert_ne!(connection.told(1, code), UNKNOWN);
         }
-    }
-
-    #[test]
-    fn librdkafka_is_told_that_it_was_forgotten_unless_it_may_have_tried_a_former_leader() {
-        let mut connection = Connection { leads_age: SETTLED, ..Connection::of_librdkafka() };
-        assert_eq!(connection.told(5, UNKNOWN), UNKNOWN);
-        assert_eq!(Connection::of_librdkafka().told(5, UNKNOWN), AGAIN);
-    }
-
-    #[test]
-    #[should_panic(expected = "this error ends librdkafka")]
-    fn known_issue_a_forgotten_librdkafka_dies_if_its_batch_has_failed_on_another_connection() {
-        let connect = || Connection { leads_age: SETTLED, ..Connection::of_librdkafka() };
-        connect().told(5, AGAIN);
-        assert!(connect().told(5, UNKNOWN) != UNKNOWN, "this error ends librdkafka");
     }
 
     #[test]

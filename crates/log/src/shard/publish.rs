@@ -24,7 +24,11 @@ impl ShardState {
                 [] => self.settle(&item, Ok(Verdict::New), effects),
                 [part] => {
                     let now_ms = self.clock.uptime_ms();
+                    let opening = item.opening.as_deref();
+                    let overlaps =
+                        opening.is_some_and(|it| producers.may_overlap(item.tag, part, it));
                     producers.judge((item.tag, part, item.time_ms), now_ms, |verdict| {
+                        let verdict = if overlaps { Err(Refusal::MayBeStored) } else { verdict };
                         self.settle(&item, verdict, effects)
                     })
                 }

@@ -12,5 +12,6 @@ mod idle;
 mod leaders;
 mod outputs;
 mod produce;
+mod renumbering;
 mod strays;
 mod wire;

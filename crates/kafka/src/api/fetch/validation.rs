@@ -69,7 +69,7 @@ impl Validations {
         tag: Tag,
         want: &Want,
     ) -> Result<Tag, ResponseError> {
-        if library == Library::Other || version < EPOCH_VERSION {
+        if matches!(library, Library::Unknown | Library::Other) || version < EPOCH_VERSION {
             return Ok(tag);
         }
         let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;

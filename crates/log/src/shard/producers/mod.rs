@@ -28,7 +28,7 @@ use owners::{Forgotten, Key, Owners, Usage, has_room};
 pub(super) use window::Verdict;
 use window::{CHUNK_WINDOWS, Summary, Window};
 
-use crate::{Capacity, Part, Published, Refusal, Spaces, Tag};
+use crate::{Capacity, Opening, Part, Published, Refusal, Spaces, Tag};
 
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
@@ -161,6 +161,19 @@ impl Producers {
             at.offset += u64::from(part.count);
         }
         true
+    }
+
+    /// Whether a part that begins an epoch may repeat some records that were stored in other parts.
+    pub fn may_overlap(&self, tag: Tag, part: Part, opening: &Opening) -> bool {
+        let key = key_of(part);
+        let window = match self.active.get(&key) {
+            Some(producer) => producer.windows.get(&tag).copied(),
+            None => self.summarised.get(&key).and_then(|producer| producer.windows.get(tag)),
+        };
+        match window {
+            Some(window) => window.may_overlap(part, opening),
+            None => self.doubt_ms(key).is_some_and(|doubt_ms| opening.first_ms <= doubt_ms),
+        }
     }
 
     /// Notes that a producer has sent something, and gives its window on the tag.

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Part, Published, Refusal, Tag};
+use crate::{Opening, Part, Published, Refusal, Tag};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 const BATCHES: usize = 5;
@@ -51,17 +51,17 @@ impl Window {
         Self { epoch: 0, next: 0, stored: 0, peak_ms: 0, batches: [UNUSED; BATCHES] };
 
     pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
-        let Part { serial, count, checksum } = part;
+        let Part { serial, count, checksum, may_restart } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
             // A batch that looks the same is most likely a retry, but it may be a new one. So it is
             // neither stored nor acknowledged.
             let is_same = |batch: &Batch| (batch.count, batch.checksum) == (count, checksum);
+            let may_be_retry = self.batches.iter().any(is_same)
+                || self.has_lost_batches() && time_ms <= self.peak_ms;
             return match serial.first {
-                0 if checksum.is_some() && self.batches.iter().any(is_same) => {
-                    Err(Refusal::MayBeStored)
-                }
+                0 if checksum.is_some() && may_be_retry => Err(Refusal::MayBeStored),
                 0 => Ok(Verdict::New),
                 _ => Err(Refusal::OutOfOrder),
             };
@@ -70,31 +70,48 @@ impl Window {
         if behind == 0 {
             return Ok(Verdict::New);
         }
-        // A source that gives checksums may begin to count again within an epoch. Its true retries
-        // have the same checksum, and are never further back than the last five.
-        let may_be_restart = serial.first == 0 && checksum.is_some();
         let mut recent = 0;
         for batch in &self.batches {
             recent += u64::from(batch.count);
             if behind == recent && count == batch.count {
-                if may_be_restart && batch.checksum.is_some_and(|it| Some(it) != checksum) {
-                    return Err(Refusal::OutOfOrder);
-                }
-                return Ok(Verdict::Repeat(Some(batch.at)));
+                let differs = batch.checksum.zip(checksum).is_some_and(|(old, new)| old != new);
+                let repeat = Verdict::Repeat(Some(batch.at));
+                return if differs { Err(Refusal::OutOfOrder) } else { Ok(repeat) };
             }
-        }
-        if may_be_restart && self.batches.iter().all(|batch| batch.count > 0) {
-            return Err(Refusal::OutOfOrder);
         }
         // The bounds of older batches are not known. The time keeps the new records of a producer
         // that has begun to count again from passing for those.
         let is_older = (recent + u64::from(count)..=self.stored.into()).contains(&behind);
-        let is_repeat = is_older && time_ms <= self.peak_ms;
-        if is_repeat { Ok(Verdict::Repeat(None)) } else { Err(Refusal::OutOfOrder) }
+        if !is_older || time_ms > self.peak_ms {
+            Err(Refusal::OutOfOrder)
+        } else if !may_restart || serial.first > 0 {
+            Ok(Verdict::Repeat(None))
+        } else if self.has_lost_batches() {
+            // Only the checksum could tell a retry from the start of a new count.
+            Err(Refusal::MayBeStored)
+        } else {
+            Err(Refusal::OutOfOrder)
+        }
+    }
+
+    /// Whether a part that would begin a new epoch may repeat some of the stored records.
+    pub fn may_overlap(&self, part: Part, Opening { first_ms, checksums }: &Opening) -> bool {
+        let is_listed = |batch: &Batch| batch.checksum.is_some_and(|it| checksums.contains(&it));
+        let may_be_unlisted =
+            |batch: &Batch| batch.count.min(part.count) as usize > checksums.len();
+        let is_unsure = self.has_lost_batches() || self.batches.iter().any(may_be_unlisted);
+        part.serial.epoch > self.epoch
+            && (self.batches.iter().any(is_listed) || is_unsure && *first_ms <= self.peak_ms)
+    }
+
+    /// Whether some of the last five batches are missing, because it was part of a [`Summary`].
+    fn has_lost_batches(&self) -> bool {
+        let known: u64 = self.batches.iter().map(|batch| u64::from(batch.count)).sum();
+        self.batches[BATCHES - 1].count == 0 && known < u64::from(self.stored)
     }
 
     pub fn record(&mut self, part: Part, time_ms: u64, at: Published) {
-        let Part { serial, count, checksum } = part;
+        let Part { serial, count, checksum, .. } = part;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }

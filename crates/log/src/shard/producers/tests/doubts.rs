@@ -1,5 +1,7 @@
 //! Batches that could be taken for what they are not: for new, for a retry, or for another owner's.
 
+use std::num::NonZeroU32;
+
 use super::*;
 
 #[test]
@@ -106,13 +108,37 @@ fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
     shard.restart();
 }
 
-/// Sends a batch of one record whose contents have this checksum.
+/// Sends a batch of one record whose contents have this checksum, as franz-go would.
 fn send_contents(shard: &mut Shard, (epoch, first): (u16, u32), checksum: u32) -> Fate {
     let serial = Serial { source: 0, epoch, first, owner: 0 };
-    let parts = vec![Part { serial, count: 1, checksum: checksum.try_into().ok() }];
-    let item = Item { parts, ..Item::new(tag(0), 1, None, &b"x"[..]) };
+    let part = Part { serial, count: 1, checksum: checksum.try_into().ok(), may_restart: true };
+    let (parts, time_ms) = (vec![part], shard.declared_ms);
+    publish(shard, Item { parts, time_ms, ..Item::new(tag(0), 1, None, &b"x"[..]) })
+}
+
+/// Sends records as librdkafka would. Each number is a record's checksum, and its time.
+fn send_records(shard: &mut Shard, (epoch, first): (u16, u32), records: Range<u32>) -> Fate {
+    publish(shard, item_of((epoch, first), records))
+}
+
+fn item_of((epoch, first): (u16, u32), records: Range<u32>) -> Item<&'static [u8]> {
+    let (serial, count) = (Serial { source: 0, epoch, first, owner: 0 }, records.len() as u32);
+    let (first_ms, time_ms) = (records.start.into(), u64::from(records.end - 1));
+    let checksums = Vec::from_iter(records.filter_map(NonZeroU32::new));
+    let parts = vec![Part { checksum: checksums.last().copied(), ..Part::new(serial, count) }];
+    let opening = (epoch > 0 && first == 0).then(|| Opening { first_ms, checksums }.into());
+    Item { parts, time_ms, opening, ..Item::new(tag(0), count, None, &b"x"[..]) }
+}
+
+fn publish(shard: &mut Shard, item: Item<&[u8]>) -> Fate {
     let Ok(Answer::Published(fates)) = shard.run(Command::Publish(vec![item])) else { panic!() };
     fates[0].map(|at| at.offset)
+}
+
+/// Has a small shard summarise producer 0.
+fn summarise(shard: &mut Shard) {
+    shard.now_ms += 1;
+    shard.serve(1..20, 1);
 }
 
 #[test]
@@ -127,26 +153,49 @@ fn batches_that_come_again_under_a_new_epoch_are_neither_stored_nor_acknowledged
 }
 
 #[test]
-#[should_panic(expected = "the retry was stored again")]
-fn known_issue_a_summarised_producers_retry_under_a_new_epoch_is_stored_again() {
+fn a_summarised_producers_retry_under_a_new_epoch_is_not_stored_again() {
     let shard = &mut Shard::small(HERE);
     send_contents(shard, (0, 0), 10).unwrap();
-    shard.now_ms += 1;
-    shard.serve(1..20, 1);
+    summarise(shard);
     assert!(send_contents(shard, (1, 0), 10).is_err(), "the retry was stored again");
+    shard.declared_ms += 1;
+    assert!(send_contents(shard, (1, 0), 11).is_ok());
 }
 
 #[test]
-#[should_panic(expected = "the retry was stored again")]
-fn known_issue_a_retry_under_a_new_epoch_is_stored_again_if_some_of_its_records_timed_out() {
-    let part = |epoch, count, checksum: u32| {
-        let serial = Serial { source: 0, epoch, first: 0, owner: 0 };
-        Part { serial, count, checksum: checksum.try_into().ok() }
+fn a_retry_under_a_new_epoch_is_not_stored_again_however_its_records_are_grouped() {
+    for (start, len) in (1..12).flat_map(|start| (3..12).map(move |len| (start, len))) {
+        let shard = &mut Shard::new(HERE);
+        for first in [0, 3, 6] {
+            send_records(shard, (0, first), first + 1..first + 4).unwrap();
+        }
+        // Those before `start` have timed out, and those from 10 on were never stored.
+        let fate = send_records(shard, (1, 0), start..start + len);
+        assert_eq!(fate, if start < 10 { Err(Refusal::MayBeStored) } else { Ok(9) });
+        assert_eq!(send_records(shard, (1, 0), start..start + len), fate, "when it is retried");
+    }
+}
+
+#[test]
+fn a_regrouped_retry_is_judged_by_its_first_time_where_checksums_cannot_tell() {
+    let forget = |shard: &mut Shard| shard.forget();
+    let write_on = |shard: &mut Shard| {
+        summarise(shard);
+        send_records(shard, (0, 3), 4..5).unwrap();
     };
-    let mut window = Window::EMPTY;
-    window.record(part(0, 3, 10), 0, Published { offset: 0, logged_ms: 0 });
-    // The oldest of the three records has timed out, and the other two come again.
-    assert!(window.check(part(1, 2, 11), 0).is_err(), "the retry was stored again");
+    for lose_checksums in [summarise, forget, write_on] {
+        let shard = &mut Shard::small(HERE);
+        send_records(shard, (0, 0), 1..4).unwrap();
+        lose_checksums(shard);
+        assert_eq!(send_records(shard, (1, 0), 2..4), Err(Refusal::MayBeStored));
+        assert_eq!(send_records(shard, (1, 0), 2..9), Err(Refusal::MayBeStored));
+        assert!(send_records(shard, (2, 0), 9..12).is_ok());
+    }
+    let shard = &mut Shard::new(HERE);
+    send_records(shard, (0, 0), 1..9).unwrap();
+    let mut long = item_of((1, 0), 2..20);
+    long.opening.as_mut().unwrap().checksums.truncate(4);
+    assert_eq!(publish(shard, long), Err(Refusal::MayBeStored));
 }
 
 #[test]
@@ -161,24 +210,27 @@ fn other_contents_at_sequence_zero_are_not_taken_for_a_retry() {
 }
 
 #[test]
-#[should_panic(expected = "new records were called stored")]
-fn known_issue_a_summarised_producer_that_counts_again_with_old_times_loses_records() {
+fn a_summarised_producer_that_counts_again_with_old_times_loses_no_record() {
     let shard = &mut Shard::small(HERE);
     send_contents(shard, (0, 0), 10).unwrap();
-    shard.now_ms += 1;
-    shard.serve(1..20, 1);
-    let fate = send_contents(shard, (0, 0), 99);
-    assert!(fate != Err(Refusal::AlreadyStored), "new records were called stored");
+    summarise(shard);
+    assert_eq!(send_contents(shard, (0, 0), 99), Err(Refusal::MayBeStored));
 }
 
-/// Its first batch is byte for byte a retry, so nothing tells the producer to take a new epoch.
 #[test]
-#[should_panic(expected = "new records were called stored")]
-fn known_issue_a_producer_that_counts_again_from_the_same_first_batch_loses_records() {
+fn a_summarised_producer_that_never_counts_again_is_told_that_its_first_batch_is_stored() {
+    let shard = &mut Shard::small(HERE);
+    send_records(shard, (0, 0), 1..4).unwrap();
+    summarise(shard);
+    assert_eq!(send_records(shard, (0, 0), 1..4), Err(Refusal::AlreadyStored));
+}
+
+#[test]
+fn a_producer_that_counts_again_from_the_same_first_batch_loses_none_that_differs() {
     let shard = &mut Shard::new(HERE);
     assert_eq!([0, 1].map(|nth| send_contents(shard, (0, nth), 10 + nth)), [Ok(0), Ok(1)]);
     assert_eq!(send_contents(shard, (0, 0), 10), Ok(0));
-    assert!(send_contents(shard, (0, 1), 99) != Ok(1), "new records were called stored");
+    assert_eq!(send_contents(shard, (0, 1), 99), Err(Refusal::OutOfOrder));
 }
 
 /// Producer 0 idles until it is forgotten, beside those of `ahead`, which have declared a far time.

@@ -1,0 +1,59 @@
+//! What the log needs to recognise a batch's records when their sequence numbers cannot.
+//!
+//! At a new epoch, librdkafka and franz-go may send all that is unanswered as new, on every partition.
+//! franz-go sends the same batches. librdkafka joins what is left of a batch whose first records have
+//! timed out with those behind it, so its records are looked at one by one.
+
+use std::num::NonZeroU32;
+
+use tagline_batch::{Batch, Record};
+use tagline_log::Opening;
+
+use super::Library;
+
+/// The most records that an [`Opening`] lists. By default librdkafka's batches have up to 10,000.
+const MAX_LISTED: u32 = 1 << 16;
+
+/// It is complete once it has been given each of the batch's records.
+pub struct Fingerprint {
+    /// See [`tagline_log::Part::checksum`].
+    pub checksum: Option<NonZeroU32>,
+    pub opening: Option<Box<Opening>>,
+    /// If so, the log may judge the batch by its timestamps, so it must not be merged with others.
+    pub begins_epoch: bool,
+    /// The index of the record that stands for the batch, if one does.
+    last_index: Option<u32>,
+}
+
+impl Fingerprint {
+    pub fn new(batch: Batch, library: Library) -> Self {
+        let producer = batch.producer();
+        let is_whole = producer.is_some() && library.may_restart_numbering();
+        let is_by_record = producer.is_some() && library == Library::Librdkafka;
+        let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
+        let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });
+        Self {
+            checksum: is_whole.then(|| non_zero(batch.content_checksum())),
+            opening: (is_by_record && begins_epoch).then(empty),
+            begins_epoch,
+            last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
+        }
+    }
+
+    #[inline]
+    pub fn add(&mut self, record: &Record) {
+        if self.last_index == Some(record.index) {
+            self.checksum = Some(non_zero(record.checksum()));
+        }
+        if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
+            if record.index == 0 {
+                opening.first_ms = record.timestamp_ms.max(0) as u64;
+            }
+            opening.checksums.push(non_zero(record.checksum()));
+        }
+    }
+}
+
+fn non_zero(checksum: u32) -> NonZeroU32 {
+    NonZeroU32::new(checksum).unwrap_or(NonZeroU32::MIN)
+}

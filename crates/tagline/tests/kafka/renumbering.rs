@@ -1,0 +1,71 @@
+//! Producers that give the same records new sequence numbers, or new records old ones.
+
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::ApiVersionsRequest;
+use tagline_batch::Producer;
+
+use crate::harness::{Cluster, persist};
+use crate::wire::*;
+
+fn connect_as(cluster: &Cluster, software: &'static str) -> Wire {
+    let mut wire = cluster.leader();
+    let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
+    wire.send_frame(&encode(3, &hello).unwrap()).unwrap();
+    wire.receive_version::<ApiVersionsRequest>(3).unwrap();
+    wire
+}
+
+/// Sends a batch through a new connection, until it has an answer that a client would not retry.
+fn send_as(cluster: &Cluster, software: &'static str, batch: Vec<u8>) -> (Outcome<i64>, Wire) {
+    persist(|| {
+        let mut wire = connect_as(cluster, software);
+        match wire.produce(batch.clone()) {
+            Err(error) if error.is_retriable() => Err(error),
+            outcome => Ok((outcome, wire)),
+        }
+    })
+}
+
+fn start() -> (Cluster, Producer) {
+    let cluster = Cluster::start(&[]);
+    let producer = persist(|| cluster.leader().new_producer());
+    (cluster, producer)
+}
+
+#[test]
+fn what_librdkafka_has_left_of_a_stored_batch_is_not_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    let send = |epoch, values: &[&str]| {
+        send_as(&cluster, "librdkafka", batch(values, Some(Producer { epoch, ..producer }))).0
+    };
+    assert_eq!(send(0, &["1", "2", "3"]), Ok(0));
+    assert_eq!(send(1, &["2", "3", "4"]), Err(UnknownServerError));
+    assert_eq!(send(2, &["5", "6"]), Ok(3));
+    assert_eq!(cluster.read_all(), rows(0, &["1", "2", "3", "5", "6"]));
+}
+
+#[test]
+fn a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equals_the_first() {
+    let (cluster, producer) = start();
+    let (stored, mut wire) = send_as(&cluster, "kgo", batch(&["1"], Some(producer)));
+    assert_eq!(stored, Ok(0));
+    assert!(wire.produce(batch(&["1"], Some(producer))).is_err(), "it was called stored");
+    let (retried, _) = send_as(&cluster, "kgo", batch(&["1"], Some(producer)));
+    assert_eq!(retried, Ok(0), "a retry comes through a new connection");
+}
+
+#[test]
+fn franz_go_under_another_name_loses_no_records_when_it_counts_again() {
+    let (cluster, producer) = start();
+    let send = |value| send_as(&cluster, "exchange", batch(&[value], Some(producer))).0;
+    assert_eq!([send("2"), send("1")], [Ok(0), Err(OutOfOrderSequenceNumber)]);
+}
+
+/// Byte for byte, this is also the retry of a batch whose answer was lost with its connection.
+#[test]
+#[should_panic(expected = "it was called stored")]
+fn known_issue_a_new_count_loses_its_first_batch_if_that_is_the_same_and_the_connection_is_new() {
+    let (cluster, producer) = start();
+    let send = || send_as(&cluster, "kgo", batch(&["1"], Some(producer))).0;
+    assert!(send() != send(), "it was called stored");
+}
