@@ -30,7 +30,7 @@ def settings(address):
 class Writers:
     """Idempotent producers of every compression. In a stream, a key always takes the same one.
 
-    A `crowd` of further producers all wait for as long as it takes, so no copy of their records has an excuse.
+    A `crowd` of further producers all wait for as long as it takes.
     With `bids_apart`, half of all producers send only bids, which lets a node hold those back.
     """
 
@@ -43,7 +43,7 @@ class Writers:
         self.broken, self.renumbered = set(), set()
 
     def _watch_epoch(self, statistics):
-        """A new epoch doubles records only now and then, so a producer that is driven to one is a finding by itself."""
+        """A new epoch makes records fail only now and then, so a producer that is driven to one is a finding by itself."""
         statistics = json.loads(statistics)
         if statistics["eos"]["producer_epoch"] > 0 and statistics["name"] not in self.renumbered:
             self.renumbered.add(statistics["name"])

@@ -75,7 +75,7 @@ def _gap_in_numbering(history):
 
 
 def _resent_in_a_merged_batch(history):
-    """The copy shows no epoch, and has a timeout for its excuse. Its producer's next batch has the old epoch."""
+    """The copy shows no epoch, and its producer has timed a record out. Its producer's next batch has the old epoch."""
     rows, batches = history.final["bids", 0], history.batches["bids", 0]
     batch = next(batch for batch in reversed(batches) if not batch.is_merged)
     row, later = rows[batch.offset], [replace(it, offset=it.offset + 1) for it in batches if it.offset >= batch.offset]
@@ -125,6 +125,7 @@ FORGERIES = [
     ("doubled input", "idempotence", _in_log("bids", lambda rows: rows + rows[:1])),
     ("resent in the same epoch", "idempotence", _resent(copies=1, epochs=0, timeouts=1)),
     ("resent without a timeout", "idempotence", _resent(copies=1, epochs=1, timeouts=0)),
+    ("resent after a timeout", "idempotence", _resent(copies=1, epochs=1, timeouts=1)),
     ("resent more often than timed out", "idempotence", _resent(copies=2, epochs=1, timeouts=1)),
     ("gap in a producer's numbers", "numbering", _gap_in_numbering),
     ("resent in a merged batch", "numbering", _resent_in_a_merged_batch),

@@ -1,6 +1,6 @@
 """The promises about storage: what was acknowledged or read is there for good, once, and in order."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
@@ -54,11 +54,9 @@ def _sends_are_stored_as_answered(history, sends, streams):
                     yield "producer order", f"{send} was overtaken"
                 newest[send.producer] = row.send
             stored[row.send].append(row.offset)
-    timeouts = [send for send in sends if send.error == "_MSG_TIMED_OUT"]
-    timeouts = {producer: sorted(s.answered for s in timeouts if s.producer == producer) for producer in {s.producer for s in timeouts}}
     for number, send in enumerate(sends):
         copies = stored.get(number, [])
-        if len(copies) > 1 and not _may_be_renumbered(history, send, copies, timeouts.get(send.producer, [])):
+        if len(copies) > 1:
             yield "idempotence", f"{send} is at offsets {copies}"
         if send.outcome == "ok" and not copies:
             yield "P2 durability", f"lost: {send}"
@@ -82,21 +80,6 @@ def _outputs_pass_to_the_job(history):
         for before, row in pairwise(history.final[place]):
             if before.send is None and row.send is not None:
                 yield "protected outputs", f"{place}: a client's {row} follows a row of the job"
-
-
-def _may_be_renumbered(history, send, copies, timeouts):
-    """When one of its records times out, librdkafka sends its other unanswered ones again as new, under a new epoch.
-
-    So each further copy needs a later epoch than the one before it, and a timeout of its own while this record was unanswered.
-    A merged batch shows no epoch. The producer's next numbered batch must then account for the copy.
-    """
-    if send.answered is None:
-        return False
-    batches = history.batches[send.stream, send.partition]
-    batches = [batches[bisect_right(batches, offset, key=lambda batch: batch.offset) - 1] for offset in copies]
-    renumbered = all(a.is_merged or b.is_merged or a.producer_id == b.producer_id and a.epoch < b.epoch for a, b in pairwise(batches))
-    meanwhile = bisect_right(timeouts, send.answered) - bisect_left(timeouts, send.sent) - (send.error == "_MSG_TIMED_OUT")
-    return renumbered and len(copies) - 1 <= meanwhile
 
 
 def _batches_follow_their_numbering(history):
