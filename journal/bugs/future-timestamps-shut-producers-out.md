@@ -12,5 +12,9 @@ Such producers may keep a sixteenth of the table and 100,000 pairs, those furthe
 
 **Cost.** A sweep that forgets walks the summarised producers twice.
 
+A producer whose small batch was merged with such a batch used to count as being ahead too, even if it was another user's. Numbered batches whose timestamps are over a minute apart
+are no longer merged (`a_numbered_batch_does_not_take_on_another_producers_time_in_the_future`).
+
 **What remains.** Beyond that share they are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
-A producer whose small batch was merged with such a batch counts as being ahead too, even if it is another user's.
+Once a producer is forgotten, its retry of a batch that was stamped ahead looks like another forgotten producer's new batch, when that time has come. To tell them apart the shard must keep
+the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Keeping ranges of times would make the refusal rarer, and has not been tried.

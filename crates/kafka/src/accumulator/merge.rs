@@ -18,8 +18,8 @@ const MERGED_BYTES: usize = 64 << 10;
 const OVERHEAD_BYTES: usize = 64;
 /// The most that a checksum takes in a command.
 const CHECKSUM_BYTES: usize = 5;
-/// The log may refuse a job's input for its timestamps, which must not take other producers' along.
-const MAX_INPUT_SPREAD_MS: u64 = 60_000;
+/// The log judges a job's input and a numbered batch by their timestamps, which must not be others'.
+const MAX_SPREAD_MS: u64 = 60_000;
 
 /// A batch that has been validated.
 #[derive(Clone, Debug)]
@@ -89,7 +89,7 @@ pub fn mergeable<'a>(
     let fits = |batch: &&ProducedBatch| {
         let spread_ms =
             first_ms.get_or_insert(batch.max_timestamp_ms).abs_diff(batch.max_timestamp_ms);
-        let is_apart = batch.is_input && spread_ms > MAX_INPUT_SPREAD_MS;
+        let is_apart = (batch.is_input || batch.serial.is_some()) && spread_ms > MAX_SPREAD_MS;
         let own_kind = (batch.tag, batch.serial.is_some(), batch.is_input);
         let left = batch.small_bytes().and_then(|bytes| room.checked_sub(bytes + OVERHEAD_BYTES));
         room = left.unwrap_or(0);

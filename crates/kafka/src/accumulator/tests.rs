@@ -254,3 +254,13 @@ fn an_input_with_timestamps_far_ahead_is_not_merged_with_other_producers() {
     assert_eq!(sources(&items), [vec![0, 1], vec![2], vec![3, 4]]);
     assert!(items.iter().all(|item| item.is_input));
 }
+
+#[test]
+fn a_numbered_batch_does_not_take_on_another_producers_time_in_the_future() {
+    let mut queue = Queue::default();
+    for (source, max_timestamp_ms) in (0..).zip([5, 9, u64::MAX / 2, 7, 8]) {
+        let batch = ProducedBatch { max_timestamp_ms, ..batch(0, source, 9) };
+        queue.push(ms(0), submission(Normal, [batch]), source);
+    }
+    assert_eq!(sources(&queue.poll_command(ms(0)).unwrap()), [vec![0, 1], vec![2], vec![3, 4]]);
+}
