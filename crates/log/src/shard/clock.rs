@@ -36,8 +36,11 @@ const MAX_STEADY_GAP_NS: u64 = MAX_JUMP_NS + MINUTE_NS;
 /// Jobs wait this long before they follow a leap in full.
 const HARMLESS_LEAP_DURATION_NS: u64 = 30 * SECOND_NS;
 /// A job's input is refused if its producer's clock is this far ahead. That begins just short of the
-/// hour at which billing rejects events. A lead of a century is no clock's, so no wait would end it.
-const REFUSED_PRODUCER_LEAD_MS: Range<u64> = 59 * 60_000..100 * 365 * 86_400_000;
+/// hour at which billing rejects events, and ends at the longest that clocks may have stood still.
+const REFUSED_PRODUCER_LEAD_MS: Range<u64> = 59 * 60_000..YEAR_MS;
+const YEAR_MS: u64 = 365 * 86_400_000;
+/// A logged time before 2026 comes from clocks that were never set, which may be decades behind.
+const EARLIEST_SET_CLOCK_MS: u64 = 1_767_225_600_000;
 /// The reading that an operator confirms may be a minute old, and the command may be delayed.
 const MAX_CONFIRMATION_AGE_NS: u64 = 5 * MINUTE_NS;
 /// Clocks that have gone back by more than this since an operator saw them are not those confirmed.
@@ -185,7 +188,9 @@ impl Clock {
 
     /// Whether a job's input can be logged now, given the time by its producer's clock.
     pub fn check_producer(&self, wall_ms: u64) -> Result<(), ClockSkew> {
-        match REFUSED_PRODUCER_LEAD_MS.contains(&wall_ms.saturating_sub(self.logged_ms())) {
+        let Range { start, end } = REFUSED_PRODUCER_LEAD_MS;
+        let end = if self.logged_ms() < EARLIEST_SET_CLOCK_MS { 100 * YEAR_MS } else { end };
+        match (start..end).contains(&wall_ms.saturating_sub(self.logged_ms())) {
             true => Err(ClockSkew { wall_ms, logged_ms: self.logged_ms() }),
             false => Ok(()),
         }

@@ -146,6 +146,17 @@ fn known_issue_clocks_that_stay_ahead_for_many_minutes_carry_the_steady_time_alo
 }
 
 #[test]
+fn a_timestamp_further_ahead_than_clocks_can_have_stood_still_holds_nothing_up() {
+    let waits = |logged_year: u64, year: u64| {
+        let logged_ns = (logged_year - 1970) * YEAR_MS * MILLISECOND_NS;
+        Clock { logged_ns, ..Clock::default() }.check_producer((year - 1970) * YEAR_MS).is_err()
+    };
+    assert_eq!([2028, 2038, 2100].map(|year| waits(2027, year)), [false; 3]);
+    assert!(waits(2000, 2027), "these clocks were never set");
+}
+
+/// The shard is sent the same when its clocks have stood still for a day, and the event is valid.
+#[test]
 #[should_panic(expected = "the event waits, and gets no reject")]
 fn known_issue_an_absurd_event_time_that_is_also_the_kafka_timestamp_holds_its_producer_up() {
     let verdict = started().check_producer((START + DAY) * 60_000);
