@@ -5,8 +5,8 @@ from offset 200, and missed 100.
 
 **Cause.** Batches had no leader epoch, so clients never checked whether the log had been truncated.
 
-**Fix.** A batch's epoch is the second of its stamp, and if the log has no batch of that second, OffsetForLeaderEpoch finds where it would be.
-If it has one, [the answer is the log's end](false-truncation.md). Terms would not do: they repeat after a restore,
+**Fix.** A batch's epoch is the second of its stamp, and OffsetForLeaderEpoch finds the first batch of a later second.
+librdkafka is told that only [once it has stood still](false-truncation.md). Terms would not do: they repeat after a restore,
 and start again when a partition moves. Leaders' epochs are now above 2^30, so that none is lower than a batch's.
 
 Clients check only when they see a new leader's epoch, and a restored cluster often has the same one. So fetches on a new connection are refused with
@@ -16,5 +16,14 @@ Clients check only when they see a new leader's epoch, and a restored cluster of
 
 **Cost.** Consumers make one more request after each change of leader. On a new connection, one that starts beyond offset 0 may wait up to two seconds. Neither was measured.
 
-**What remains.** Clients that use Fetch 11 or older, such as kcat, are not made to check (`known_issue_a_consumer_with_an_old_version_of_fetch_skips_after_a_restore`). Committed offsets have no epoch, so a consumer that commits an undone
-position and exits before it has checked hands that position on. A client that names its old epoch and gets no metadata for two seconds is served unchecked.
+**A second fix.** Only clients with Fetch 12 or later were made to check. Java from 2.4 and librdkafka from 2.1 know epochs and use Fetch 11, so the door now goes by the
+library's name and version. A client with an unknown name, which may be franz-go, is refused once if it names an epoch. The test is
+`a_consumer_that_knows_epochs_checks_whatever_its_name_and_its_version_of_fetch`.
+
+**What remains, and why no fix is possible.** A client that knows no epochs, such as kcat with librdkafka 2.0, sends only an offset. Take two runs in which a restore cuts the log at 100,
+and it then grows to 250. In one the consumer had read the undone log up to 200, and slept since. In the other it has read the restored log up to 200 from a node that then died.
+The new leader gets the same fetch at 200 in both. The first needs to go back, and the protocol's only means is `OFFSET_OUT_OF_RANGE`, at which the second would jump to the end and lose records.
+Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
+
+Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on. A client that names its old epoch
+and gets no metadata for two seconds is served unchecked.

@@ -6,15 +6,18 @@ The [fix for consumers that run through a restore](consumer-skips-after-restore.
 **Cause.** librdkafka sends OffsetForLeaderEpoch while a fetch is still in flight, and compares the answer with its position after that fetch. The answer was the true end
 of the epoch that it had named. An epoch lasts one second, so the fetch had often gone beyond it.
 
-**Fix.** A consumer is sent back only if the log has no batch of the epoch that it names. Otherwise the answer is the end of the partition.
+**What was tried first.** A consumer was sent back only if the log had no batch of the epoch that it named. That missed a restore from a snapshot that was taken within the second of the
+consumer's last batch. And if retention had deleted that batch, the race was as before.
 
-**Test.** `a_consumer_is_sent_back_only_if_the_log_has_no_batch_of_its_epoch` in `crates/tagline/tests/kafka/leaders.rs`.
+**Fix.** Java and franz-go have no such race, and are told the true end. So is librdkafka, but only when no fetch can move it any more (`api/offset_for_leader_epoch.rs`).
 
-**Cost.** A restore goes unnoticed by a consumer whose last batch it undid, if the backup has another batch of that partition from the same second. That takes a snapshot of
-running nodes, or a stop, copy and restart within one second. See `known_issue_a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_skips`.
+- If the connection on which it asks already serves it that partition, no restore has come since, and the answer is the end of the partition.
+- Otherwise, an answer below the end of the partition is put off with `REQUEST_TIMED_OUT`. librdkafka fetches nothing, and asks again in half a second, with the epoch that it has by then.
+  It is answered once it has named the same batch's epoch and the same leader's epoch for 250 ms. By then it has handed the partition to the new leader's thread, and drops what the old leader sends.
 
-**Retention.** It too takes batches away, which left the race open on a quiet partition. So a consumer whose epoch may have expired is not sent back if the connection on which it asks
-already serves it that partition. A restore would have broken that connection. The test is `a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expired`.
+**Tests.** In `crates/tagline/tests/kafka/leaders.rs`: `librdkafka_is_told_where_an_epoch_ends_only_once_it_has_stood_still`,
+`librdkafka_whose_epoch_has_expired_is_not_sent_back_while_an_old_leader_may_serve_it`, `a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expired` and
+`a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_is_sent_back`.
 
-**What remains.** The race can still send a consumer back if retention has deleted the last batch that it read, and the *old* leader delivers a new one while the consumer asks the new leader.
-That cannot be told from a restore. See `known_issue_a_consumer_whose_epoch_has_expired_is_sent_back_if_an_old_leader_serves_it_late`.
+**Cost.** At a new leader, librdkafka waits half a second more if the partition has a batch from a later second than its last. The race is still in librdkafka. To meet it, the old leader's thread
+would have to stall for half a second, and then deliver in the moment between the second question and its answer, together with new metadata.

@@ -50,10 +50,7 @@ pub fn batch_epoch(stamp: Stamp) -> i32 {
     second.clamp(BATCH_EPOCHS.start, BATCH_EPOCHS.end - 1)
 }
 
-/// The lowest stamp whose batch has this epoch. None if it is not a batch's.
-pub fn first_stamp_of(epoch: i32) -> Option<Stamp> {
-    BATCH_EPOCHS.contains(&epoch).then(|| match epoch == BATCH_EPOCHS.start {
-        true => Stamp::ZERO,
-        false => Stamp((ORIGIN_S + epoch as u64) * SECOND_NS),
-    })
+/// The lowest stamp whose batch has a later epoch than this. None if it is not a batch's.
+pub fn first_stamp_after(epoch: i32) -> Option<Stamp> {
+    BATCH_EPOCHS.contains(&epoch).then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
 }

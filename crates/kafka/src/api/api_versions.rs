@@ -10,7 +10,10 @@ use super::{APIS, Call};
 /// have to mind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Library {
-    Librdkafka,
+    Librdkafka {
+        /// It has known leader epochs since version 2.1.
+        knows_epochs: bool,
+    },
     Java,
     FranzGo,
     /// It has given a name that is not known here. Applications can give franz-go one of their own.
@@ -23,7 +26,8 @@ impl Library {
     pub fn of(request: &ApiVersionsRequest) -> Self {
         match request.client_software_name.as_str() {
             name if name.contains("rdkafka") || name.starts_with("confluent-kafka") => {
-                Self::Librdkafka
+                let release = librdkafka_release(&request.client_software_version);
+                Self::Librdkafka { knows_epochs: release >= Some((2, 1)) }
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
@@ -33,10 +37,20 @@ impl Library {
         }
     }
 
+    pub fn is_librdkafka(self) -> bool {
+        matches!(self, Self::Librdkafka { .. })
+    }
+
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
     pub fn may_restart_numbering(self) -> bool {
         matches!(self, Self::FranzGo | Self::Unknown)
     }
+}
+
+/// A binding may put its own version first, as in `2.3.0-rdkafka-2.3.0`.
+fn librdkafka_release(version: &str) -> Option<(u32, u32)> {
+    let mut numbers = version.rsplit("kafka-").next()?.trim_start_matches('v').split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
 }
 
 pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {

@@ -29,7 +29,7 @@ impl Fingerprint {
     pub fn new(batch: Batch, library: Library) -> Self {
         let producer = batch.producer();
         let is_whole = producer.is_some() && library.may_restart_numbering();
-        let is_by_record = producer.is_some() && library == Library::Librdkafka;
+        let is_by_record = producer.is_some() && library.is_librdkafka();
         let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
         let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });
         Self {

@@ -96,7 +96,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         return Err(Hangup::CutOff);
     }
     let library = *caller.library.lock();
-    let is_librdkafka = library == Library::Librdkafka;
+    let is_librdkafka = library.is_librdkafka();
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
@@ -116,7 +116,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         let stream = stream.map_err(if_sure);
-        let has_epochs = !matches!(library, Library::Librdkafka | Library::Java)
+        let has_epochs = !matches!(library, Library::Librdkafka { .. } | Library::Java)
             || stream.as_ref().is_ok_and(|stream| !caller.described.lock().insert(stream.space));
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {

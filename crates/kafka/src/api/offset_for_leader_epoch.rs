@@ -1,15 +1,19 @@
 //! OffsetForLeaderEpoch: where a consumer must go back to, if a restore has taken its records back.
 //!
 //! It names the [epoch](crate::leader_epoch) of the last batch that it read, and is told where that
-//! epoch would be in the log, if the log has lost it. Any other epoch ends where the partition does.
+//! epoch ends. Any epoch that is not a batch's ends where the partition does.
+
+use std::time::Instant;
 
 use futures::StreamExt;
-use kafka_protocol::ResponseError::NotLeaderOrFollower;
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, RequestTimedOut};
 use kafka_protocol::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
 };
 use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
+use tagline_log::TagInfo;
 
+use super::fetch::Question;
 use super::list_offsets::describe;
 use super::{Call, code_of};
 use crate::door::tag_of;
@@ -25,20 +29,18 @@ pub async fn serve(
     let mut questions = Vec::new();
     for topic in &request.topics {
         let stream = call.caller.visible_stream(&topic.topic);
-        let asked = topic.partitions.iter();
-        questions.extend(asked.map(|it| (tag_of(&stream, it.partition), it.leader_epoch)));
+        questions.extend(topic.partitions.iter().map(|it| {
+            let question =
+                Question { batch_epoch: it.leader_epoch, leader_epoch: it.current_leader_epoch };
+            (tag_of(&stream, it.partition), question)
+        }));
     }
     let infos =
         describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     let mut searches = Vec::new();
-    for (tag, epoch) in questions {
+    for (tag, question) in questions {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        searches.push(async move {
-            let is_being_served = call.caller.validations.lock().is_served(info?.tag);
-            let end = end_of_epoch(&call.door.host.client, info?, epoch, is_being_served).await?;
-            call.caller.validations.lock().note_check(info?.tag, end);
-            Ok(end)
-        });
+        searches.push(async move { answer(call, info?, question).await });
     }
     let ends = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut ends = ends.collect::<Vec<_>>().await.into_iter();
@@ -55,4 +57,26 @@ pub async fn serve(
         result.with_topic(topic.topic)
     });
     OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
+}
+
+async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u64, ResponseError> {
+    let validations = &call.caller.validations;
+    // Only librdkafka can be moved past the epoch that it names before it has the answer.
+    let may_move = call.caller.library.lock().is_librdkafka();
+    let is_served = validations.lock().is_served(info.tag);
+    let end = match may_move && is_served {
+        // A restore would have broken the connection.
+        true => info.end_offset(),
+        false => end_of_epoch(&call.door.host.client, info, question.batch_epoch).await?,
+    };
+    let mut validations = validations.lock();
+    if may_move
+        && end < info.end_offset()
+        && !validations.has_stood_still(info.tag, question, Instant::now())
+    {
+        // It then asks again in half a second, and fetches nothing meanwhile.
+        return Err(RequestTimedOut);
+    }
+    validations.note_check(info.tag, end);
+    Ok(end)
 }

@@ -10,7 +10,7 @@ use tagline_log::{
 
 use super::{Standing, label};
 use crate::door::PATIENCE;
-use crate::leader_epoch::{batch_epoch, first_stamp_of};
+use crate::leader_epoch::{batch_epoch, first_stamp_after};
 
 /// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
 pub async fn read_from(
@@ -59,27 +59,18 @@ pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, Respon
     Ok(first.map_or(info.end_offset(), |mark| mark.offset))
 }
 
-/// How far the position holds of a consumer that has read a batch of `epoch`.
-///
-/// If the log has no such batch, a restore has undone it, and the position holds only up to where it
-/// would be. Otherwise any position does. The true end of the epoch would not do then: librdkafka asks
-/// while a fetch is in flight, and compares the answer with where that fetch has taken it meanwhile.
-///
-/// Retention too may have taken the batch. That is assumed only of a consumer that is being served.
+/// The offset of the first batch whose epoch is later than `epoch`, or the end if there is none.
 pub async fn end_of_epoch(
     client: &Client,
     info: &TagInfo,
     epoch: i32,
-    is_being_served: bool,
 ) -> Result<u64, ResponseError> {
-    let is_passed = |_: &Stamp| info.last.is_some_and(|last| batch_epoch(last.stamp) > epoch);
-    let is_expired = |&start: &Stamp| is_being_served && start <= info.trimmed;
-    let Some(start) = first_stamp_of(epoch).filter(|it| is_passed(it) && !is_expired(it)) else {
+    let is_passed = info.last.is_some_and(|last| batch_epoch(last.stamp) > epoch);
+    let Some(next) = first_stamp_after(epoch).filter(|_| is_passed) else {
         return Ok(info.end_offset());
     };
-    let first = seek(client, info.tag, Seek::Stamp(start)).await?;
-    let first_after_cut = first.filter(|mark| batch_epoch(mark.stamp) > epoch);
-    Ok(first_after_cut.map_or(info.end_offset(), |mark| mark.offset))
+    let first = seek(client, info.tag, Seek::Stamp(next)).await?;
+    Ok(first.map_or(info.end_offset(), |mark| mark.offset))
 }
 
 pub(super) async fn seek(

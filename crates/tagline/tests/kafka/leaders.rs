@@ -221,29 +221,42 @@ fn a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expire
     assert!(told >= end, "it would be told of a truncation");
 }
 
-/// To the new leader, this looks just like a consumer whose epoch a restore has undone.
-#[test]
-#[should_panic(expected = "it would be told of a truncation")]
-fn known_issue_a_consumer_whose_epoch_has_expired_is_sent_back_if_an_old_leader_serves_it_late() {
-    let (cluster, expired, end) = with_an_expired_epoch();
-    assert!(end_of_epoch(&cluster, expired) >= end, "it would be told of a truncation");
+/// What librdkafka is first told through a new connection, and what once it has kept asking.
+fn ask_as_librdkafka(cluster: &Cluster, epoch: i32) -> (Outcome<i64>, i64) {
+    cluster.with_leader(|wire| {
+        let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+        call_in(wire, 3, &hello)?;
+        let first = match ask_end_of_epoch(wire, epoch) {
+            Err(NotLeaderOrFollower) => return Err(NotLeaderOrFollower),
+            first => first,
+        };
+        std::thread::sleep(Duration::from_millis(500));
+        Ok((first, ask_end_of_epoch(wire, epoch)?))
+    })
 }
 
-/// librdkafka compares the answer with its position after a fetch that was in flight when it asked.
+/// It compares the answer with its position after a fetch that was in flight when it first asked.
 #[test]
-fn a_consumer_is_sent_back_only_if_the_log_has_no_batch_of_its_epoch() {
+fn librdkafka_whose_epoch_has_expired_is_not_sent_back_while_an_old_leader_may_serve_it() {
+    let (cluster, expired, _) = with_an_expired_epoch();
+    let (first, _) = ask_as_librdkafka(&cluster, expired);
+    assert_eq!(first, Err(RequestTimedOut), "it would be told of a truncation");
+}
+
+#[test]
+fn librdkafka_is_told_where_an_epoch_ends_only_once_it_has_stood_still() {
     let cluster = Cluster::start(&[]);
     let (first, end) = with_two_epochs(&cluster);
-    assert!(end_of_epoch(&cluster, first) >= end, "it would be told of a truncation");
-    assert_eq!(end_of_epoch(&cluster, first - 60), 0);
+    assert_eq!(ask_as_librdkafka(&cluster, first), (Err(RequestTimedOut), end - 1));
+    assert_eq!(ask_as_librdkafka(&cluster, first - 60), (Err(RequestTimedOut), 0));
 }
 
 /// The log is as after a restore from a snapshot of running nodes, taken within the first epoch. The
 /// consumer had read on within that epoch, up to an offset that a later batch has now.
 #[test]
-#[should_panic(expected = "it is not sent back")]
-fn known_issue_a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_skips() {
+fn a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_is_sent_back() {
     let cluster = Cluster::start(&[]);
     let (first, position) = with_two_epochs(&cluster);
-    assert!(end_of_epoch(&cluster, first) < position, "it is not sent back");
+    assert_eq!(end_of_epoch(&cluster, first), position - 1);
+    assert_eq!(end_of_epoch(&cluster, first - 60), 0);
 }

@@ -19,7 +19,7 @@ use tagline_log::Tag;
 use uuid::Uuid;
 
 pub use self::session::Session;
-pub use self::validation::Validations;
+pub use self::validation::{Question, Validations};
 use super::{Call, Caller, code_of, hints, millis};
 use crate::door::Found;
 use crate::partitions::Standing;

@@ -8,6 +8,9 @@
 //! learn of a leader's epoch. A new connection's first metadata has [none](crate::api::metadata), so
 //! they are refused until they name one. One that they name at once may be from before the restore,
 //! so then they are refused until they have checked, or have had time to ask for metadata.
+//!
+//! librdkafka asks while a fetch may be in flight, and compares the answer with where that fetch has
+//! taken it meanwhile. So it is told where an epoch ends only once it has stood still.
 
 use std::time::{Duration, Instant};
 
@@ -19,12 +22,15 @@ use super::Want;
 use crate::api::Library;
 use crate::leader_epoch::NO_EPOCH;
 
-/// Clients that use earlier versions of Fetch may know no epochs.
-const EPOCH_VERSION: i16 = 12;
+/// Clients that use earlier versions of Fetch know no epochs.
+const EPOCH_VERSION: i16 = 9;
 /// A client that has named no epoch after being refused for so long never will.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For so long after a connection's first fetch, the epochs that it names are in doubt.
 const METADATA_TIME: Duration = Duration::from_secs(2);
+/// Ample for librdkafka to hand a partition to its new leader's thread, after which it drops what the
+/// old leader sends. It asks again after twice this time.
+const HANDOVER_TIME: Duration = Duration::from_millis(250);
 
 /// What one connection has shown.
 #[derive(Default)]
@@ -32,6 +38,16 @@ pub struct Validations {
     first_fetch: Option<Instant>,
     partitions: FxHashMap<Tag, Progress>,
     served: FxHashSet<Tag>,
+    /// The last question about each partition that was put off, and when it first came.
+    put_off: FxHashMap<Tag, (Question, Instant)>,
+}
+
+/// The epochs that an OffsetForLeaderEpoch request names for a partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Question {
+    /// That of the last batch that the client has read.
+    pub batch_epoch: i32,
+    pub leader_epoch: i32,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +72,15 @@ impl Validations {
         self.served.contains(&tag)
     }
 
+    /// Whether librdkafka has been asking this for so long that no earlier fetch can move it on.
+    pub fn has_stood_still(&mut self, tag: Tag, question: Question, now: Instant) -> bool {
+        let first = self.put_off.entry(tag).or_insert((question, now));
+        if first.0 != question {
+            *first = (question, now);
+        }
+        now.duration_since(first.1) >= HANDOVER_TIME
+    }
+
     /// Notes that the client has been told where its epoch of this partition ends.
     pub fn note_check(&mut self, tag: Tag, end: u64) {
         if !matches!(self.partitions.get(&tag), Some(Progress::Admitted)) {
@@ -69,17 +94,24 @@ impl Validations {
         tag: Tag,
         want: &Want,
     ) -> Result<Tag, ResponseError> {
-        if matches!(library, Library::Unknown | Library::Other) || version < EPOCH_VERSION {
+        let has_epoch = want.leader_epoch != NO_EPOCH;
+        let can_check = match library {
+            Library::Librdkafka { knows_epochs } => knows_epochs,
+            Library::Java | Library::FranzGo => true,
+            Library::Unknown => has_epoch,
+            Library::Other => false,
+        };
+        if !can_check || version < EPOCH_VERSION {
             return Ok(tag);
         }
         let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;
-        let has_epoch = want.leader_epoch != NO_EPOCH;
+        let may_be_franz_go = matches!(library, Library::FranzGo | Library::Unknown);
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if want.offset == 0 => Progress::Admitted,
             Some(Progress::Checked(end)) if want.offset <= end => Progress::Admitted,
-            None if library == Library::FranzGo => Progress::Refused,
-            _ if library == Library::FranzGo => Progress::Admitted,
+            None if may_be_franz_go => Progress::Refused,
+            _ if may_be_franz_go => Progress::Admitted,
             Some(Progress::Forgotten(at)) if has_epoch || at.elapsed() > PATIENCE => {
                 Progress::Admitted
             }
@@ -95,37 +127,61 @@ impl Validations {
 
 #[cfg(test)]
 mod tests {
+    use kafka_protocol::messages::ApiVersionsRequest;
     use tagline_log::ShardId;
 
     use super::super::Topic;
     use super::*;
 
     /// Whether a new connection's first fetch from the middle of a partition is refused.
-    fn is_made_to_check(version: i16) -> bool {
+    fn is_made_to_check(software: [&'static str; 2], version: i16, leader_epoch: i32) -> bool {
+        let hello = ApiVersionsRequest::default()
+            .with_client_software_name(software[0].into())
+            .with_client_software_version(software[1].into());
         let tag = Tag::local(ShardId(1), 100, 0);
         let want = Want {
             topic: Topic::Name(Default::default()),
             partition: 0,
             offset: 200,
             max_bytes: 1,
-            leader_epoch: NO_EPOCH,
+            leader_epoch,
             tag: Ok(tag),
             standing: None,
             confirmed_end: None,
             records: Default::default(),
             told_end: None,
         };
-        Validations::default().admit((Library::Librdkafka, version), tag, &want).is_err()
+        Validations::default().admit((Library::of(&hello), version), tag, &want).is_err()
     }
 
     #[test]
     fn a_consumer_is_not_served_through_a_new_connection_before_it_has_checked() {
-        assert!(is_made_to_check(EPOCH_VERSION));
+        assert!(is_made_to_check(["librdkafka", "2.16.1"], 12, NO_EPOCH));
     }
 
     #[test]
+    fn a_consumer_that_knows_epochs_checks_whatever_its_name_and_its_version_of_fetch() {
+        assert!(is_made_to_check(["confluent-kafka-python", "1.9.0-rdkafka-2.3.0"], 11, NO_EPOCH));
+        assert!(is_made_to_check(["apache-kafka-java", "2.4.0"], 11, NO_EPOCH));
+        assert!(is_made_to_check(["exchange", "1"], 12, 1 << 30));
+    }
+
+    /// It sends the same fetch as one that has read the restored log up to there, and reconnected.
+    #[test]
     #[should_panic(expected = "it reads on unchecked")]
-    fn known_issue_a_consumer_with_an_old_version_of_fetch_skips_after_a_restore() {
-        assert!(is_made_to_check(EPOCH_VERSION - 1), "it reads on unchecked");
+    fn known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore() {
+        assert!(is_made_to_check(["librdkafka", "2.0.2"], 11, NO_EPOCH), "it reads on unchecked");
+    }
+
+    #[test]
+    fn librdkafka_has_stood_still_once_it_has_asked_the_same_of_one_leader_for_a_while() {
+        let (mut validations, start) = (Validations::default(), Instant::now());
+        let mut ask = |batch_epoch, leader_epoch, ms| {
+            let (question, now) =
+                (Question { batch_epoch, leader_epoch }, start + Duration::from_millis(ms));
+            validations.has_stood_still(Tag::local(ShardId(1), 100, 0), question, now)
+        };
+        assert_eq!([ask(1, 7, 0), ask(1, 7, 5), ask(1, 7, 500)], [false, false, true]);
+        assert_eq!([ask(2, 7, 1000), ask(2, 9, 1500), ask(2, 9, 2000)], [false, false, true]);
     }
 }
