@@ -13,11 +13,12 @@ Clients check only when they see a new leader's epoch, and a restored cluster of
 `FENCED_LEADER_EPOCH` until the client has checked or has had reason to (`api/fetch/validation.rs`). That begins once a second process has been the controller.
 
 **Test.** `test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log` in `tests/kafka-clients`, with librdkafka, Java and franz-go.
+In `consumers-skip-after-a-snapshot` the same three meet a cut within the second of their last batch.
 
 **Cost.** Consumers make one more request after each change of leader. On a new connection, one that starts beyond offset 0 may wait up to two seconds. Neither was measured.
 
 **A second fix.** Only clients with Fetch 12 or later were made to check. Java from 2.4 and librdkafka from 2.1 know epochs and use Fetch 11, so the door now goes by the
-library's name and version. A client with an unknown name, which may be franz-go, is refused once if it names an epoch. The test is
+library's name and version. A client with an unknown name, which may be franz-go, is refused once if it names an epoch. librdkafka 2.3 was tried in the case above, and the test is
 `a_consumer_that_knows_epochs_checks_whatever_its_name_and_its_version_of_fetch`.
 
 **What remains, and why no fix is possible.** A client that knows no epochs, such as kcat with librdkafka 2.0, sends only an offset. Take two runs in which a restore cuts the log at 100,

@@ -17,4 +17,5 @@ are no longer merged (`a_numbered_batch_does_not_take_on_another_producers_time_
 
 **What remains.** Beyond that share they are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
 Once a producer is forgotten, its retry of a batch that was stamped ahead looks like another forgotten producer's new batch, when that time has come. To tell them apart the shard must keep
-the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Keeping ranges of times would make the refusal rarer, and has not been tried.
+the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Ranges of times would make the refusal rarer, and have not been tried. They would need the time of every record,
+since librdkafka regroups its records at a new epoch, and a shard is told only each batch's latest.

@@ -228,7 +228,7 @@ pub struct Part {
     /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
     /// Set if its source may count from zero again within an epoch. Such a source must give
-    /// checksums, and must not send its first part again once five later ones are stored.
+    /// checksums, and its first part is taken for a retry only while no later one is stored.
     pub may_restart: bool,
 }
 

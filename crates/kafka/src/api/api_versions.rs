@@ -31,8 +31,8 @@ impl Library {
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
-            // Sarama gives a retry new timestamps, so its checksum would differ.
-            "" | "sarama" => Self::Other,
+            // These never count again, and their retries could fail the checks for those that do.
+            "" | "sarama" | "kafka-python" => Self::Other,
             _ => Self::Unknown,
         }
     }

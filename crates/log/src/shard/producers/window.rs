@@ -75,8 +75,9 @@ impl Window {
             recent += u64::from(batch.count);
             if behind == recent && count == batch.count {
                 let differs = batch.checksum.zip(checksum).is_some_and(|(old, new)| old != new);
+                let was_answered = may_restart && serial.first == 0 && recent > u64::from(count);
                 let repeat = Verdict::Repeat(Some(batch.at));
-                return if differs { Err(Refusal::OutOfOrder) } else { Ok(repeat) };
+                return if differs || was_answered { Err(Refusal::OutOfOrder) } else { Ok(repeat) };
             }
         }
         // The bounds of older batches are not known. The time keeps the new records of a producer

@@ -226,11 +226,18 @@ fn a_summarised_producer_that_never_counts_again_is_told_that_its_first_batch_is
 }
 
 #[test]
-fn a_producer_that_counts_again_from_the_same_first_batch_loses_none_that_differs() {
+fn other_contents_at_a_later_sequence_are_not_taken_for_a_retry() {
     let shard = &mut Shard::new(HERE);
     assert_eq!([0, 1].map(|nth| send_contents(shard, (0, nth), 10 + nth)), [Ok(0), Ok(1)]);
-    assert_eq!(send_contents(shard, (0, 0), 10), Ok(0));
     assert_eq!(send_contents(shard, (0, 1), 99), Err(Refusal::OutOfOrder));
+}
+
+#[test]
+fn an_equal_first_batch_is_no_retry_once_a_second_is_stored() {
+    let shard = &mut Shard::new(HERE);
+    assert_eq!([0, 1].map(|nth| send_contents(shard, (0, nth), 10 + nth)), [Ok(0), Ok(1)]);
+    assert_eq!(send_contents(shard, (0, 0), 10), Err(Refusal::OutOfOrder));
+    assert_eq!(send_contents(shard, (0, 1), 11), Ok(1), "the second may still be retried");
 }
 
 /// Producer 0 idles until it is forgotten, beside those of `ahead`, which have declared a far time.
