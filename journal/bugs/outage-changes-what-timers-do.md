@@ -9,12 +9,16 @@ ten times a second. With several senders, one could also be any distance ahead o
 **Fix.** A lane now does all that its watermarks have made due before each event, earliest first (`task/lane.rs`). A shuffled event carries
 the watermark that its sender had just before it. With one sender, the receiver moves its own watermark to that. With several, events wait in
 the receiver's state and are taken in the order of those watermarks, and then of their senders (`task/sorter.rs`). Sorting by event time
-would have broken each partition's order. Only the shuffles that lead to a job's own timers, expiring state or `split_late` are sorted.
-Windows, sessions and interval joins give the same rows for events that are on time in any order, so they do not wait, and nothing in
-billing does. A stage with one lane now closes its panes between events, so that its late events always get the same rows.
+would have broken each partition's order. Only the shuffles that lead to timers, expiring state, `split_late`, or a later window or join are sorted,
+and none of billing's is.
 Timers and rows that fall due together go in the order of their keys, since a takeover loses the order in which they came.
 Where connected streams have different numbers of partitions, an event of a sender that has only one of them is ranked by that one's watermark.
 At first it was also given the other's latest, which depended on timing. Such an event now waits while the narrower stream is quiet.
+
+A late event used to meet a window, a session or an interval join before or after the other partitions had closed it. Now its own partition's watermark decides.
+One whose pane has closed there is shuffled alone with that watermark, and gets a further row in each window that ends by then (`flow/window.rs`). Sessions take
+their panes through the sorter. An interval join stamps each event with the watermark, and makes a pair only if neither event could have been forgotten before the
+other came (`flow/join.rs`). Billing's rule 5 demands one row for an open window and allows either for a late event, so billing uses `merging_late_events`.
 
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
 layouts, and demands the same rows.
@@ -24,14 +28,13 @@ timers. Those events are logged once more while they wait, and each takes about 
 lateness and by up to 100 ms for the next watermark. Events wait while a leap in time is worked off. Every record costs a look at its lane's
 timers. Shuffled events have a header where they need one, and tasks have more stores, so the format changed.
 
-**What remains.** With several partitions, an event that is behind its own partition's watermark can still meet a window, a session or an interval
-join before or after the other partitions have closed it. It is then counted in the window's first row or a further one, joins a session or
-starts its own, and finds or misses a partner. Three `known_issue_` tests in `outages.rs` show this, and `split_late` avoids it. Treating
-every such event as late would be repeatable, but would give further rows for windows that are still open, which billing's rule 5 forbids.
+An event that is late only in its own partition now gets a further row, or misses a partner, where a slow partition used to save it. Such rows stay in memory until
+their window closes. Sessions, and windows whose rows lead to timers or other windows, no longer spread the sending of their panes over time, and their late events wait
+for every partition. So do the events of a shuffle that comes before a window or a join. A pane takes one more byte, and an event in a join up to ten.
 
-After a shuffle, a process whose timers follow two different watermarks has the same ones fired before each event. But their order between two
-events can differ, and so can what a side's timer finds expired, since a shuffle does not tell of every step of each watermark. A fourth
+**What remains.** After a shuffle, a process whose timers follow two different watermarks has the same ones fired before each event. But their order between two
+events can differ, and so can what a side's timer finds expired, since a shuffle does not tell of every step of each watermark. A
 `known_issue_` test shows this.
 
 Where timers follow only the narrower of two connected streams, an event of a partition that only the wider has may come before or after any of
-them. To tie it down, those timers would have to wait for the wider stream, which is what `timers_on` is there to avoid. A fifth test shows this.
+them. To tie it down, those timers would have to wait for the wider stream, which is what `timers_on` is there to avoid. Another test shows this.

@@ -79,6 +79,7 @@ fn billing(job: &mut Job) {
         .merge(charged)
         .key_by(|activity| activity.advertiser)
         .tumbling(MINUTE)
+        .merging_late_events()
         .aggregate("spend", |sum: &mut Counts, activity| sum.add(&activity.counts), Counts::add)
         .map(Spend::of)
         .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser));

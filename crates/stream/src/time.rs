@@ -40,8 +40,6 @@ struct Dial {
     needs_order: Cell<bool>,
     /// Whether timers follow it without the stream that it is connected to.
     is_followed_alone: Cell<bool>,
-    /// Whether its owner makes the same events in whatever order it gets its own.
-    forgets_order: bool,
     /// See [`Clock::foresee`].
     foreseen: Cell<Time>,
     parents: Vec<Clock>,
@@ -55,7 +53,6 @@ impl Dial {
             is_awaited: Cell::new(false),
             needs_order: Cell::new(false),
             is_followed_alone: Cell::new(false),
-            forgets_order: false,
             foreseen: Cell::new(Time::MIN),
             parents,
         }
@@ -66,11 +63,6 @@ impl Clock {
     /// A clock that its owner raises, never past any of `parents`.
     pub fn behind(parents: Vec<Clock>) -> Self {
         Self(Rc::new(Dial::new(Some(Time::MIN), parents)))
-    }
-
-    /// The same for the rows of windows, which do not depend on the order of their events.
-    pub fn behind_window(parent: Clock) -> Self {
-        Self(Rc::new(Dial { forgets_order: true, ..Dial::new(Some(Time::MIN), vec![parent]) }))
     }
 
     /// A clock that shows the least of `parents`.
@@ -124,13 +116,13 @@ impl Clock {
     /// Asks that the order of events, and what the clock shows at each, depend only on the input.
     pub fn demand_order(&self) {
         self.0.needs_order.set(true);
-        self.0.parents.iter().filter(|_| !self.0.forgets_order).for_each(Self::demand_order);
+        self.0.parents.iter().for_each(Self::demand_order);
     }
 
     /// Notes that timers follow it without the stream that it is connected to.
     pub fn follow_alone(&self) {
         self.0.is_followed_alone.set(true);
-        self.0.parents.iter().filter(|_| !self.0.forgets_order).for_each(Self::follow_alone);
+        self.0.parents.iter().for_each(Self::follow_alone);
     }
 
     pub fn is_followed_alone(&self) -> bool {

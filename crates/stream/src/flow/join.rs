@@ -3,8 +3,9 @@
 use std::iter::successors;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
-use crate::time::floor;
+use crate::time::{Clock, floor};
 use crate::{Data, Either, Key, Keyed, Out, Process, Queues, Stream, Table, Time, Timers};
 
 const BUCKETS_PER_INTERVAL: Time = 4;
@@ -12,7 +13,8 @@ const BUCKETS_PER_INTERVAL: Time = 4;
 impl<K: Key, L: Data + Clone> Keyed<K, L> {
     /// Every pair of events with the same key for which the right one's time, less the left
     /// one's, is `within` this many milliseconds. Either may come first. A pair has the later of
-    /// the two times, and is missed only if one of its events is behind the watermark.
+    /// the two times, and is missed only if one of its events is behind the watermark of its
+    /// own partition. How far other partitions have been read makes no difference.
     pub fn interval_join<R: Data + Clone>(
         self,
         name: &str,
@@ -23,7 +25,13 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let interval = (format!("join {name:?}"), format!("within {within:?} ms"));
         self.stream.graph.borrow_mut().constants.push(interval);
         let width = most.saturating_sub(least).max(0) / BUCKETS_PER_INTERVAL + 1;
-        self.connect(right).process_in_any_order(|state| IntervalJoin {
+        let mut clocks = [self.stream.clock.clone(), right.stream.clock.clone()];
+        if self.stream.stage == right.stream.stage {
+            let both = Clock::least(clocks.to_vec());
+            clocks.fill(both);
+        }
+        let (left, right) = (self.stamped(&clocks[0]), right.stamped(&clocks[1]));
+        left.connect(right).process_in_any_order(|state| IntervalJoin {
             lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },
             rights: Buckets {
                 events: state.queues(&format!("{name} right")),
@@ -36,7 +44,21 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
     }
 }
 
+/// An event, and the watermark where it was before the join's shuffle. The join's own is no further
+/// when the event arrives.
+type Stamped<T> = (T, Time);
+
 impl<K: Key, L: Data> Keyed<K, L> {
+    fn stamped(self, clock: &Clock) -> Keyed<K, Stamped<L>> {
+        clock.demand_order();
+        let Self { stream, key_of, shuffle, sides } = self;
+        let next = stream.sibling();
+        let (outlet, clock) = (next.outlet.clone(), clock.clone());
+        stream.outlet.attach_in_order(move |step, event| outlet.push(step, (event, clock.get())));
+        let key_of = Rc::new(move |event: &Stamped<L>| key_of(&event.0));
+        Keyed { stream: next, key_of, shuffle, sides }
+    }
+
     /// Each event with the latest `row` of its key, if there has been one.
     ///
     /// "Latest" is in the order in which the task reads the two. Those of one input partition keep
@@ -56,26 +78,39 @@ impl<K: Key, L: Data> Keyed<K, L> {
 /// has, each is logged once, and is looked at by few others than those that it pairs with.
 struct Buckets<K, T> {
     /// By key, and by the start of the stretch.
-    events: Queues<(K, Time), (Time, T)>,
+    events: Queues<(K, Time), (Time, Stamped<T>)>,
     width: Time,
     /// How long after an event its last partner may be.
     reach: Time,
 }
 
 impl<K: Key, T: Data> Buckets<K, T> {
-    /// Gives the watermark at which to [forget](Buckets::forget) it.
-    fn keep(&mut self, key: &K, time: Time, event: T) -> Time {
-        let start = floor(time, self.width);
-        self.events.push(&(key.clone(), start), (time, event));
-        start.saturating_add(self.width).saturating_add(self.reach)
+    /// The watermark at which to [forget](Buckets::forget) an event of this time.
+    fn expiry(&self, time: Time) -> Time {
+        floor(time, self.width).saturating_add(self.width).saturating_add(self.reach)
     }
 
-    fn visit(&mut self, key: &K, times: RangeInclusive<Time>, mut visit: impl FnMut(Time, &T)) {
+    fn keep(&mut self, key: &K, time: Time, event: Stamped<T>) {
+        self.events.push(&(key.clone(), floor(time, self.width)), (time, event));
+    }
+
+    /// Visits the partners of an event that has this stamp and expiry: those for which neither of the two
+    /// could have been forgotten before the other came. So the order in which they came does not matter.
+    fn visit(
+        &mut self,
+        key: &K,
+        times: RangeInclusive<Time>,
+        (stamp, expiry): (Time, Time),
+        mut visit: impl FnMut(Time, &T),
+    ) {
         let (first, width) = (floor(*times.start(), self.width), self.width);
         let next = |start: &Time| start.checked_add(width).map(|it| floor(it, width));
         for start in successors(Some(first), next).take_while(|start| start <= times.end()) {
-            self.events.for_each(&(key.clone(), start), |(time, event)| {
-                if times.contains(time) {
+            if self.expiry(start) <= stamp {
+                continue;
+            }
+            self.events.for_each(&(key.clone(), start), |(time, (event, its_stamp))| {
+                if times.contains(time) && *its_stamp < expiry {
                     visit(*time, event);
                 }
             });
@@ -98,7 +133,7 @@ struct IntervalJoin<K, L, R> {
 
 impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R> {
     type Key = K;
-    type In = Either<L, R>;
+    type In = Either<Stamped<L>, Stamped<R>>;
     type Out = (L, R);
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
@@ -109,13 +144,17 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
         let expiry = match event {
             Either::Left(left) => {
                 let times = time.saturating_add(least)..=time.saturating_add(most);
-                self.rights.visit(key, times, |at, right| pair(at, &left, right));
-                self.lefts.keep(key, time, left)
+                let expiry = self.lefts.expiry(time);
+                self.rights.visit(key, times, (left.1, expiry), |at, it| pair(at, &left.0, it));
+                self.lefts.keep(key, time, left);
+                expiry
             }
             Either::Right(right) => {
                 let times = time.saturating_sub(most)..=time.saturating_sub(least);
-                self.lefts.visit(key, times, |at, left| pair(at, left, &right));
-                self.rights.keep(key, time, right)
+                let expiry = self.rights.expiry(time);
+                self.lefts.visit(key, times, (right.1, expiry), |at, it| pair(at, it, &right.0));
+                self.rights.keep(key, time, right);
+                expiry
             }
         };
         self.expiries.set(key, expiry);

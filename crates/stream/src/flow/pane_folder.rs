@@ -9,7 +9,7 @@ use std::rc::Rc;
 use super::graph::{Due, Operator, Step};
 use crate::state::{Agenda, KeyBatch};
 use crate::task::Origin;
-use crate::time::floor;
+use crate::time::{Clock, floor};
 use crate::{Data, Key, Time};
 
 /// More cache misses than a core can have under way, in less memory than its first cache has.
@@ -24,8 +24,10 @@ pub(super) struct PaneFolder<K, T, A, F> {
     events: Vec<(T, Time, Option<Origin>)>,
     keys: KeyBatch,
     /// Whether its panes are closed between events, and not only at the end of a turn. Those of a
-    /// stage's only lane always are.
+    /// stage's only lane always are, and so are those whose order matters.
     is_prompt: bool,
+    /// The watermark of the closed panes.
+    output: Clock,
 }
 
 impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F> {
@@ -35,8 +37,10 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F
         key_of: Rc<dyn Fn(&T) -> K>,
         add: F,
         is_prompt: bool,
+        output: Clock,
     ) -> Self {
-        Self { panes, width, key_of, add, events: Vec::new(), keys: KeyBatch::default(), is_prompt }
+        let (events, keys) = Default::default();
+        Self { panes, width, key_of, add, events, keys, is_prompt, output }
     }
 
     #[inline]
@@ -52,7 +56,7 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneFolder<K, T, A, F
 
 impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneFolder<K, T, A, F> {
     fn poll(&mut self, step: &mut Step) -> Option<Due> {
-        if self.is_prompt || step.stage_lanes == 1 {
+        if self.is_prompt || step.stage_lanes == 1 || self.output.needs_order() {
             self.advance(step);
         }
         None

@@ -337,8 +337,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         })
     }
 
-    /// The same for a process that makes the same events of those that are on time, in whatever order
-    /// they and its timers come. Its events need not wait for the watermark.
+    /// The same for a process that makes the same events in whatever order its own and its timers
+    /// come. Its events need not wait for the watermark.
     pub(super) fn process_in_any_order<P>(
         self,
         make: impl FnOnce(&mut State<K>) -> P,

@@ -1,7 +1,8 @@
 //! Session windows: runs of one key's events with no long gap in them.
 //!
 //! Events that share a pane shorter than the gap must share a session, so they too are aggregated
-//! before the shuffle.
+//! before the shuffle. Panes are then taken in the order of their partitions' watermarks, so which
+//! sessions a late event finds open does not depend on timing.
 
 use std::time::Duration;
 
@@ -42,12 +43,13 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
         self.keyed.stream.graph.borrow_mut().constants.push(span);
         let width = (gap / PANES_PER_GAP).max(1);
-        let panes = self.keyed.panes(name, width, move |run: &mut Run<A>, time, event| {
+        let panes = self.keyed.panes(name, width, false, move |run: &mut Run<A>, time, event| {
             run.cover(time, time.saturating_add(gap));
             add(&mut run.value, event);
         });
+        let panes = panes.map(|(key, (run, _))| (key, run));
         let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned();
-        keyed.process_in_any_order(|state| Sessionize {
+        keyed.process(|state| Sessionize {
             open: state.table(name),
             ends: state.timers(&format!("{name} ends")),
             width,

@@ -3,6 +3,9 @@
 //! Each partition first folds its events into *panes*: for each key, one partial aggregate for
 //! each stretch of time that no window's edge cuts. Only closed panes are shuffled, so a hot key
 //! costs its task one row from each partition, however many events it had.
+//!
+//! Whether an event is late is decided there too, by its own partition's watermark, since how far the
+//! others have been read depends on timing. A late event is shuffled at once, as a pane of its own.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -43,7 +46,11 @@ pub struct Windowed<K, T> {
     keyed: Keyed<K, T>,
     size: Time,
     hop: Time,
+    merges_late_events: bool,
 }
+
+/// A partial aggregate. That of one late event has the watermark that its partition had then.
+type Pane<A> = (A, Option<Time>);
 
 impl<K: Key, T: 'static> Keyed<K, T> {
     /// Windows that follow each other without gap or overlap.
@@ -53,7 +60,8 @@ impl<K: Key, T: 'static> Keyed<K, T> {
 
     /// Windows of which one starts every `hop`. An event counts in all that cover it.
     pub fn hopping(self, size: Duration, hop: Duration) -> Windowed<K, T> {
-        Windowed { keyed: self, size: millis(size).max(1), hop: millis(hop).max(1) }
+        let (size, hop) = (millis(size).max(1), millis(hop).max(1));
+        Windowed { keyed: self, size, hop, merges_late_events: false }
     }
 
     /// Each key's partial aggregates, in the task that has the key, each timed at its pane's last
@@ -62,51 +70,91 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         self,
         name: &str,
         width: Time,
+        marks_late_events: bool,
         add: impl Fn(&mut A, Time, T) + 'static,
-    ) -> Stream<(K, A)> {
+    ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
         let pace = self.shuffle.map(|_| Pace::default());
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
-        let folder = PaneFolder::new(agenda.clone(), width, key_of, add, pace.is_none());
+        let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
+        let panes = stream.emit_when_due(agenda.clone(), &name, width, pace);
+        let panes = panes.map(|(key, partial)| (key, (partial, None)));
+
+        let (add, output) = (Rc::new(add), panes.clock.clone());
+        let add_late = add.clone();
+        let add = move |partial: &mut A, time, event| add(partial, time, event);
+        let folder = PaneFolder::new(agenda, width, key_of.clone(), add, is_prompt, output);
         let folder = Rc::new(RefCell::new(folder));
-        stream.graph.borrow_mut().operators.push((stream.stage, folder.clone()));
-        stream.outlet.attach_in_order(move |step, event| folder.borrow_mut().push(step, event));
-        let panes = stream.emit_when_due(agenda, &name, width, pace);
+        stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
+        let (clock, late) = (stream.clock.clone(), panes.outlet.clone());
+        stream.outlet.attach_in_order(move |step, event| {
+            let end = || floor(step.time, width).saturating_add(width);
+            if !(marks_late_events && end() <= clock.get()) {
+                return folder.borrow_mut().push(step, event);
+            }
+            let (last, key, mut partial) = (end() - 1, key_of(&event), A::default());
+            add_late(&mut partial, step.time, event);
+            late.push_at(step, last, (key, (partial, Some(clock.get()))));
+        });
         match self.shuffle {
             Some(_) => panes.shuffle_panes(&name),
-            None => panes.key_by(|(key, _): &(K, A)| key.clone()).already_partitioned().shuffled(),
+            None => panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned().shuffled(),
         }
     }
 }
 
 impl<K: Key, T: 'static> Windowed<K, T> {
+    /// Counts a late event in its window's first aggregate, if other partitions still hold that open,
+    /// and lets late events share a further one. The sums stay the same and there are fewer rows, but
+    /// an outage can then move a late event from one of its window's rows to another.
+    pub fn merging_late_events(self) -> Self {
+        Self { merges_late_events: true, ..self }
+    }
+
     /// One aggregate for each key and window that had events, once the watermark of all
     /// partitions has reached the window's end.
     ///
     /// An aggregate starts as the default; `add` folds an event into it, and `merge` another
     /// aggregate. Neither is called in the order of event time.
     ///
-    /// An event for a window that has closed is not dropped: it is counted in a further aggregate
-    /// for that window, which follows at once. To set such events aside instead, use
-    /// [`Stream::split_late`] first.
+    /// An event that comes after its own partition's watermark has reached the window's end is not
+    /// dropped: it gets a further aggregate to itself, once the window has closed. To set such events
+    /// aside instead, use [`Stream::split_late`] first.
     pub fn aggregate<A: Data + Default>(
         self,
         name: &str,
         add: impl Fn(&mut A, T) + 'static,
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
-        let Self { keyed, size, hop } = self;
+        let Self { keyed, size, hop, merges_late_events } = self;
         let span = (format!("window {name:?}"), format!("{size} ms, every {hop} ms"));
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
-        let panes = keyed.panes(name, width, move |partial, _, event| add(partial, event));
+        if !merges_late_events {
+            keyed.stream.clock.demand_order();
+        }
+        let add = move |partial: &mut A, _, event| add(partial, event);
+        let panes = keyed.panes(name, width, !merges_late_events, add);
         let agenda = Rc::new(RefCell::new(Agenda::new()));
-        let windows = panes.emit_when_due(agenda.clone(), name, width, None);
-        panes.outlet.attach_in_order(move |step, (key, pane)| {
+        let mut windows = panes.emit_when_due(agenda.clone(), name, width, None);
+        let further = Rc::new(RefCell::new(FurtherRows::new()));
+        if !merges_late_events {
+            let rows = panes.emit_when_due(
+                further.clone(),
+                &format!("{name} rows of late events"),
+                width,
+                None,
+            );
+            windows = windows.merge_here(rows.flat_map(|((key, _), row)| Some((key, row?))));
+        }
+        panes.outlet.attach_in_order(move |step, (key, (pane, closed_through))| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
-                merge(agenda.entry(end, &key), &pane);
+                match Some(end) <= closed_through {
+                    true => merge(further.borrow_mut().new_row(end, &key), &pane),
+                    false => merge(agenda.entry(end, &key), &pane),
+                }
             }
         });
         windows.timed().map(move |(last, (key, value))| Window {
@@ -123,10 +171,23 @@ impl<K: Key, T: 'static> Windowed<K, T> {
     }
 }
 
+/// The rows of late events that wait for their windows to close, each under its key and some number.
+type FurtherRows<K, A> = Agenda<(K, usize), Option<A>>;
+
+impl<K: Key, A: Data + Default> FurtherRows<K, A> {
+    fn new_row(&mut self, end: Time, key: &K) -> &mut A {
+        let mut name = (key.clone(), self.len());
+        while self.entry(end, &name).is_some() {
+            name.1 += 1;
+        }
+        self.entry(end, &name).insert(A::default())
+    }
+}
+
 impl<T: 'static> Stream<T> {
     /// The entries of an agenda that is filled from this stream, each emitted when it is due. Entries
     /// must be due at multiples of `width`.
-    fn emit_when_due<K: Key, A: Data + Default>(
+    fn emit_when_due<K: Data, A: Data + Default>(
         &self,
         agenda: Rc<RefCell<Agenda<K, A>>>,
         name: &str,
@@ -135,7 +196,7 @@ impl<T: 'static> Stream<T> {
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
         input.demand(width);
-        let output = Clock::behind_window(input.clone());
+        let output = Clock::behind(vec![input.clone()]);
         let next = Stream {
             clock: output.clone(),
             origins: Vec::new(),
@@ -196,10 +257,10 @@ struct Closer<K, A> {
     outlet: Outlet<(K, A)>,
 }
 
-impl<K: Key, A: Data + Default> Operator for Closer<K, A> {
+impl<K: Data, A: Data + Default> Operator for Closer<K, A> {
     fn poll(&mut self, step: &mut Step) -> Option<Due> {
-        // One lane makes no wall, and without a pace its late events get the same rows every time.
-        self.pace.take_if(|_| step.stage_lanes == 1);
+        // One lane makes no wall, and a pace would let timing decide the order of panes.
+        self.pace.take_if(|_| step.stage_lanes == 1 || self.output.needs_order());
         if self.pace.is_some() {
             return None;
         }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
     Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Process, Rehearsal,
-    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
+    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers, Window,
 };
 
 use crate::rehearse;
@@ -394,24 +394,72 @@ fn windows_and_sessions_of_one_partitions_late_events() {
     assert_timeless_in(&LAYOUTS[..2], 150, sessions);
 }
 
-/// Whether a window has closed depends on the other partitions, which may be behind only in the task
-/// that reads them. The event is then counted in the window's first row and not in a further one.
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_which_row_counts_a_late_event_of_several_partitions_depends_on_timing() {
-    assert_timeless_in(&[(3, 5)], 150, windows);
+fn windows_of_several_partitions_late_events() {
+    assert_timeless(windows);
+    assert_timeless(|job| {
+        let (size, hop) = (Duration::from_millis(100), Duration::from_millis(40));
+        by_key(merged(job)).hopping(size, hop).count("n").write(Sink::json("out"));
+    });
 }
 
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_which_session_takes_a_late_event_of_several_partitions_depends_on_timing() {
-    assert_timeless_in(&[(3, 5)], 150, sessions);
+fn sessions_of_several_partitions_late_events() {
+    assert_timeless(sessions);
 }
 
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_which_pairs_a_late_event_of_several_partitions_finds_depends_on_timing() {
-    assert_timeless_in(&[(3, 5)], 150, pairs);
+fn an_interval_join_of_several_partitions_late_events() {
+    assert_timeless(pairs);
+    assert_timeless_with_widths([3, 1], pairs);
+}
+
+#[test]
+fn windows_sessions_and_joins_of_late_events_after_a_shuffle() {
+    const SPAN: Duration = Duration::from_millis(50);
+    fn deep(events: Stream<Event>) -> Keyed<u32, Event> {
+        by_key(events).shuffled().unordered().key_by(|event| event.0 % 7)
+    }
+    assert_timeless(|job| deep(merged(job)).tumbling(SPAN).count("n").write(Sink::json("out")));
+    assert_timeless(|job| deep(merged(job)).sessions(SPAN).count("n").write(Sink::json("out")));
+    assert_timeless(|job| {
+        let (left, right) = (deep(read(job, "left")), deep(read(job, "right")));
+        left.interval_join("pairs", right, -30..=60).write(Sink::json("out"));
+    });
+    assert_timeless(|job| {
+        let (left, right) = (deep(read(job, "left")), by_key(read(job, "right")));
+        left.interval_join("pairs", right, -30..=60).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_behind_the_rows_and_pairs_of_late_events() {
+    const SPAN: Duration = Duration::from_millis(50);
+    fn witness(keys: Stream<u32>) {
+        keys.key_by(|key| key % 7).process(Witness::new).write(Sink::json("out"));
+    }
+    assert_timeless(|job| witness(by_key(merged(job)).tumbling(SPAN).count("n").map(|it| it.key)));
+    assert_timeless(|job| witness(by_key(merged(job)).sessions(SPAN).count("n").map(|it| it.key)));
+    assert_timeless(|job| {
+        let (left, right) = (by_key(read(job, "left")), by_key(read(job, "right")));
+        witness(left.interval_join("pairs", right, -30..=60).map(|it| it.0.0));
+    });
+}
+
+#[test]
+fn a_late_event_gets_its_row_once_its_window_has_closed_and_waits_for_nothing_more() {
+    let mut job = rehearse(windows, 2, 3);
+    let mut counts_after = |partition, times: &[Time]| {
+        for (stream, time) in times.iter().flat_map(|time| STREAMS.map(|it| (it, time))) {
+            job.send_batch(stream, partition, [(None, Some(format!("[0,{time}]").as_bytes()))]);
+        }
+        job.run();
+        job.crash();
+        Vec::from_iter(job.take::<Window<u32, u64>>("out").into_iter().map(|it| it.value))
+    };
+    assert_eq!(counts_after(0, &[10, 1_000, 20]), [0; 0]);
+    assert_eq!(counts_after(1, &[30, 100]), [4, 1, 1]);
+    assert_eq!(counts_after(0, &[40]), [1, 1]);
 }
 
 #[test]
