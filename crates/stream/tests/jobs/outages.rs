@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Process, Rehearsal,
-    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers, Window,
+    Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Params, PlanError,
+    Process, Rehearsal, Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers, Window,
 };
 
 use crate::rehearse;
@@ -219,13 +219,12 @@ fn timers_of_the_wider_side() {
     });
 }
 
-/// An event of a partition that only the wider stream has is tied to no watermark of the narrower.
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_timers_that_follow_only_the_narrower_of_two_streams_depend_on_timing() {
-    assert_timeless_with_widths([1, 3], |job| {
-        connected(job).process(Witness::of_left).write(Sink::json("out"));
-    });
+fn timers_that_follow_only_the_narrower_of_two_streams_are_refused() {
+    let define = |job: &mut Job| connected(job).process(Witness::of_left).write(Sink::json("out"));
+    let (streams, spec) = ([("left", 1), ("right", 3)], JobSpec::default());
+    let refusal = Rehearsal::over(&streams, Definition::new("test", define), &spec).err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("timers follow stream left alone")));
 }
 
 #[test]
@@ -233,45 +232,63 @@ fn timers_of_one_side() {
     assert_timeless(|job| connected(job).process(Witness::of_left).write(Sink::json("out")));
 }
 
+/// Has timers for each side, and tells of their order, and of what each finds expired.
+struct Sides([Timers<u32>; 2], Expiring<u32, Time>);
+
+impl Sides {
+    fn new(state: &mut State<u32>) -> Self {
+        let timers = [state.timers_on("left", Side::Left), state.timers_on("right", Side::Right)];
+        Self(timers, state.expiring("last"))
+    }
+}
+
+impl Process for Sides {
+    type Key = u32;
+    type In = Either<Event, Event>;
+    type Out = (u32, Option<Time>, Time);
+
+    fn on_event(&mut self, key: &u32, event: Self::In, out: &mut Out<'_, Self::Out>) {
+        self.0[usize::from(matches!(event, Either::Right(_)))].set(key, out.time() + 60);
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Self::Out>) {
+        out.emit((*key, self.1.get(key).map(|it| it.0), out.time()));
+        self.1.insert(key, &out.time(), out.time() + 50);
+    }
+}
+
 #[test]
-fn timers_of_one_side_beside_expiry_by_both() {
-    assert_timeless(|job| {
+fn timers_of_both_sides_and_expiry_within_a_partition() {
+    assert_timeless_in(&[(1, 1), (3, 2)], 150, |job| {
+        let [left, right] = STREAMS.map(|it| by_key(read(job, it)).already_partitioned());
+        left.connect(right).process(Sides::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn after_a_shuffle_timers_and_expiry_that_follow_different_watermarks_are_refused() {
+    let two_sides = |job: &mut Job| connected(job).process(Sides::new).write(Sink::json("out"));
+    let beside_expiry = |job: &mut Job| {
         let make = |state: &mut State<u32>| {
             let (recent, timers) =
                 (state.expiring("recent"), state.timers_on("timers", Side::Left));
             Witness::with(state, Some(recent), timers)
         };
         connected(job).process(make).write(Sink::json("out"));
-    });
+    };
+    for define in [two_sides, beside_expiry] {
+        let verdict = Definition::new("test", define).release(&Params::new());
+        assert_eq!(verdict.err(), Some(PlanError::MixedWatermarks));
+    }
 }
 
-/// Which of them have fired before each event is certain. Their order since the last event is not, as a
-/// shuffle does not tell of every step of each watermark.
+/// The rows of such timers carry the watermark of both sides, of which they do not wait for one.
 #[test]
 #[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_after_a_shuffle_the_order_of_two_sides_timers_depends_on_timing() {
-    struct Sides([Timers<u32>; 2], Table<u32, Time>);
-    impl Process for Sides {
-        type Key = u32;
-        type In = Either<Event, Event>;
-        type Out = (u32, Time, Time);
-
-        fn on_event(&mut self, key: &u32, event: Self::In, out: &mut Out<'_, Self::Out>) {
-            self.0[usize::from(matches!(event, Either::Right(_)))].set(key, out.time() + 60);
-        }
-
-        fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Self::Out>) {
-            let previous = std::mem::replace(&mut *self.1.entry(key), out.time());
-            out.emit((*key, previous, out.time()));
-        }
-    }
+fn known_issue_after_a_shuffle_what_follows_one_sides_timers_depends_on_timing() {
     assert_timeless(|job| {
-        let make = |state: &mut State<u32>| {
-            let timers =
-                [state.timers_on("left", Side::Left), state.timers_on("right", Side::Right)];
-            Sides(timers, state.table("last"))
-        };
-        connected(job).process(make).write(Sink::json("out"));
+        let rows = by_key(connected(job).process(Witness::of_left));
+        rows.already_partitioned().process(Witness::new).write(Sink::json("out"));
     });
 }
 
