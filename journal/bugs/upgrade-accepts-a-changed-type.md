@@ -13,10 +13,16 @@ stores elsewhere (`hidden_parts.rs`). Otherwise the job is refused at its start,
 Making that small value may take another variant and another guess inside it, so up to three nested guesses change together. With one at a time, honest
 types that contain each other, such as a formula and its atoms, were refused.
 
+A hand-written `Deserialize` may read a kind first, and choose what follows by that. So the first four parts that such a visitor reads are each tried with every
+integer below 256, every variant and every made-up text, and what differs is recorded under its condition (`conditional_parts.rs`).
+
 **Tests.** `stream/tests/jobs/hidden_types.rs`.
 
 **Cost.** A few jobs that used to start are refused: those with a tuple in which a type of their own follows one that takes none of the guesses. Probing wraps the panic hook, to print nothing.
+A type with a hand-written visitor is probed up to 256 times more for each of those parts.
 
-**What remains.** A hand-written `Deserialize` whose layout depends on the values that it reads is compared only along the values that were made up
-(`known_issue_a_part_that_is_read_only_after_a_certain_value_can_change_its_type`).
+**What remains.** A part that is read only after some other value, such as a large magic number, or after two values together, is not compared
+(`known_issue_a_part_that_is_read_only_after_a_large_number_can_change_its_type`). No probe can close that gap. Whatever values it tries, there is a 64-bit kind that it
+does not, and two versions that differ only behind that kind answer every probe alike. To refuse all hand-written visitors would refuse honest types of other crates.
+What could work is to store a hash of its layout with each value, and stop a task that reads another. That finds the change only after the upgrade, and we did not build it.
 A program built with `panic = "abort"` still ends if a type panics.

@@ -7,7 +7,8 @@
 //! One pass takes one variant of each enum, so each choice is made differently at each visit, until
 //! all have been tried. A pass ends early where a type refuses a made-up value, and is then made
 //! again with other [guesses](super::guesses). What no pass reaches is a
-//! [hidden part](super::hidden_parts).
+//! [hidden part](super::hidden_parts), and what only some values lead to is a
+//! [conditional part](super::conditional_parts).
 
 use std::any::type_name;
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use serde::de::{
     Visitor,
 };
 
+use super::conditional_parts::{INTEGERS, add_conditional_parts, is_hand_written};
 use super::guesses::{self, BYTE_LENGTHS, NUMBERS, Notes, Pass, TEXTS};
 use super::hidden_parts::{Findings, elements};
 use crate::Data;
@@ -32,7 +34,9 @@ type Names = &'static [&'static str];
 pub(super) const SELF_DESCRIBING: &str = "unknown";
 
 pub(crate) fn findings<T: Data>() -> Findings {
-    explore::<T>(false, drop)
+    let mut notes = explore::<T>(Notes::default(), drop);
+    add_conditional_parts::<T>(&mut notes);
+    notes.findings
 }
 
 pub(crate) fn anatomy<T: Data>() -> Anatomy {
@@ -43,13 +47,12 @@ pub(crate) fn anatomy<T: Data>() -> Anatomy {
 pub(super) fn samples<T: Data>() -> Vec<T> {
     let mut samples = Vec::new();
     for is_blank in [false, true] {
-        explore(is_blank, |sample| samples.push(sample));
+        explore(Notes { is_blank, ..Notes::default() }, |sample| samples.push(sample));
     }
     samples
 }
 
-fn explore<T: Data>(is_blank: bool, mut found: impl FnMut(T)) -> Findings {
-    let mut notes = Notes { is_blank, ..Notes::default() };
+pub(super) fn explore<T: Data>(mut notes: Notes, mut found: impl FnMut(T)) -> Notes {
     notes.findings.types.insert(type_name::<T>(), String::new());
     for _ in 0..MAX_PASSES {
         notes.pass_with_guesses().into_iter().for_each(&mut found);
@@ -61,7 +64,7 @@ fn explore<T: Data>(is_blank: bool, mut found: impl FnMut(T)) -> Findings {
         }
     }
     notes.findings.hidden.retain(|path, _| !notes.reached.contains(path));
-    notes.findings
+    notes
 }
 
 pub(super) struct Probe<'a> {
@@ -97,9 +100,15 @@ impl<'a> Probe<'a> {
         self.notes.guesses.get(&self.path).map_or(0, |guess| guess % count)
     }
 
+    fn integer(&mut self) -> i64 {
+        let forced = self.notes.switch(&self.path, INTEGERS);
+        forced.map_or_else(|| self.make_up(&NUMBERS), |it| it as i64)
+    }
+
     /// One of the `values`. The first is a one and the second is blank.
     fn make_up<T: Copy>(&mut self, values: &[T]) -> T {
-        let guess = self.guess(values.len());
+        let forced = self.notes.switch(&self.path, values.len());
+        let guess = forced.unwrap_or_else(|| self.guess(values.len()));
         values[if guess < 2 && self.notes.is_blank { 1 - guess } else { guess }]
     }
 
@@ -108,6 +117,9 @@ impl<'a> Probe<'a> {
         let ways = ways.max(1);
         if self.within.is_repeat {
             return ways - 1 - self.guess(ways);
+        }
+        if let Some(way) = self.notes.switch(&self.path, ways) {
+            return way;
         }
         self.notes.pass.chosen.push((self.path.clone(), ways));
         self.notes.choices.get(&self.path).map_or(0, |(visits, _)| visits % ways)
@@ -151,9 +163,17 @@ impl<'a> Probe<'a> {
 struct Parts<'a>(Probe<'a>, Vec<String>);
 
 impl<'a> Parts<'a> {
-    /// `types` are the names of the parts' types, as far as they are known.
-    fn new(probe: Probe<'a>, steps: impl Iterator<Item = String>, types: &[&'static str]) -> Self {
+    /// `V` is what reads them, and `types` are the names of their types, as far as they are known.
+    fn new<V>(
+        probe: Probe<'a>,
+        steps: impl Iterator<Item = String>,
+        types: &[&'static str],
+    ) -> Self {
         let mut steps = Vec::from_iter(steps);
+        if is_hand_written::<V>() && !probe.within.is_repeat {
+            let before_others = steps.split_last().map_or(&[][..], |it| it.1);
+            probe.notes.add_switches(before_others.iter().map(|step| probe.path.clone() + step));
+        }
         for (at, step) in steps.iter().enumerate().filter(|_| !probe.within.is_repeat) {
             probe.notes.findings.hidden.insert(probe.path.clone() + step, types.get(at).copied());
         }
@@ -229,21 +249,33 @@ macro_rules! leaves {
     )*};
 }
 
+macro_rules! integers {
+    ($($method:ident $visit:ident $type:ident,)*) => {$(
+        fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
+            self.note(stringify!($type));
+            visitor.$visit(self.integer() as $type)
+        }
+    )*};
+}
+
 impl<'de> Deserializer<'de> for Probe<'_> {
     type Error = Error;
 
+    integers! {
+        deserialize_u8 visit_u8 u8,
+        deserialize_u16 visit_u16 u16,
+        deserialize_u32 visit_u32 u32,
+        deserialize_u64 visit_u64 u64,
+        deserialize_u128 visit_u128 u128,
+        deserialize_i8 visit_i8 i8,
+        deserialize_i16 visit_i16 i16,
+        deserialize_i32 visit_i32 i32,
+        deserialize_i64 visit_i64 i64,
+        deserialize_i128 visit_i128 i128,
+    }
+
     leaves! {
         deserialize_bool "bool" visit_bool([true, false] => bool::from),
-        deserialize_u8 "u8" visit_u8(NUMBERS => |it| it as u8),
-        deserialize_u16 "u16" visit_u16(NUMBERS => |it| it as u16),
-        deserialize_u32 "u32" visit_u32(NUMBERS => |it| it as u32),
-        deserialize_u64 "u64" visit_u64(NUMBERS => |it| it as u64),
-        deserialize_u128 "u128" visit_u128(NUMBERS => |it| it as u128),
-        deserialize_i8 "i8" visit_i8(NUMBERS => |it| it as i8),
-        deserialize_i16 "i16" visit_i16(NUMBERS => |it| it as i16),
-        deserialize_i32 "i32" visit_i32(NUMBERS => |it| it as i32),
-        deserialize_i64 "i64" visit_i64(NUMBERS => i64::from),
-        deserialize_i128 "i128" visit_i128(NUMBERS => |it| it as i128),
         deserialize_f32 "f32" visit_f32([1.0, 0.0, 0.5, -1.0, 100.0] => f32::from),
         deserialize_f64 "f64" visit_f64([1.0, 0.0, 0.5, -1.0, 100.0] => f64::from),
         deserialize_char "char" visit_char(['1', '\0', 'a', 'A'] => char::from),
@@ -271,14 +303,14 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         self.enter_container::<V::Value>()?;
         self.note("a list");
         let steps = (self.choose(2) == 0).then(|| "[]".into());
-        visitor.visit_seq(Parts::new(self, steps.into_iter(), &[]))
+        visitor.visit_seq(Parts::new::<V>(self, steps.into_iter(), &[]))
     }
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value, Error> {
         self.enter_container::<V::Value>()?;
         self.note("a map");
         let steps = (self.choose(2) == 0).then(|| ["[key]".into(), "[value]".into()]);
-        visitor.visit_map(Parts::new(self, steps.into_iter().flatten(), &[]))
+        visitor.visit_map(Parts::new::<V>(self, steps.into_iter().flatten(), &[]))
     }
 
     fn deserialize_tuple<V>(mut self, length: usize, visitor: V) -> Result<V::Value, Error>
@@ -287,7 +319,7 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     {
         self.note(format!("a tuple of {length}"));
         let types = elements(type_name::<V::Value>(), length).unwrap_or_default();
-        let mut parts = Parts::new(self, (0..length).map(|at| format!(".{at}")), &types);
+        let mut parts = Parts::new::<V>(self, (0..length).map(|at| format!(".{at}")), &types);
         let value = visitor.visit_seq(&mut parts)?;
         // A type may name the most that it reads. What it leaves is not stored.
         let Parts(probe, unread) = parts;
@@ -391,7 +423,8 @@ impl<'de> VariantAccess<'de> for Probe<'_> {
         self.note(format!("{{{}}}", fields.join(", ")));
         let first = if self.within.is_repeat { 0 } else { self.choose(fields.len()) };
         let (before, after) = fields.split_at(first);
-        let parts = Parts::new(self, after.iter().chain(before).map(|it| format!(".{it}")), &[]);
+        let parts =
+            Parts::new::<V>(self, after.iter().chain(before).map(|it| format!(".{it}")), &[]);
         if before.is_empty() { visitor.visit_seq(parts) } else { visitor.visit_map(parts) }
     }
 }

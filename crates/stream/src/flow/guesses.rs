@@ -68,6 +68,10 @@ pub(super) struct Notes {
     pub guesses: BTreeMap<String, usize>,
     /// The paths after which a pass has ended, whatever was guessed.
     pub dead_ends: BTreeSet<String>,
+    /// The paths whose values may decide what is read after them, each with how many values to try.
+    pub switches: Vec<(String, usize)>,
+    /// The switch that is being tried, and the number of its value.
+    pub forced: Option<(String, usize)>,
     pub pass: Pass,
 }
 
@@ -90,7 +94,10 @@ impl Notes {
     /// Makes one pass, changing guesses for as long as that takes it further.
     pub fn pass_with_guesses<T: Data>(&mut self) -> Option<T> {
         let mut sample = self.attempt();
-        while sample.is_none() && !self.dead_ends.contains(&self.pass.last_path) {
+        while sample.is_none()
+            && self.forced.is_none()
+            && !self.dead_ends.contains(&self.pass.last_path)
+        {
             let stuck = self.pass.clone();
             // Changing several guesses takes many attempts, so that comes last.
             let mut depths = [1, MAX_DEPTH].into_iter();

@@ -2,6 +2,7 @@
 
 mod anatomy;
 mod chores;
+mod conditional_parts;
 mod deferred;
 mod definition;
 mod graph;

@@ -173,10 +173,10 @@ fn a_total_behind_standard_types_and_types_that_contain_each_other_cannot_become
     assert_refused::<(Clause, Trie, Totals<u64>), (Clause, Trie, Totals<i64>)>();
 }
 
-/// A number for its kind, and then a total, which only the kind 200 has.
-struct Kinded<T>(u8, Option<T>);
+/// A number for its kind, and then a total, which only one kind has.
+struct Kinded<T, const KIND: u32>(u32, Option<T>);
 
-impl<T: Serialize> Serialize for Kinded<T> {
+impl<T: Serialize, const KIND: u32> Serialize for Kinded<T, KIND> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.1 {
             Some(total) => (self.0, total).serialize(serializer),
@@ -185,12 +185,12 @@ impl<T: Serialize> Serialize for Kinded<T> {
     }
 }
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Kinded<T> {
+impl<'de, T: Deserialize<'de>, const KIND: u32> Deserialize<'de> for Kinded<T, KIND> {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Parts<T>(std::marker::PhantomData<T>);
+        struct Parts<T, const KIND: u32>(std::marker::PhantomData<T>);
 
-        impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for Parts<T> {
-            type Value = Kinded<T>;
+        impl<'de, T: Deserialize<'de>, const KIND: u32> serde::de::Visitor<'de> for Parts<T, KIND> {
+            type Value = Kinded<T, KIND>;
 
             fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f.write_str("a kind and a total")
@@ -202,9 +202,9 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Kinded<T> {
             {
                 let missing = || serde::de::Error::custom("a part is missing");
                 let kind = parts.next_element()?.ok_or_else(missing)?;
-                let total = match kind {
-                    200 => parts.next_element()?.map(Some),
-                    _ => parts.next_element()?.map(|()| None),
+                let total = match kind == KIND {
+                    true => parts.next_element()?.map(Some),
+                    false => parts.next_element()?.map(|()| None),
                 };
                 Ok(Kinded(kind, total.ok_or_else(missing)?))
             }
@@ -214,9 +214,19 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Kinded<T> {
 }
 
 #[test]
+fn a_part_that_is_read_only_after_a_certain_value_cannot_change_its_type() {
+    assert_refused::<Kinded<u64, 200>, Kinded<i64, 200>>();
+    assert_refused::<(Day, Kinded<Totals<u64>, 77>), (Day, Kinded<Totals<i64>, 77>)>();
+    let old = release(keep::<Kinded<u64, 77>>).unwrap();
+    assert!(old.check_successor(&release(keep::<Kinded<u64, 78>>).unwrap()).is_err());
+    assert_eq!(old.check_successor(&release(keep::<Kinded<u64, 77>>).unwrap()), Ok(()));
+}
+
+#[test]
 #[should_panic(expected = "the changed type is accepted")]
-fn known_issue_a_part_that_is_read_only_after_a_certain_value_can_change_its_type() {
-    let (old, new) = (release(keep::<Kinded<u64>>), release(keep::<Kinded<i64>>));
+fn known_issue_a_part_that_is_read_only_after_a_large_number_can_change_its_type() {
+    const MAGIC: u32 = 0x7a61_6c69;
+    let (old, new) = (release(keep::<Kinded<u64, MAGIC>>), release(keep::<Kinded<i64, MAGIC>>));
     let verdict = old.unwrap().check_successor(&new.unwrap());
     assert!(verdict.is_err(), "the changed type is accepted");
 }
