@@ -5,15 +5,14 @@ clicks are silent, until the disks are full. When the clicks came back they were
 
 **Cause.** A full disk refused all producers alike, although the job reads the impressions only once a click or a heartbeat has moved its watermark.
 
-**Fix.** While space is low, a leader still takes a command if each of its partitions is a job's input that a job has read to its end, as its hold shows
-(`log/src/replica/awaited_input.rs`). Each stream has an allowance on each shard, of a 32nd of the room that is kept in reserve, so a busy stream does not use up a silent one's.
-The exception ends when half of the room for markers is gone, on the leader or on most of the shard's nodes. A first version looked only at the leader's disk, so input could fill
-followers that had less room until markers were refused, and no job could read on.
+**Fix.** While space is low, a leader still takes the batches of a partition that is a job's input and that a job has read to its end, as its hold shows (`log/src/replica/awaited_input.rs`).
+The other batches of the same command are refused one by one. Each stream has an allowance on each shard, of a 32nd of the room that is kept in reserve, and each partition has a 16th of that for itself, so no busy input uses up a silent one's.
+When half of the room for markers is gone, on the leader or on a follower that it counts on, only the partitions' own allowances are left, up to an eighth of the reserve for the whole node.
+
+Earlier versions looked only at the leader's disk, so input could fill followers until markers were refused; ended the exception once markers had used half of their room; and refused a whole command for one unread partition.
 
 **Test.** `crates/sim/tests/simulator/awaited_input.rs`.
 
-**Cost.** On a full disk, producers of a job's input may use up to half of the room that was kept for markers, and a command more. Nodes tell each other of one more level of fullness, `Space::VeryLow`.
+**Cost.** On a full disk, producers of a job's input may use most of the room that was kept for markers. Nodes tell each other of one more level of fullness, `Space::VeryLow`.
 
-**What remains.** If markers or other inputs have used that half, or the allowance is spent before the watermark has moved far enough, the silent stream is still refused
-until an operator makes room. `known_issue_markers_can_use_up_the_room_for_awaited_input` shows the first. A new leader starts with a fresh allowance. An input that the job has not read to its end gets nothing.
-Nor does a silent partition whose batch comes in one command with such input (`known_issue_awaited_input_is_refused_if_it_comes_with_input_that_is_unread`).
+**Limits.** The room is finite. Once markers are refused too, or a partition has spent its allowances before the watermark has moved far enough, an operator must make room. A new leader starts with fresh allowances.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use raft::StateRole;
 
 use super::Replica;
-use super::awaited_input::AwaitedInput;
+use super::awaited_input::{AwaitedInput, LeftOut};
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
 use super::follower_lag::FollowerLag;
@@ -31,7 +31,7 @@ pub(super) struct Leadership {
     /// Whether its next proposal must be a [cold start](super::cold_start).
     owes_cold_start: bool,
     /// Each with its [`weight`].
-    queue: VecDeque<(Asker, Operation, usize)>,
+    queue: VecDeque<(Asker, Operation, usize, LeftOut)>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
     /// Proposals not yet made will be stamped above this.
@@ -52,7 +52,7 @@ struct InFlight {
     bytes: usize,
     is_in_value_log: bool,
     /// One for each command.
-    askers: Vec<Asker>,
+    askers: Vec<(Asker, LeftOut)>,
     queries: Vec<(Asker, Query)>,
 }
 
@@ -91,7 +91,7 @@ impl Leadership {
 
     /// The space that the next operation publishes to, if it is large and has only that one.
     fn next_value_log_key(&self, tuning: &Tuning) -> Option<u32> {
-        let (_, Operation::Command(Command::Publish(items)), _) = self.queue.front()? else {
+        let (_, Operation::Command(Command::Publish(items)), ..) = self.queue.front()? else {
             return None;
         };
         let (space, bytes) = (items.first()?.tag.space(), items.iter().map(|item| item.data.len()));
@@ -99,25 +99,25 @@ impl Leadership {
         (is_large && items.iter().all(|item| item.tag.space() == space)).then_some(space)
     }
 
-    /// Whether the group's disks have room for an operation.
+    /// Cuts an operation down to what the group's disks have room for. None if that is nothing.
     fn admit(
         &mut self,
-        operation: &Operation,
+        operation: &mut Operation,
         shard: ShardId,
         state: &ShardState,
         space: Space,
         cx: &Context,
-    ) -> bool {
+    ) -> Option<LeftOut> {
         if space == Space::Plenty {
-            self.awaited_input.reset();
+            self.awaited_input = AwaitedInput::default();
         }
-        fits(operation, shard, space)
-            || space == Space::Low
-                && self.awaited_input.admit(
-                    operation,
-                    state,
-                    cx.store.awaited_input_allowance_bytes(),
-                )
+        if fits(operation, shard, space) {
+            return Some(LeftOut::default());
+        }
+        let Operation::Command(Command::Publish(items)) = operation else { return None };
+        let allowance_bytes = cx.store.awaited_input_allowance_bytes();
+        let shards = cx.topology.shards.values().filter(|it| it.replicas.contains(&cx.me)).count();
+        self.awaited_input.admit(items, state, space, allowance_bytes, shards.max(1) as u64)
     }
 
     fn has_work(&self) -> bool {
@@ -132,7 +132,7 @@ impl Replica {
     pub fn handle_call(
         &mut self,
         asker: Asker,
-        operation: Operation,
+        mut operation: Operation,
         run_bytes: usize,
         cx: &mut Context,
     ) {
@@ -144,10 +144,12 @@ impl Replica {
             Some(_) if is_unproven => Refusal::Busy,
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(leadership) => {
-                if leadership.admit(&operation, self.shard, &self.state, space, cx) {
+                if let Some(left_out) =
+                    leadership.admit(&mut operation, self.shard, &self.state, space, cx)
+                {
                     let weight = weight(&operation, run_bytes, &cx.tuning);
                     leadership.queued_bytes += weight;
-                    return leadership.queue.push_back((asker, operation, weight));
+                    return leadership.queue.push_back((asker, operation, weight, left_out));
                 }
                 Refusal::DiskFull
             }
@@ -162,7 +164,7 @@ impl Replica {
         let has_queued = self.leadership.as_ref().is_some_and(|it| !it.queue.is_empty());
         let is_full = has_queued && self.group_space(cx) >= Space::Critical;
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_full) else { return };
-        leadership.queue.retain(|(asker, operation, weight)| {
+        leadership.queue.retain(|(asker, operation, weight, _)| {
             let stays = fits(operation, self.shard, Space::Critical);
             if !stays {
                 leadership.queued_bytes -= weight;
@@ -186,13 +188,13 @@ impl Replica {
             let (mut bytes, key) = (0, leadership.next_value_log_key(&cx.tuning));
             while bytes < cx.tuning.proposal_bytes
                 && leadership.next_value_log_key(&cx.tuning) == key
-                && let Some((asker, operation, weight)) = leadership.queue.pop_front()
+                && let Some((asker, operation, weight, left_out)) = leadership.queue.pop_front()
             {
                 bytes += weight;
                 match operation {
                     Operation::Query(query) => queries.push((asker, query)),
                     Operation::Command(command) => {
-                        askers.push(asker);
+                        askers.push((asker, left_out));
                         commands.push(command);
                     }
                 }
@@ -253,8 +255,8 @@ impl Replica {
         assert_eq!(done.index, self.applied.index, "proposals commit in order");
         cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
         leadership.clock_reader.handle_applied(self.shard, &self.state.clock);
-        for (asker, outcome) in done.askers.into_iter().zip(outcomes) {
-            cx.answer(asker, outcome.map_err(Failure::from));
+        for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
+            cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
         for (asker, query) in done.queries {
             self.answer_query(asker, query, cx);
@@ -304,7 +306,10 @@ impl Replica {
         let heir = self.leader().filter(|&it| it != cx.me).or(leadership.steering.heir);
         let not_leader = Err(Refusal::NotLeader(heir).into());
         for proposal in leadership.in_flight {
-            proposal.askers.into_iter().for_each(|asker| cx.answer(asker, Err(Failure::Unknown)));
+            proposal
+                .askers
+                .into_iter()
+                .for_each(|(asker, _)| cx.answer(asker, Err(Failure::Unknown)));
             proposal
                 .queries
                 .into_iter()

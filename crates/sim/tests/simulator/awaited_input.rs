@@ -54,8 +54,7 @@ fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
 }
 
 #[test]
-#[should_panic(expected = "the input that a job waits for is refused")]
-fn known_issue_markers_can_use_up_the_room_for_awaited_input() {
+fn markers_cannot_use_up_the_room_for_awaited_input() {
     let (mut stage, silent) = (Stage::group(3), Tag::local(HOME, 101, 0));
     stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
     let task = stage.open(WriterSpec { id: WriterId(7), home: HOME, claim: 1, reserved: true });
@@ -91,8 +90,7 @@ fn awaited_input_leaves_room_for_markers_on_followers_that_are_fuller_than_their
 }
 
 #[test]
-#[should_panic(expected = "the silent partition is refused with the other")]
-fn known_issue_awaited_input_is_refused_if_it_comes_with_input_that_is_unread() {
+fn awaited_input_is_taken_although_it_comes_with_input_that_is_unread() {
     let mut stage = Stage::group(3);
     let [silent, unread] = [0, 1].map(|index| Tag::local(HOME, 101, index));
     stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
@@ -110,4 +108,37 @@ fn known_issue_awaited_input_is_refused_if_it_comes_with_input_that_is_unread() 
     let is_taken_together = is_taken(&mut stage, &[silent, unread]);
     assert!(is_taken_together || is_taken(&mut stage, &[silent]), "it is refused even alone");
     assert!(is_taken_together, "the silent partition is refused with the other");
+
+    let other = Tag::local(HOME, 101, 2);
+    let items = [unread, other, unread].map(|tag| ((tag, 1, 100), None));
+    let records = stage.client(user).publish_as(true, &items);
+    let refused = Vec::from_iter(records.into_iter().map(|it| stage.outcome(it) == Fate::Refused));
+    assert_eq!(refused, [true, false, true]);
+    stage.client(user).call(HOME, Command::Trim(vec![(unread, Stamp::MAX)]));
+    stage.finish();
+}
+
+#[test]
+fn busy_partitions_cannot_use_up_the_room_for_a_silent_one_of_their_stream() {
+    let mut stage = Stage::group(3);
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let user = stage.user();
+    let is_taken = |stage: &mut Stage, tag| {
+        let record = stage.client(user).publish_as(true, &[((tag, 1, 1000), None)])[0];
+        stage.outcome(record) != Fate::Refused
+    };
+    let mut refusals = 0;
+    stage.wait_for("unread input to be refused for good", |it| {
+        refusals = if is_taken(it, ORDERS) { 0 } else { refusals + 1 };
+        refusals > 50
+    });
+    let [silent, busy] = [0, 1].map(|index| Tag::local(HOME, 101, index));
+    while is_taken(&mut stage, busy) {
+        let read = stage.read(ReadSpec::new([busy]));
+        stage.run_for(Duration::from_millis(200));
+        let end = stage.seen(read).last().unwrap().stamp;
+        stage.client(user).call(HOME, Command::Hold(vec![(HolderId(1), busy, end)]));
+        stage.wait_for("the hold", |it| it.client(user).is_settled());
+    }
+    assert!(is_taken(&mut stage, silent));
 }
