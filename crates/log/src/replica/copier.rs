@@ -242,7 +242,10 @@ impl Replica {
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
         self.expect_entry(page.applied, cx);
         let copier = &mut self.copier;
-        cx.store.import(page.slices);
+        match copier.wants.front().and_then(|want| want.damaged_after) {
+            Some(_) => cx.store.import_lacking(self.shard, page.slices),
+            None => cx.store.import(page.slices),
+        }
         copier.imported = [copier.imported[1], cx.store.written()];
 
         let want = copier.wants.front_mut().expect("a request is for the first want");
@@ -266,7 +269,11 @@ impl Replica {
         let copier = &self.copier;
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
-        if want.damaged_after.is_none() && self.is_copy_out_of_room(cx) {
+        let must_wait = match want.damaged_after {
+            Some(_) => !self.may_repair(cx),
+            None => self.is_copy_out_of_room(cx),
+        };
+        if must_wait {
             return;
         }
         // Damage is small, and readers may be waiting for it to be mended.

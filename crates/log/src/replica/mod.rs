@@ -310,7 +310,7 @@ impl Replica {
                 None if self.stop_deferred_until.is_some() => self.peers(cx),
                 None => self.standing.waiting_for(members, cx.placement(self.shard)),
             },
-            damaged: self.copier.damaged(),
+            damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
             halt: self.halted.as_ref().map(|halted| halted.reason),
             mends: self.mends,

@@ -130,6 +130,11 @@ impl Replica {
         self.room.needed_until_tick = cx.ticks + NEEDED_TICKS;
     }
 
+    /// Whether this replica may copy more of what damage has taken.
+    pub(super) fn may_repair(&self, cx: &Context) -> bool {
+        !cx.store.has_pending_imports(self.shard) && cx.store.space() < Space::Exhausted
+    }
+
     /// Whether this replica may copy more of a snapshot's slices. A newcomer stops while its node
     /// still serves producers, since its shard has a majority without it.
     pub(super) fn has_room_to_catch_up(&self, is_voter: bool, cx: &Context) -> bool {

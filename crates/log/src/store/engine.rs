@@ -242,6 +242,9 @@ impl Store {
     /// Declares that every slice of one [`Event::Damaged`] has been imported since it was reported.
     pub fn mended(&mut self, shard: ShardId, tag: Tag, after: Stamp, through: Stamp) {
         if let Some(shard) = self.shards.present.get_mut(&shard) {
+            if shard.pending_imports > 0 {
+                return shard.filled_by_pending.push(Gap { tag, after, through });
+            }
             let closed = shard.close_gap(Gap { tag, after, through });
             shard.mended.extend(closed.map(|gap| (self.cuts.next_cut(), gap)));
             self.cuts.note_change();

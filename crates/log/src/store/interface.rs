@@ -132,7 +132,7 @@ pub enum Space {
     Plenty,
     /// Producers should be refused, to leave room for markers.
     Low,
-    /// Half of the room for markers is gone, so even input that a job waits for should be refused.
+    /// Half of the room for markers is gone, so what is not needed should not be stored here.
     VeryLow,
     /// All but trims and the catalog should be refused, to leave room for the store's own rewrites.
     Critical,

@@ -35,6 +35,7 @@ mod page;
 mod query;
 mod reads;
 mod remains;
+mod repair;
 mod replay;
 mod rewrite;
 mod salts;

@@ -5,7 +5,7 @@
 //! read, and sources may overlap freely.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -73,6 +73,15 @@ impl Snapshot {
             slice.data = data.ok_or(QueryError::Damaged(place.file))?;
         }
         Ok(Page { slices, through: merge.through })
+    }
+
+    /// The slices that the index has, whose bytes are not looked at.
+    pub fn list(&self, pages: &Pages) -> Result<BTreeSet<(Tag, Stamp)>, QueryError> {
+        let (mut merge, mut listed) = (Merge::new(self, pages, Stamp::ZERO, None), BTreeSet::new());
+        while let Some((tag, item)) = merge.next()? {
+            listed.insert((tag, item.stamp()));
+        }
+        Ok(listed)
     }
 
     /// For a snapshot of one tag. Sections know only stamps, so it first bisects them by stamp.

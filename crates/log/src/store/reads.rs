@@ -2,27 +2,35 @@
 //!
 //! A query pins no files. If one is reused under it, its checksums fail and it is planned again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::job::Setback;
 use super::page::Pages;
 use super::query::{QueryError, Snapshot};
+use super::repair;
 use super::shard::{Gap, Shard};
 use super::value_log::LogId;
 use super::{Event, Page, ReadFailure, Store, Ticket, WriteMark};
-use crate::{Mark, Seek, ShardId, Stamp, Tag};
+use crate::{Mark, Seek, ShardId, Slice, Stamp, Tag};
 
 /// The most queries that are handed out at once. The rest wait in order.
 const MAX_RUNNING: usize = 64;
 
 pub(super) enum Question {
-    Read { tags: Vec<(Tag, Stamp)>, through: Stamp, max_bytes: usize },
+    Read {
+        tags: Vec<(Tag, Stamp)>,
+        through: Stamp,
+        max_bytes: usize,
+    },
     Seek(Tag, Seek),
+    /// Which of these the store lacks. It ends in their import, and in no event.
+    Lacking(Vec<Slice>),
 }
 
 pub(super) enum Reply {
     Page(Page),
     Found(Option<Mark>),
+    Listed(BTreeSet<(Tag, Stamp)>),
 }
 
 pub(super) struct Query {
@@ -43,6 +51,7 @@ impl Query {
                 self.snapshot.read(pages, self.shard, max_bytes).map(Reply::Page)
             }
             Question::Seek(_, seek) => self.snapshot.seek(pages, seek).map(Reply::Found),
+            Question::Lacking(_) => self.snapshot.list(pages).map(Reply::Listed),
         }
     }
 }
@@ -74,6 +83,7 @@ impl Question {
         match self {
             Self::Read { .. } => Event::Read { ticket, result: Err(failure) },
             Self::Seek(..) => Event::Found { ticket, result: Err(failure) },
+            Self::Lacking(_) => unreachable!("a repair is tried until it succeeds"),
         }
     }
 
@@ -94,6 +104,7 @@ impl Question {
                     stop => Ok((tags.clone(), stop.unwrap_or(through))),
                 }
             }
+            Self::Lacking(ref slices) => Ok(repair::range_of(slices)),
             Self::Seek(tag, seek) => {
                 // A run in memory that starts too early rules out all that came before it.
                 let runs =
@@ -145,7 +156,7 @@ impl Store {
         self.ask(shard, Question::Seek(tag, seek))
     }
 
-    fn ask(&mut self, shard: ShardId, question: Question) -> Ticket {
+    pub(super) fn ask(&mut self, shard: ShardId, question: Question) -> Ticket {
         self.reads.last_ticket += 1;
         let ticket = Ticket(self.reads.last_ticket);
         self.plan(ticket, shard, question);
@@ -171,6 +182,11 @@ impl Store {
             if after < tail.filed {
                 snapshot.filed.push((tag, after));
             }
+            if let Question::Lacking(_) = question {
+                let runs = tail.uncut_runs_between(after, through);
+                snapshot.runs.extend(runs.map(|run| (tag, after, run)));
+                continue;
+            }
             for run in tail.runs_between(after, through) {
                 // Only synced entries are indexed, but imports are in the write-ahead log at once.
                 if run.log() == LogId::WAL {
@@ -187,6 +203,7 @@ impl Store {
             let nothing = match query.question {
                 Question::Read { .. } => Reply::Page(Page { slices: Vec::new(), through }),
                 Question::Seek(..) => Reply::Found(None),
+                Question::Lacking(_) => Reply::Listed(BTreeSet::new()),
             };
             self.answer(query, nothing);
         } else if needs <= self.logs.synced {
@@ -210,7 +227,16 @@ impl Store {
                 if !is_stale {
                     self.suspect(file);
                 }
-                self.events.push_back(query.question.failed(query.ticket, ReadFailure::Damaged));
+                match query.question {
+                    // The damaged table is about to be replaced.
+                    Question::Lacking(_) if is_present => {
+                        self.reads.waiting.push((WriteMark::default(), query));
+                    }
+                    Question::Lacking(_) => {}
+                    question => {
+                        self.events.push_back(question.failed(query.ticket, ReadFailure::Damaged))
+                    }
+                }
             }
             Err(QueryError::Setback(Setback::NoRoom(_))) => {
                 self.reads.waiting.push((WriteMark::default(), query));
@@ -220,6 +246,11 @@ impl Store {
     }
 
     fn answer(&mut self, query: Query, reply: Reply) {
+        if let Reply::Listed(listed) = &reply
+            && let Question::Lacking(slices) = query.question
+        {
+            return self.finish_import((query.shard, query.snapshot.tenancy), slices, listed);
+        }
         let (ticket, shard) = (query.ticket, self.shards.present.get(&query.shard));
         let shard = shard.filter(|shard| shard.tenancy == query.snapshot.tenancy);
         let event = match (reply, &query.question) {

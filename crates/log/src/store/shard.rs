@@ -123,6 +123,9 @@ pub(super) struct Shard {
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
     /// Until that cut, a manifest must still list it.
     pub mended: Vec<(u64, Gap)>,
+    /// How many [repairs](super::repair) wait for a look at the index, and the gaps that they fill.
+    pub pending_imports: usize,
+    pub filled_by_pending: Vec<Gap>,
 }
 
 impl Shard {

@@ -149,8 +149,17 @@ impl Tail {
 
     /// The runs that may have something above `after` and at or below `through`.
     pub fn runs_between(&self, after: Stamp, through: Stamp) -> impl Iterator<Item = Run> {
+        self.runs_from(0, after, through)
+    }
+
+    /// The same without those of the cut under way, which may just have found some of them damaged.
+    pub fn uncut_runs_between(&self, after: Stamp, through: Stamp) -> impl Iterator<Item = Run> {
+        self.runs_from(self.cut_runs, after, through)
+    }
+
+    fn runs_from(&self, first: usize, after: Stamp, through: Stamp) -> impl Iterator<Item = Run> {
         let overlaps = move |run: &Run| run.first <= through && run.last > after;
-        let closed = self.runs.iter().filter(move |run| overlaps(run)).cloned();
+        let closed = self.runs[first..].iter().filter(move |run| overlaps(run)).cloned();
         closed.chain(self.open.to_run().filter(overlaps))
     }
 
