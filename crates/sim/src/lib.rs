@@ -24,6 +24,7 @@ mod porter;
 mod reaper;
 mod restore;
 mod retention;
+mod room;
 mod sabotage;
 mod tasks;
 mod trace;

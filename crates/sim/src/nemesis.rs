@@ -81,6 +81,8 @@ pub(crate) struct Nemesis {
     /// When each stopped node is started again.
     restarts: BTreeMap<NodeId, Duration>,
     backups: BTreeMap<NodeId, DiskSnapshot>,
+    /// The disks that stay small when faults have ended.
+    capacities: BTreeMap<NodeId, u64>,
 }
 
 impl Nemesis {
@@ -109,6 +111,7 @@ impl Nemesis {
             sequels: Vec::new(),
             restarts: BTreeMap::new(),
             backups: BTreeMap::new(),
+            capacities: BTreeMap::new(),
         }
     }
 
@@ -138,6 +141,12 @@ impl Nemesis {
     pub fn go_easy(&mut self, world: &mut World) {
         self.mean_gap = ms(3000);
         world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
+    }
+
+    /// Gives a node a small disk for good.
+    pub fn limit_disk(&mut self, world: &World, node: NodeId, capacity_bytes: u64) {
+        world.disk(node).set_capacity(capacity_bytes);
+        self.capacities.insert(node, capacity_bytes);
     }
 
     /// Ends the faults, and waits until the cluster has the shape that it should.
@@ -200,7 +209,11 @@ impl Nemesis {
                     world.disk(node).restore(&real);
                     self.operator.harmed.insert(node, Harm::Forgetful);
                 }
-                Relief::MakeRoom(node) => world.disk(node).set_capacity(ROOMY_BYTES),
+                Relief::MakeRoom(node) => {
+                    world
+                        .disk(node)
+                        .set_capacity(*self.capacities.get(&node).unwrap_or(&ROOMY_BYTES));
+                }
             }
         }
         let stopped = self.operator.survivors(world).filter(|&node| world.node(node).is_none());
@@ -378,7 +391,8 @@ impl Nemesis {
     fn fill_disk(&mut self, world: &mut World, node: NodeId) {
         let room_bytes = [0, 4 << 10, 40 << 10, 100 << 10][world.rng.random_range(0..4)];
         world.mark(node, "fault: full disk", format_args!("{room_bytes} bytes left"));
-        world.disk(node).set_capacity(world.disk(node).used_bytes() + room_bytes);
+        let most_bytes = *self.capacities.get(&node).unwrap_or(&ROOMY_BYTES);
+        world.disk(node).set_capacity(most_bytes.min(world.disk(node).used_bytes() + room_bytes));
         self.later(world, Relief::MakeRoom(node));
     }
 

@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    forgetting, judge, minority, ms, restore, retention, tasks,
+    forgetting, judge, minority, ms, restore, retention, room, tasks,
 };
 
 /// What a trial puts under load.
@@ -41,6 +41,8 @@ pub enum Subject {
     Restore,
     /// The log, which must go on working while a minority of its nodes has faults that do not end.
     Minority,
+    /// The log on disks of unequal sizes, which fill and are trimmed.
+    Room,
 }
 
 /// A run that has yet to be made.
@@ -100,6 +102,7 @@ impl Trial {
             Subject::Retention => retention::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Room => room::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
                 tasks::play(&mut world, self.subject)
             }

@@ -1,6 +1,6 @@
 //! Disks of unequal sizes that fill: who stops taking bytes, and that a trim always gets through.
 
-use tagline_log::store::Disk;
+use tagline_log::store::{Disk, FileName, StoreConfig};
 use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::{ClientId, Fate, Shape, Stop, User, ms};
 
@@ -136,5 +136,40 @@ fn room_is_judged_without_a_follower_that_is_gone() {
     trim(&mut stage, user, bulk(1));
     stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
     stage.start(NODES[2]).unwrap();
+    stage.finish();
+}
+
+#[test]
+#[should_panic(expected = "waited in vain for the trim")]
+fn known_issue_a_trim_waits_for_a_stopped_node_if_the_other_follower_has_no_room_to_catch_up() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.stop(NODES[2], Stop::PowerCut);
+    trim(&mut stage, user, bulk(1));
+}
+
+/// A lost part of an index stands for a whole range of stamps, most of which may be in other files.
+#[test]
+fn repairs_leave_no_second_copies_however_often_a_disk_is_damaged() {
+    let (mut stage, rotten) = (cluster(), NODES[3]);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 200);
+    stage.run_for(ms(5000));
+    let before_bytes = stage.disk(rotten).used_bytes();
+    for _ in 0..20 {
+        let files = stage.disk(rotten).list().unwrap();
+        for (file, len) in files.into_iter().filter(|it| matches!(it.0, FileName::Table(_))) {
+            let page_bytes = u64::from(StoreConfig::tiny().page_bytes);
+            for page in (0..len.div_ceil(page_bytes)).rev().step_by(16) {
+                stage.disk(rotten).flip_bit_at(file, page * page_bytes + 20);
+            }
+        }
+        stage.run_for(ms(5000));
+    }
+    stage.run_for(ms(30_000));
+    let after_bytes = stage.disk(rotten).used_bytes();
+    assert!(after_bytes < before_bytes * 3 / 2, "it grew from {before_bytes} to {after_bytes}");
     stage.finish();
 }

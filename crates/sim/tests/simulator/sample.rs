@@ -78,6 +78,12 @@ fn the_log_keeps_every_promise_when_a_disk_comes_back_from_a_history_that_a_rest
 }
 
 #[test]
+fn trims_get_work_going_again_on_unequal_disks_that_have_filled() {
+    let branches = ["so producers are refused", "even jobs must wait", "down while disks fill"];
+    passes_and_reaches(Subject::Room, 20, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }
