@@ -10,4 +10,4 @@ It is sent the trim points instead, and catches up when they have made room. To 
 **Test.** `a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_partial_trim` and `room_is_judged_without_a_follower_that_is_gone`, in `crates/sim/tests/simulator/full_disks.rs`.
 `simulate room` fills disks of unequal sizes under random faults, and demands that trims get work going again.
 
-**Cost.** While a follower is left behind, new records have one copy fewer, and the shard [needs its other replicas](full-follower-is-needed.md). Nodes have one more level of fullness, `Space::Exhausted`, and one more message, `Needed`.
+**Cost.** While a follower is left behind, new records have one copy fewer. If another replica then stops, it [rejoins without them](full-follower-is-needed.md). Nodes have one more level of fullness, `Space::Exhausted`, and one more message, `Needed`.

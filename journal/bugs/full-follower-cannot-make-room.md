@@ -4,7 +4,7 @@
 
 **Cause.** Streams that are written side by side share files, so freeing some means rewriting the rest, and the follower had no byte left to write to.
 
-**Fix.** A follower is [left behind](follower-ignores-its-quota.md) while it still has room for rewrites. Even one that commits need stops catching up when a sixth of its reserve is left.
+**Fix.** A follower is [left behind](follower-ignores-its-quota.md) while it still has room for rewrites. One that commits need [puts off its copy](full-follower-is-needed.md).
 
 **Test.** `a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_partial_trim`, in `crates/sim/tests/simulator/full_disks.rs`.
 

@@ -1,10 +1,14 @@
-# A shard stops if it loses a node while another of its replicas is too full to catch up (open)
+# A shard stopped if it lost a node while another of its replicas was too full to catch up
 
-**How it shows.** `simulate room` found it, in a form that filled the disks before it stopped a node. One follower of three has a small disk and has been [left behind](follower-ignores-its-quota.md) by more than it has room for.
-Then the other follower stops. Nothing commits, not even the trim that would free the small disk. Nothing is lost, and work goes on when the node is back or the small disk is given more room.
-`known_issue_a_trim_waits_for_a_stopped_node_if_the_other_follower_has_no_room_to_catch_up` shows it.
+**How it showed.** `simulate room` found it, in one seed of fifteen. One follower of three had a small disk and had been [left behind](follower-ignores-its-quota.md) by more than it had room for.
+Then the other follower stopped. Nothing committed, not even the trim that would have freed the small disk, until that node was back.
 
-**Cause.** A replica accepts a snapshot only once it has every slice that the snapshot retains, and a trim counts only once it is committed.
+**Cause.** A replica accepted a snapshot only once it had every slice that the snapshot retains, and a trim counts only once it is committed.
 
-**What remains.** No fix has been tried. The follower could accept the snapshot and note the slices that it lacks as damaged, to be repaired when there is room.
-That note must be durable before the snapshot is, or a restart would leave a replica that serves reads with records missing.
+**Fix.** A full follower that commits need notes the slices that it lacks as damaged, waits until a manifest has that note, and then accepts the snapshot (`defer_copy` in `log/src/replica/copier.rs`).
+It never serves those ranges, and repairs what trims leave of them when it has room. The slices are committed, so a majority has them without it. A replica whose disk has lost entries does not defer anything.
+A follower with no room even for markers takes no committed entries that have records, and if commits need it, the leader sends it a snapshot instead.
+
+**Test.** `a_trim_commits_beside_a_stopped_node_although_the_other_follower_has_no_room_to_catch_up` and `a_follower_that_deferred_its_copy_knows_what_it_lacks_after_a_power_cut`, in `crates/sim/tests/simulator/full_disks.rs`.
+
+**Cost.** Until the repair, the node reports damage although its disk is sound, and reads of those records need another replica.

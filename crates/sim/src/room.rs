@@ -39,7 +39,9 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
     }
     let user = world.launch(|topology, seed| User::new(history, topology, seed));
     let tags_of = |shard| (0..TAGS_PER_SHARD).map(move |it| Tag::local(ShardId(shard), SPACE, it));
-    let tags = (0..world.shape().shards).flat_map(tags_of).collect();
+    // Streams are on the control shard only if there is no other.
+    let shards = world.shape().shards;
+    let tags = (u16::from(shards > 1)..shards).flat_map(tags_of).collect();
     let flood = Flood { history, user, tags, next_trim: Cell::default() };
 
     let end = ms(world.rng.random_range(4000..10_000));
@@ -59,12 +61,10 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
     if world.shape().replicas > 1 && nemesis.operator.harmed.is_empty() {
         let nodes = nemesis.operator.survivors(world);
         let node = nodes.choose(&mut world.rng).expect("some node is left");
+        flood.pour_for_a_while(world);
         world.mark(node, "fault: down while disks fill", "");
         world.stop(node, Stop::PowerCut);
-        for _ in 0..world.rng.random_range(0..400) {
-            flood.pour(world);
-            world.run_for(ms(10));
-        }
+        flood.pour_for_a_while(world);
         flood.expect_room(world)?;
         nemesis.calm_down_with(world, |_, world| flood.keep_trimming(world))?;
     }
@@ -78,6 +78,13 @@ impl Flood<'_> {
             let tag = *self.tags.choose(&mut world.rng).expect("there are tags");
             let slice = (tag, 1, world.rng.random_range(200..1500));
             world.client(self.user).publish(&[(slice, None)]);
+        }
+    }
+
+    fn pour_for_a_while(&self, world: &mut World) {
+        for _ in 0..world.rng.random_range(0..200) {
+            self.pour(world);
+            world.run_for(ms(10));
         }
     }
 

@@ -1,8 +1,9 @@
 //! Fetching slices from peers, by tag: to catch up with a snapshot, and to mend damage.
 //!
 //! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
-//! every slice that it retains is on this disk. What was copied is never copied again, so if the
-//! leader has moved on meanwhile, the next round is shorter. The node's `CopyPacer` sets the speed.
+//! every slice that it retains is on this disk, or on a full disk is noted as damaged. What was copied
+//! is never copied again, so if the leader has moved on meanwhile, the next round is shorter. The
+//! node's `CopyPacer` sets the speed.
 //!
 //! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
 //! and pages are made larger while the copy hardly gains on its shard.
@@ -104,6 +105,8 @@ struct Offer {
     term: Option<u64>,
     checkpoint: Checkpoint,
     state: ShardState,
+    /// If slices were deferred, the cut that makes the note of their absence durable.
+    noting_cut: Option<u64>,
 }
 
 impl Copier {
@@ -213,7 +216,7 @@ impl Replica {
         self.copier.shard_bytes = state.counters.weight();
         let is_voter = state.members.voters.contains(&cx.me);
         self.copier.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
-        self.copier.offer = Some(Offer { sender, term, checkpoint, state });
+        self.copier.offer = Some(Offer { sender, term, checkpoint, state, noting_cut: None });
     }
 
     pub(super) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
@@ -264,8 +267,31 @@ impl Replica {
         self.copier.offer.as_ref().is_some_and(|it| !self.has_room_to_catch_up(is_voter(it), cx))
     }
 
+    /// Gives up copying a snapshot's slices, and has the store note them as damaged instead. They are
+    /// then never served from here, and are repaired when there is room.
+    pub(super) fn defer_copy(&mut self, cx: &mut Context) {
+        let Copier { offer: Some(offer), wants, request: None, .. } = &mut self.copier else {
+            return;
+        };
+        let deferred = wants.iter().filter(|want| want.damaged_after.is_none());
+        let deferred = BTreeMap::from_iter(deferred.flat_map(|want| want.tags.iter().copied()));
+        if deferred.is_empty() {
+            return;
+        }
+        tracing::warn!(shard = %self.shard, "commits need this full replica, so it copies old records later");
+        wants.retain(|want| want.damaged_after.is_some());
+        for (tag, _, last) in offer.state.tags.extents() {
+            if let Some(&after) = deferred.get(&tag) {
+                cx.store.condemn(self.shard, tag, after, last);
+            }
+        }
+        offer.noting_cut = Some(cx.store.request_cut());
+        self.room.has_deferred_copy = true;
+    }
+
     /// Asks for the next page, if one is wanted and the last is done with.
     pub(super) fn copy(&mut self, cx: &mut Context) {
+        self.defer_copy_if_needed(cx);
         let copier = &self.copier;
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
@@ -301,10 +327,13 @@ impl Replica {
     /// Shows Raft the snapshot on offer, once its slices are here or entries have overtaken it.
     /// The store keeps its writes in order, so they are durable before the snapshot is.
     pub(super) fn accept_offer(&mut self, cx: &mut Context) {
-        let Some(Offer { sender, term, checkpoint, state }) = &self.copier.offer else { return };
+        let Some(Offer { sender, term, checkpoint, state, noting_cut }) = &self.copier.offer else {
+            return;
+        };
         let (log, end) = (&self.raft.raft.raft_log, checkpoint.end);
         let is_overtaken = end.index <= log.committed || log.match_term(end.index, end.term);
-        let has_slices = self.copier.damaged() == self.copier.wants.len();
+        let has_slices = self.copier.damaged() == self.copier.wants.len()
+            && noting_cut.is_none_or(|cut| cx.store.has_saved_cut(cut));
         // Entries are of no use to a halted replica.
         if is_overtaken && self.halted.is_some() {
             self.note_commit(end);

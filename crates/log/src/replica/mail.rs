@@ -86,7 +86,8 @@ impl Replica {
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {
-                if let Some(message) = message.unpack(from, cx.me) {
+                if let Some(mut message) = message.unpack(from, cx.me) {
+                    self.drop_backlog_if_full(&mut message, cx);
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
                         self.thrift.note_heartbeat_answer(from, cx);
                     }

@@ -32,6 +32,8 @@ pub(super) struct Room {
     pub left_behind: BTreeSet<NodeId>,
     /// Until this tick, the leader's commits wait for this follower.
     needed_until_tick: u64,
+    /// Whether some of the damage is a copy that was deferred, and may be more than the disk holds.
+    pub has_deferred_copy: bool,
 }
 
 /// Whether a command is refused when there is no room. The catalog is not, since it decides what is
@@ -81,17 +83,32 @@ impl Replica {
         let is_counted_on = self.counted_on(cx).contains(&follower);
         let withheld_through = match space {
             // It fell behind while others were counted on. Its last room is for rewrites.
-            Space::Exhausted if is_counted_on => self.raft.raft.raft_log.committed,
+            Space::Critical | Space::Exhausted if is_counted_on => {
+                self.raft.raft.raft_log.committed
+            }
             _ if is_counted_on => return,
             Space::VeryLow if self.group_space(cx) >= space => return,
             _ => u64::MAX,
         };
-        let is_withheld =
-            |it: &eraftpb::Entry| it.index <= withheld_through && self.has_records(it);
-        if let Some(first) = append.entries.iter().position(is_withheld) {
-            append.entries.truncate(first);
+        if self.drop_records(append, withheld_through) {
             self.room.left_behind.insert(follower);
         }
+    }
+
+    /// A leader hears late that a follower is full, and may have sent it a whole backlog by then.
+    pub(super) fn drop_backlog_if_full(&self, message: &mut eraftpb::Message, cx: &Context) {
+        let is_backlog = message.entries.first().is_some_and(|it| it.index <= message.commit);
+        if is_backlog && cx.store.space() >= Space::Critical {
+            let committed = message.commit;
+            self.drop_records(message, committed);
+        }
+    }
+
+    /// Cuts an append short at its first entry with records up to index `through`, if it has one.
+    fn drop_records(&self, append: &mut eraftpb::Message, through: u64) -> bool {
+        let is_dropped = |it: &eraftpb::Entry| it.index <= through && self.has_records(it);
+        let first = append.entries.iter().position(is_dropped);
+        first.inspect(|&first| append.entries.truncate(first)).is_some()
     }
 
     fn has_records(&self, entry: &eraftpb::Entry) -> bool {
@@ -107,7 +124,7 @@ impl Replica {
     }
 
     /// Lets the full followers that this leader counts on use their reserve to copy what they lack.
-    pub(super) fn remind_needed(&self, cx: &mut Context) {
+    pub(super) fn remind_needed(&mut self, cx: &mut Context) {
         let is_full = |node: &NodeId| cx.space_of(*node) >= Space::VeryLow;
         if self.leadership.is_none()
             || !cx.ticks.is_multiple_of(REMINDER_TICKS)
@@ -123,6 +140,10 @@ impl Replica {
             Vec::from_iter(self.counted_on(cx).into_iter().filter(is_full).filter(is_behind))
         {
             self.send(node, Message::Needed, cx);
+            // It has no room for the entries that it lacks, but it can accept a snapshot.
+            if cx.space_of(node) >= Space::Critical {
+                self.raft.mut_store().shrink(self.applied.index, 0);
+            }
         }
     }
 
@@ -130,17 +151,37 @@ impl Replica {
         self.room.needed_until_tick = cx.ticks + NEEDED_TICKS;
     }
 
+    /// Even the trim that would free this disk cannot commit until the snapshot is accepted. Its
+    /// records are committed, so a majority has them without this replica, unless it has lost its own.
+    pub(super) fn defer_copy_if_needed(&mut self, cx: &mut Context) {
+        if cx.ticks < self.room.needed_until_tick
+            && cx.store.space() >= Space::VeryLow
+            && self.lost().is_none()
+            && self.halted.is_none()
+            && !self.holds_only_the_catalog(cx)
+        {
+            self.defer_copy(cx);
+        } else if self.room.has_deferred_copy && !self.copier.is_catching_up() {
+            self.room.has_deferred_copy = self.copier.damaged() > 0;
+        }
+    }
+
+    /// Beside data shards, the control shard has little more than the catalog.
+    fn holds_only_the_catalog(&self, cx: &Context) -> bool {
+        self.shard == ShardId::CONTROL && cx.topology.shards.len() > 1
+    }
+
     /// Whether this replica may copy more of what damage has taken.
     pub(super) fn may_repair(&self, cx: &Context) -> bool {
-        !cx.store.has_pending_imports(self.shard) && cx.store.space() < Space::Exhausted
+        let limit = if self.room.has_deferred_copy { Space::VeryLow } else { Space::Exhausted };
+        !cx.store.has_pending_imports(self.shard) && cx.store.space() < limit
     }
 
     /// Whether this replica may copy more of a snapshot's slices. A newcomer stops while its node
     /// still serves producers, since its shard has a majority without it.
     pub(super) fn has_room_to_catch_up(&self, is_voter: bool, cx: &Context) -> bool {
         match cx.store.space() {
-            // Beside data shards, the control shard has little more than the catalog.
-            _ if self.shard == ShardId::CONTROL && cx.topology.shards.len() > 1 => true,
+            _ if self.holds_only_the_catalog(cx) => true,
             space if cx.ticks < self.room.needed_until_tick => space < Space::Exhausted,
             space if is_voter => space < Space::VeryLow,
             _ => cx.store.has_room_for_new_replicas(),

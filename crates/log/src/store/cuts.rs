@@ -143,6 +143,17 @@ impl Store {
         self.cuts.saved_progress.is_some_and(is_behind).then_some(cutting.mark)
     }
 
+    /// Has a cut made soon, whose manifest will list all damage so far, and returns its number.
+    pub fn request_cut(&mut self) -> u64 {
+        self.cuts.hasten_cut();
+        self.cuts.next_cut()
+    }
+
+    /// Whether the cut of that number is durable.
+    pub fn has_saved_cut(&self, number: u64) -> bool {
+        self.cuts.saved_cut.number >= number
+    }
+
     /// Whether the next tick begins a cut, which keeps all slices that are indexed by then.
     pub fn is_about_to_cut(&self) -> bool {
         self.cuts.cutting.is_none() && matches!(self.cuts.cut_need, CutNeed::NextTick)

@@ -140,14 +140,35 @@ fn room_is_judged_without_a_follower_that_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "waited in vain for the trim")]
-fn known_issue_a_trim_waits_for_a_stopped_node_if_the_other_follower_has_no_room_to_catch_up() {
+fn a_trim_commits_beside_a_stopped_node_although_the_other_follower_has_no_room_to_catch_up() {
     let (mut stage, small) = (cluster(), NODES[3]);
     stage.disk(small).set_capacity(SMALL_BYTES);
     let user = stage.user();
     pour(&mut stage, user, &[bulk(1)], 600);
     stage.stop(NODES[2], Stop::PowerCut);
     trim(&mut stage, user, bulk(1));
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
+    stage.start(NODES[2]).unwrap();
+    stage.finish();
+}
+
+#[test]
+fn a_follower_that_deferred_its_copy_knows_what_it_lacks_after_a_power_cut() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.stop(NODES[2], Stop::PowerCut);
+    stage.client(user).call(ShardId(1), Command::Trim(vec![(bulk(1), Stamp::ZERO)]));
+    stage.wait_for("the commit", |it| it.client(user).is_settled());
+    stage.stop(small, Stop::PowerCut);
+    stage.start(small).unwrap();
+    stage.start(NODES[2]).unwrap();
+    stage.run_for(ms(1000));
+    assert!(stage.replica(small, ShardId(1)).unwrap().damaged > 0);
+
+    stage.disk(small).set_capacity(100 * SMALL_BYTES);
+    stage.finish();
 }
 
 /// A lost part of an index stands for a whole range of stamps, most of which may be in other files.
