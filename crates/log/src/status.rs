@@ -24,7 +24,7 @@ pub struct NodeStatus {
     pub symptom: Option<Symptom>,
     /// When the certificate that it runs with expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
-    /// How often it has heard that another process has run under its id.
+    /// How often it has heard that another process has run under its id, or that it went back in time.
     pub other_processes: u64,
 }
 

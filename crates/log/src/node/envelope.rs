@@ -112,6 +112,9 @@ impl Node {
                 if self.replicas.get(&shard).is_some_and(|it| it.is_shown_rewound(from, &letter)) {
                     tracing::error!(peer = %from, "this process has gone back in time, as if restored with its memory; polling again");
                     self.replicas.values_mut().for_each(|replica| replica.handle_rewind(cx));
+                    // It may also have forgotten its part in a shard that was made since.
+                    self.first_unmade_shard = None;
+                    self.other_processes += 1;
                 }
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);
