@@ -140,6 +140,14 @@ impl World {
         Ok(())
     }
 
+    /// Lets the disk jobs end that a process has brought along from another world.
+    pub(super) fn resume_jobs(&mut self, id: NodeId) {
+        let jobs = self.process(id).into_iter().flat_map(|it| it.jobs.keys().copied());
+        for serial in Vec::from_iter(jobs) {
+            self.schedule(Duration::ZERO, Event::JobEnds(id, serial));
+        }
+    }
+
     /// Ends a node's process, with each of its disk jobs anywhere between begun and done.
     pub fn stop(&mut self, id: NodeId, how: Stop) {
         let host = self.hosts.get_mut(&id).expect("the node exists");

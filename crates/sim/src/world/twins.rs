@@ -65,6 +65,7 @@ impl World {
     pub fn restore_with_memory(&mut self, node: NodeId, mut earlier: Self) {
         self.mark(node, "fault: restored with its memory", "");
         self.hosts.extend(earlier.hosts.remove_entry(&node));
+        self.resume_jobs(node);
     }
 
     /// Notes it if the process that has just started on `machine` is its node's second.

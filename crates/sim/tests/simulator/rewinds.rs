@@ -15,7 +15,7 @@ fn run_and_snapshot(prepare: fn(&mut Stage)) -> (Stage, Writer, Stage) {
         let mut stage = Stage::group(3);
         let writer = stage.writer(HOME);
         prepare(&mut stage);
-        stage.wait_for("its disk to be idle", |it| it.now() > ms(1000));
+        stage.wait_for("the moment of the snapshot", |it| it.now() > ms(1000));
         (stage, writer)
     };
     let ((stage, writer), (snapshot, _)) = (begin(), begin());
