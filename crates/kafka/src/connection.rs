@@ -146,8 +146,9 @@ pub async fn serve(
         // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
             let Some(frame) = inbox.peek()? else { break false };
-            let has_room =
-                in_flight.len() < MAX_REQUESTS_IN_FLIGHT && bytes_in_flight < MAX_BYTES_IN_FLIGHT;
+            let has_room = in_flight.len() < MAX_REQUESTS_IN_FLIGHT
+                && bytes_in_flight < MAX_BYTES_IN_FLIGHT
+                && share.may_produce();
             if !(in_flight.is_empty() || frame.is_produce && only_produces && has_room) {
                 break true;
             }
@@ -158,6 +159,9 @@ pub async fn serve(
             let answer = api::start(caller, request).await?;
             in_flight.push_back(answer.map(move |answer| (frame.len, answer)));
             (bytes_in_flight, only_produces) = (bytes_in_flight + frame.len, frame.is_produce);
+            if only_produces {
+                share.set_producing(in_flight.len(), bytes_in_flight);
+            }
             was_active = true;
         };
         tokio::select! {
@@ -170,7 +174,9 @@ pub async fn serve(
                     output.unsplit(answer?);
                     next = in_flight.next().now_or_never().flatten();
                 }
-                if !only_produces {
+                if only_produces {
+                    share.set_producing(in_flight.len(), bytes_in_flight);
+                } else {
                     share.set(caller.session_bytes());
                 }
                 let mut unread = answers.hold(output.len());

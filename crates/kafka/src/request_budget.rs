@@ -1,9 +1,12 @@
 //! One budget for what a node's Kafka connections hold while they wait: requests that are not
-//! answered yet, and fetch sessions. Produce requests have the accumulator's instead.
+//! answered yet, and fetch sessions. If it is exceeded, the connections that hold most are closed.
 //!
-//! If it is exceeded, the connections that hold most are closed.
+//! Produce requests have a limit of their own. The accumulator counts their batches, but each also
+//! keeps its answer until that is due, even if it was refused. Closing would leave their producers in
+//! doubt, so beyond this limit a connection's next request is only left unread.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -11,9 +14,16 @@ use tokio::sync::oneshot;
 const MAX_BYTES: usize = 512 << 20;
 /// A connection that holds no more than this is not counted.
 const SMALL_BYTES: usize = 16 << 10;
+/// The size of all open produce requests, beyond which only connections that hold little are read.
+const MAX_PRODUCING_BYTES: usize = 128 << 20;
+/// What an open request takes, however short it is.
+const REQUEST_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
-pub struct RequestBudget(Mutex<State>);
+pub struct RequestBudget {
+    state: Mutex<State>,
+    producing_bytes: AtomicUsize,
+}
 
 #[derive(Default)]
 struct State {
@@ -28,11 +38,12 @@ pub struct Share<'a> {
     budget: &'a RequestBudget,
     counted: Option<((usize, u64), oneshot::Receiver<()>)>,
     is_evicted: bool,
+    producing_bytes: usize,
 }
 
 impl RequestBudget {
     pub fn share(&self) -> Share<'_> {
-        Share { budget: self, counted: None, is_evicted: false }
+        Share { budget: self, counted: None, is_evicted: false, producing_bytes: 0 }
     }
 }
 
@@ -42,7 +53,7 @@ impl Share<'_> {
         if self.counted.is_none() && bytes <= SMALL_BYTES {
             return;
         }
-        let mut state = self.budget.0.lock();
+        let mut state = self.budget.state.lock();
         if let Some((key, _)) = self.counted.take() {
             match state.staying.remove(&key) {
                 Some(_) => state.staying_bytes -= key.0,
@@ -62,6 +73,20 @@ impl Share<'_> {
         }
     }
 
+    /// Notes how many produce requests the connection has open, and their length.
+    pub fn set_producing(&mut self, requests: usize, bytes: usize) {
+        let bytes = bytes + requests * REQUEST_BYTES;
+        self.budget.producing_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let before = std::mem::replace(&mut self.producing_bytes, bytes);
+        self.budget.producing_bytes.fetch_sub(before, Ordering::Relaxed);
+    }
+
+    /// Whether the connection may open another produce request.
+    pub fn may_produce(&self) -> bool {
+        self.producing_bytes <= SMALL_BYTES
+            || self.budget.producing_bytes.load(Ordering::Relaxed) < MAX_PRODUCING_BYTES
+    }
+
     /// Ends if the connection must close.
     pub async fn evicted(&mut self) {
         match &mut self.counted {
@@ -76,6 +101,7 @@ impl Share<'_> {
 impl Drop for Share<'_> {
     fn drop(&mut self) {
         self.set(0);
+        self.set_producing(0, 0);
     }
 }
 
@@ -84,6 +110,22 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn many_connections_together_open_only_so_many_produce_requests() {
+        let budget = RequestBudget::default();
+        let mut shares = Vec::from_iter((0..1000).map(|_| budget.share()));
+        let opened = Vec::from_iter(shares.iter_mut().map(|share| {
+            let open = |&count: &usize| {
+                share.may_produce().then(|| share.set_producing(count, count << 13)).is_some()
+            };
+            (1..=1024).take_while(open).count()
+        }));
+        assert_eq!((opened[0], opened[999]), (1024, 2));
+        assert!(opened.iter().sum::<usize>() << 13 < MAX_PRODUCING_BYTES + 1000 * SMALL_BYTES);
+        shares.drain(..999);
+        assert!(shares[0].may_produce());
+    }
 
     #[test]
     fn the_connection_that_holds_most_makes_room() {
@@ -96,6 +138,6 @@ mod tests {
         let are_evicted = shares.each_mut().map(|it| it.evicted().now_or_never().is_some());
         assert_eq!(are_evicted, [false, true, false, false]);
         drop(shares);
-        assert_eq!(budget.0.lock().staying_bytes, 0);
+        assert_eq!(budget.state.lock().staying_bytes, 0);
     }
 }
