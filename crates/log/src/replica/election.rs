@@ -105,8 +105,12 @@ impl Replica {
             _ => true,
         };
         if is_allowed {
+            let is_handover = message.msg_type == MessageType::MsgTimeoutNow;
             // An error means that the sender is not a member, which is no concern of ours.
             drop(self.raft.step(message));
+            if is_handover && self.raft.raft.term > term {
+                self.offered_term = Some(self.raft.raft.term);
+            }
             self.name_term();
         }
     }

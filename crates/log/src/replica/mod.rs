@@ -100,6 +100,8 @@ pub(crate) struct Replica {
     /// The term in which a leader last found it [overdue](follower_lag), and that leader's commit.
     behind: LogEnd,
     leadership: Option<Leadership>,
+    /// The term in which it was handed the lead, until it is known whether it won that election.
+    offered_term: Option<u64>,
     feed: Feed,
     copier: Copier,
     room: Room,
@@ -167,6 +169,7 @@ impl Replica {
             applied,
             behind: LogEnd::default(),
             leadership: None,
+            offered_term: None,
             feed: Feed::new(shard),
             copier: Copier::new(life),
             room: Room::default(),

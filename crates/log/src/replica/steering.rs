@@ -43,6 +43,7 @@ pub(super) struct Steering {
 impl Replica {
     pub(super) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
+        self.judge_takeover(cx);
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
             self.raft.raft.abort_leader_transfer();
@@ -60,6 +61,15 @@ impl Replica {
                 Some(heir) => self.begin_handover(heir, cx),
                 None => self.change_members(cx),
             }
+        }
+    }
+
+    /// An heir may reach its leader and too few others. It is then not handed the lead again at once.
+    fn judge_takeover(&mut self, cx: &mut Context) {
+        let (term, leader) = (self.raft.raft.term, self.leader());
+        let ended = self.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
+        if ended.is_some() && leader != Some(cx.me) {
+            cx.health.note_lost_lead(cx.ticks);
         }
     }
 

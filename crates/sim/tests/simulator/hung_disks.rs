@@ -119,7 +119,8 @@ fn a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.cut(NODES[2], NODES[0]);
-    work_for(&mut stage, writer, ms(500));
+    // Until then, the leader has room in its window for more entries.
+    work_for(&mut stage, writer, ms(5000));
     let last = stage.save(writer, ORDERS);
     let reads = read_from_followers(&mut stage, last);
     await_reads(&mut stage, &reads, last);
@@ -138,4 +139,25 @@ fn a_leader_whose_disk_alone_is_full_hands_over_until_it_has_room() {
     stage.disk(NODES[0]).set_capacity(1 << 40);
     stage.wait_for("it to lead again", |it| it.leader(HOME) == Some(NODES[0]));
     stage.finish();
+}
+
+#[test]
+fn a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_less_often() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    for &peer in &NODES[2..] {
+        stage.cut(NODES[0], peer);
+        stage.cut(peer, NODES[0]);
+    }
+    let mut attempts_in = |seconds| {
+        let before = stage.coverage().count("handing over");
+        for _ in 0..seconds {
+            stage.append(writer, ORDERS);
+            stage.run_for(ms(1000));
+        }
+        stage.coverage().count("handing over") - before
+    };
+    assert!(attempts_in(60) > 0);
+    let later = attempts_in(100);
+    assert!(later <= 8, "{later} handovers");
 }
