@@ -6,6 +6,6 @@
 
 **Fix.** An heir that does not win its election counts that as a lost lead. From the second time, it is handed nothing for 4 s, then 8, 16 and 32 s.
 
-**Test.** `a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_less_often` in `sim/tests/simulator/hung_disks.rs`.
+**Test.** `a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_less_often` in `sim/tests/simulator/lasting_faults.rs`.
 
 **Cost, and what remains.** While the links stay cut, the shard still has one needless election about every half minute.

@@ -6,6 +6,6 @@
 
 **Fix.** While a node has a hung read, it refuses the queries that wait for its disk on shards that it no longer leads. Their clients ask the new leader.
 
-**Test.** `a_query_that_waits_for_a_hung_read_goes_to_the_next_leader` in `sim/tests/simulator/hung_disks.rs`, and `simulate minority`.
+**Test.** `a_query_that_waits_for_a_hung_read_goes_to_the_next_leader` in `sim/tests/simulator/lasting_faults.rs`, and `simulate minority`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Nothing at all noticed a disk that hangs on reads and not on syncs, on a followe
 **Fix.** A follower ends its subscriptions, and refuses new ones, while one of its writes has waited two seconds, or one of its node's reads has been the oldest for two and a half. The reader goes on to the next replica.
 A hung read also makes a node [sick](../sick-nodes.md), unless most of its peers have one too. It hands over what it leads, and is handed nothing.
 
-**Tests.** `a_read_leaves_a_follower_whose_syncs_hang`, `a_read_leaves_a_follower_whose_reads_hang` and `a_leader_whose_reads_hang_hands_over_and_its_readers_follow` in `sim/tests/simulator/hung_disks.rs`.
+**Tests.** `a_read_leaves_a_follower_whose_syncs_hang`, `a_read_leaves_a_follower_whose_reads_hang` and `a_leader_whose_reads_hang_hands_over_and_its_readers_follow` in `sim/tests/simulator/lasting_faults.rs`.
 
 **Cost.** If all followers' syncs take over two seconds, the leader serves their readers. A single read of over two and a half seconds costs a change of leader. Each message between nodes is one byte longer.

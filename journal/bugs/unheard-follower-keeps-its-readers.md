@@ -6,6 +6,6 @@
 
 **Fix.** A leader tells a replica that has owed an acknowledgement for two seconds what is committed. Until the replica has applied that, it ends its subscriptions and refuses new ones.
 
-**Test.** `a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard` in `sim/tests/simulator/hung_disks.rs`, and `simulate minority`.
+**Test.** `a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard` in `sim/tests/simulator/lasting_faults.rs`, and `simulate minority`.
 
 **Cost, and what remains.** There is one more message, twice a second to a replica that lags. Such a replica's readers move to the others. `status` lists it as out of sync, but its own `/readyz` passes.

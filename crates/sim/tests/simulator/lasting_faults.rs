@@ -161,3 +161,21 @@ fn a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_les
     let later = attempts_in(100);
     assert!(later <= 8, "{later} handovers");
 }
+
+#[test]
+#[should_panic(expected = "three sound nodes reach each other, and yet nothing is saved")]
+fn known_issue_a_leader_whose_only_majority_has_a_full_disk_keeps_its_lead() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    for &peer in &NODES[3..] {
+        stage.cut(NODES[0], peer);
+        stage.cut(peer, NODES[0]);
+    }
+    stage.disk(NODES[2]).set_capacity(400 << 10);
+    for _ in 0..3000 {
+        let (record, deadline) = (stage.append(writer, ORDERS), stage.now() + ms(20_000));
+        stage.step_until(|it| it.fate(record) != Fate::Unknown || it.now() > deadline);
+        let is_saved = matches!(stage.fate(record), Fate::Saved(_));
+        assert!(is_saved, "three sound nodes reach each other, and yet nothing is saved");
+    }
+}
