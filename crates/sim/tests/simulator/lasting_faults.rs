@@ -131,10 +131,10 @@ fn a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard() {
 fn a_leader_whose_disk_alone_is_full_hands_over_until_it_has_room() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
-    stage.disk(NODES[0]).set_capacity(400 << 10);
-    for _ in 0..3000 {
-        stage.save(writer, ORDERS);
-    }
+    stage.disk(NODES[0]).set_capacity(stage.disk(NODES[0]).used_bytes() + (48 << 10));
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(10_000));
+    stage.save(writer, ORDERS);
     assert_ne!(stage.leader(HOME), Some(NODES[0]));
     stage.disk(NODES[0]).set_capacity(1 << 40);
     stage.wait_for("it to lead again", |it| it.leader(HOME) == Some(NODES[0]));
