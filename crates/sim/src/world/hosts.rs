@@ -10,15 +10,16 @@ use tagline_log::store::{
     Committed, Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig,
 };
 use tagline_log::{
-    ClientContact, ClockSkew, Command, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now,
-    Output, PeerProcesses, ProcessId, ReplicaStatus, Role, ShardId, StartError,
+    ClientContact, ClockSkew, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
+    PeerProcesses, ProcessId, ReplicaStatus, ShardId, StartError,
 };
 
+use super::clock_operator::accept_clocks;
 use super::twins::{both_machines, node_on};
 use super::{EPOCH, Event, Party, Visit, World};
 
 /// An operator's connection, on which nobody waits for the reply.
-const CONSOLE: ConnectionId = ConnectionId(0);
+pub(super) const CONSOLE: ConnectionId = ConnectionId(0);
 
 /// How a node's process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -385,15 +386,4 @@ impl World {
     pub(super) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
         self.hosts.get_mut(&id)?.process.as_mut()
     }
-}
-
-/// Does what `tagline clock accept` does, for the shards that `node` leads.
-fn accept_clocks(node: &mut Node, now: Duration) -> Vec<(ShardId, ClockSkew, Duration)> {
-    let led = node.status().replicas.into_iter().filter(|replica| replica.role == Role::Leader);
-    let skews = Vec::from_iter(led.filter_map(|led| Some((led.shard, led.clock_skew?, now))));
-    for &(shard, skew, _) in &skews {
-        let call = Request::Call(RequestId(0), shard, Command::AcceptClocks(skew.wall_ms).into());
-        node.handle_request(CONSOLE, call).expect("the command is well formed");
-    }
-    skews
 }

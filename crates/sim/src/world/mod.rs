@@ -5,6 +5,7 @@
 
 mod census;
 mod clients;
+mod clock_operator;
 mod hosts;
 mod machines;
 mod network;
