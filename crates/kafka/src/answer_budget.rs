@@ -1,11 +1,15 @@
 //! One budget for the memory of all the answers that a node's Kafka clients have not read yet.
 //!
 //! Nobody waits for a slow reader. While half the budget is taken, fetches get smaller answers. If
-//! it is exceeded all the same, the connections with the oldest unread answers are closed.
+//! it is exceeded all the same, the connections with the oldest unread answers are closed, and no
+//! further answer is made until they have gone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, poll_fn};
 use parking_lot::Mutex;
 use tagline_log::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
@@ -17,11 +21,15 @@ const SMALL_BYTES: usize = 16 << 10;
 const SHORT_FETCH_BYTES: usize = 256 << 10;
 /// What all the fetches that are reading from the log may expect to get.
 const MAX_READING_BYTES: u32 = 256 << 20;
+/// How long a large copy waits for its coordinator, whose shard may hang while others need the turn.
+pub const COPY_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct AnswerBudget {
     state: Mutex<State>,
     /// Has a permit for each byte. Whoever holds some waits only for the log.
     reading: Semaphore,
+    /// Has one permit. Whoever holds it waits only for coordinators' journals.
+    copying: Semaphore,
     /// The shards on which a read has failed. Nobody keeps a turn while waiting for one of these.
     doubted: Mutex<BTreeSet<ShardId>>,
 }
@@ -47,7 +55,8 @@ pub struct Unread<'a> {
 impl AnswerBudget {
     pub fn new() -> Self {
         let reading = Semaphore::new(MAX_READING_BYTES as usize);
-        Self { state: Mutex::default(), reading, doubted: Mutex::default() }
+        let copying = Semaphore::new(1);
+        Self { state: Mutex::default(), reading, copying, doubted: Mutex::default() }
     }
 
     /// Counts an answer that is about to be written, unless it is small.
@@ -68,18 +77,33 @@ impl AnswerBudget {
         Some(Unread { budget: self, id, bytes, eviction })
     }
 
+    /// Runs work that may make an answer, but not while evicted answers are still in memory. Many
+    /// requests can be woken at once, and would all be answered before those had their turn to close.
+    pub async fn within<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            if self.state.lock().held_bytes <= MAX_UNREAD_BYTES {
+                return work.as_mut().poll(cx);
+            }
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Waits for a turn to copy about so much of what groups hold. A small copy needs none. A copy
+    /// is kept until its coordinator is confirmed, so the large ones are made one at a time.
+    pub async fn turn_to_copy(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if bytes <= SMALL_BYTES {
+            return None;
+        }
+        Some(self.copying.acquire().await.expect("it is never closed"))
+    }
+
     /// How much of `wanted` a fetch may gather now.
     pub async fn fetch_bytes(&self, wanted: usize) -> usize {
-        loop {
-            let held_bytes = self.state.lock().held_bytes;
-            if held_bytes <= MAX_UNREAD_BYTES / 2 {
-                return wanted;
-            } else if held_bytes <= MAX_UNREAD_BYTES {
-                return wanted.min(SHORT_FETCH_BYTES);
-            }
-            // The excess is of evicted connections, which only need their turn to close.
-            tokio::task::yield_now().await;
-        }
+        let is_short = self.within(async { self.state.lock().held_bytes > MAX_UNREAD_BYTES / 2 });
+        if is_short.await { wanted.min(SHORT_FETCH_BYTES) } else { wanted }
     }
 
     /// Notes that a read on a shard has failed.
@@ -167,6 +191,16 @@ mod tests {
         assert_eq!(turns, [false, false, true]);
         let gets_turn = |answer| fetch(hung, answer).now_or_never().map(|turn| turn.is_some());
         assert_eq!([Some(false), Some(true), None].map(gets_turn), [false, true, true].map(Some));
+    }
+
+    #[test]
+    fn large_copies_are_made_one_at_a_time_and_small_ones_do_not_wait() {
+        let budget = AnswerBudget::new();
+        let first = budget.turn_to_copy(LARGE).now_or_never().expect("it is the first");
+        assert!(budget.turn_to_copy(LARGE).now_or_never().is_none());
+        assert!(budget.turn_to_copy(SMALL_BYTES).now_or_never().is_some());
+        drop(first);
+        assert!(budget.turn_to_copy(LARGE).now_or_never().is_some());
     }
 
     #[tokio::test]

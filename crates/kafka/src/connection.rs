@@ -95,21 +95,17 @@ struct Inbox {
 struct Frame {
     len: usize,
     is_produce: bool,
-    /// About how much memory it takes while it waits, unless the accumulator counts that.
-    waiting_bytes: usize,
 }
 
 impl Inbox {
     /// The next request, once its start is here.
     fn peek(&self) -> Result<Option<Frame>, Hangup> {
         let Some(mut start) = self.bytes.get(..LENGTH_BYTES + 2) else { return Ok(None) };
-        let (len, key) = (start.get_u32() as usize, start.get_i16());
-        let is_produce = key == api::PRODUCE;
+        let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
         if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
             return Err(Hangup::TooLarge(len));
         }
-        let waiting_bytes = if is_produce { 0 } else { api::waiting_bytes(key, len) };
-        Ok(Some(Frame { len, is_produce, waiting_bytes }))
+        Ok(Some(Frame { len, is_produce }))
     }
 
     /// The request, once all of it is here.
@@ -130,6 +126,25 @@ impl Inbox {
     }
 }
 
+/// Starts on a request. One that takes several turns to validate is counted meanwhile, beside what
+/// the connection held before. Nothing of it has gone to the log if it is evicted then.
+async fn start<'a>(
+    caller: &'a Caller<'a>,
+    request: Bytes,
+    share: &mut Share<'_>,
+    held_bytes: usize,
+) -> Result<api::Answer<'a>, Hangup> {
+    let evicted = async {
+        share.set(held_bytes + caller.request_bytes());
+        share.evicted().await;
+    };
+    tokio::select! {
+        biased;
+        answer = api::start(caller, request) => answer,
+        () = evicted => Err(Hangup::Largest),
+    }
+}
+
 pub async fn serve(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     slot: Slot,
@@ -140,6 +155,8 @@ pub async fn serve(
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
     let (mut bytes_in_flight, mut only_produces) = (0, true);
+    // What its fetch session and its open requests take of the node's budget for them.
+    let mut held_bytes = 0;
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
     let mut was_active = false;
     loop {
@@ -153,11 +170,11 @@ pub async fn serve(
                 break true;
             }
             let Some(request) = inbox.take(&frame) else { break false };
-            if !frame.is_produce {
-                share.set(caller.session_bytes() + frame.waiting_bytes);
-            }
-            let answer = api::start(caller, request).await?;
-            in_flight.push_back(answer.map(move |answer| (frame.len, answer)));
+            let answer = start(caller, request, &mut share, held_bytes).await?;
+            let request_bytes = caller.request_bytes();
+            held_bytes += request_bytes;
+            share.set(held_bytes);
+            in_flight.push_back(answer.map(move |answer| (frame.len, request_bytes, answer)));
             (bytes_in_flight, only_produces) = (bytes_in_flight + frame.len, frame.is_produce);
             if only_produces {
                 share.set_producing(in_flight.len(), bytes_in_flight);
@@ -167,18 +184,20 @@ pub async fn serve(
         tokio::select! {
             biased;
             () = share.evicted() => return Err(Hangup::Largest),
-            Some(first) = in_flight.next() => {
+            Some(first) = answers.within(in_flight.next()) => {
                 let (mut output, mut next) = (BytesMut::new(), Some(first));
-                while let Some((len, answer)) = next {
+                while let Some((len, request_bytes, answer)) = next {
                     bytes_in_flight -= len;
+                    held_bytes -= request_bytes;
                     output.unsplit(answer?);
                     next = in_flight.next().now_or_never().flatten();
                 }
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);
                 } else {
-                    share.set(caller.session_bytes());
+                    held_bytes = caller.session_bytes();
                 }
+                share.set(held_bytes);
                 let mut unread = answers.hold(output.len());
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
                 tokio::select! {

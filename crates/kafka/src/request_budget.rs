@@ -1,9 +1,9 @@
 //! One budget for what a node's Kafka connections hold while they wait: requests that are not
 //! answered yet, and fetch sessions. If it is exceeded, the connections that hold most are closed.
 //!
-//! Produce requests have a limit of their own. The accumulator counts their batches, but each also
-//! keeps its answer until that is due, even if it was refused. Closing would leave their producers in
-//! doubt, so beyond this limit a connection's next request is only left unread.
+//! A produce request counts in it while it is validated, and then only for what the accumulator was
+//! not given. Open ones also have a limit of their own, since each keeps its answer until that is due.
+//! Closing would leave producers in doubt, so beyond that a connection's next request is left unread.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};

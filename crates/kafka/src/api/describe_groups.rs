@@ -1,27 +1,58 @@
 //! DescribeGroups: each group's state and members. One that does not exist is `Dead`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use kafka_protocol::ResponseError;
+use futures::future::join_all;
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
-use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse};
+use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse, GroupId};
+use tokio::time::timeout;
 
 use super::Call;
-use crate::groups::MemberView;
+use crate::answer_budget::COPY_PATIENCE;
+use crate::groups::{GroupView, MemberView, Seat};
+
+/// At most what a group's description takes, apart from its members.
+const OUTLINE_BYTES: usize = 2 << 10;
 
 pub async fn serve(call: &Call<'_>, request: DescribeGroupsRequest) -> DescribeGroupsResponse {
-    let mut groups = Vec::new();
-    for name in BTreeSet::from_iter(request.groups) {
+    let names = BTreeSet::from_iter(request.groups);
+    let seats = Vec::from_iter(names.iter().map(|name| call.caller.seat(name)));
+    let size_of = |(name, seat): (&GroupId, &Result<Arc<Seat>, _>)| {
+        let members = seat.as_ref().ok()?.hastily(|it, _| it.member_bytes_of(name)).ok()?;
+        Some(OUTLINE_BYTES + members)
+    };
+    let bytes = names.iter().zip(&seats).filter_map(size_of).sum();
+    let _turn = call.door.answers.turn_to_copy(bytes).await;
+    let views = names
+        .iter()
+        .zip(&seats)
+        .map(|(name, seat)| seat.clone()?.hastily(|coordinator, _| coordinator.describe(name)));
+    let views = Vec::from_iter(views);
+
+    // Each coordinator is confirmed once, however many of its groups are named.
+    let key = |seat: &Arc<Seat>| Arc::as_ptr(seat).addr();
+    let distinct = BTreeMap::from_iter(seats.iter().flatten().map(|seat| (key(seat), seat)));
+    let confirmations = Vec::from_iter(distinct.into_iter().map(|(key, seat)| async move {
+        (
+            key,
+            timeout(COPY_PATIENCE, seat.confirm()).await.unwrap_or(Err(CoordinatorLoadInProgress)),
+        )
+    }));
+    let confirmed = BTreeMap::from_iter(join_all(confirmations).await);
+
+    let groups = names.into_iter().zip(seats).zip(views).map(|((name, seat), view)| {
         let failed = |error: ResponseError| DescribedGroup::default().with_error_code(error.code());
-        groups.push(describe(call, &name).await.unwrap_or_else(failed).with_group_id(name));
-    }
-    DescribeGroupsResponse::default().with_groups(groups)
+        let view = seat.and_then(|seat| confirmed[&key(&seat)]).and(view);
+        view.map_or_else(failed, describe).with_group_id(name)
+    });
+    DescribeGroupsResponse::default().with_groups(groups.collect())
 }
 
-async fn describe(call: &Call<'_>, name: &str) -> Result<DescribedGroup, ResponseError> {
-    let seat = call.caller.seat(name)?;
-    let Some(group) = seat.surely(|coordinator, _| coordinator.describe(name)).await? else {
-        return Ok(DescribedGroup::default().with_group_state("Dead".into()));
+fn describe(group: Option<GroupView>) -> DescribedGroup {
+    let Some(group) = group else {
+        return DescribedGroup::default().with_group_state("Dead".into());
     };
     let member = |it: MemberView| {
         DescribedGroupMember::default()
@@ -32,9 +63,9 @@ async fn describe(call: &Call<'_>, name: &str) -> Result<DescribedGroup, Respons
             .with_member_metadata(it.metadata)
             .with_member_assignment(it.assignment)
     };
-    Ok(DescribedGroup::default()
+    DescribedGroup::default()
         .with_group_state(group.state.into())
         .with_protocol_type(group.protocol_type.into())
         .with_protocol_data(group.protocol.into())
-        .with_members(group.members.into_iter().map(member).collect()))
+        .with_members(group.members.into_iter().map(member).collect())
 }

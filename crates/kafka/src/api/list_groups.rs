@@ -5,13 +5,17 @@ use std::collections::HashSet;
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
+use tokio::time::timeout;
 
 use super::{Call, code_of};
 use crate::Door;
+use crate::answer_budget::COPY_PATIENCE;
 use crate::groups::GroupView;
 
 pub async fn serve(call: &Call<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
-    let groups = list(call.door).await.map_err(|_| CoordinatorLoadInProgress);
+    let _turn = call.door.answers.turn_to_copy(usize::MAX).await;
+    let groups = timeout(COPY_PATIENCE, list(call.door)).await.ok().and_then(Result::ok);
+    let groups = groups.ok_or(CoordinatorLoadInProgress);
     let code = code_of(&groups);
     // The filter can be as long as the client likes, so it is not searched for each group.
     let states = HashSet::<_>::from_iter(request.states_filter.iter().map(|it| it.to_lowercase()));

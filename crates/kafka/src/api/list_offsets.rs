@@ -2,7 +2,7 @@
 //!
 //! The shard's leader gives the answer, wherever it is, so any node can be asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -34,11 +34,11 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
     }
     let infos =
         describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
-    let mut searches = Vec::new();
-    for (tag, timestamp) in questions {
+    // A search is large, so each is made only when its turn comes.
+    let searches = questions.into_iter().map(|(tag, timestamp)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        searches.push(async move { find(call.door, info?, timestamp).await });
-    }
+        async move { find(call.door, info?, timestamp).await }
+    });
     let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut found = found.collect::<Vec<_>>().await.into_iter();
 
@@ -57,7 +57,7 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 }
 
 /// The state of those tags whose shards answer.
-pub async fn describe(door: &Door, tags: Vec<Tag>) -> BTreeMap<Tag, TagInfo> {
+pub async fn describe(door: &Door, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
     let lots = by_shard(tags.into_iter(), |&tag| door.home(tag));
     let answers = join_all(lots.iter().map(|(_, tags)| door.host.client.survey(tags)));
     answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()

@@ -15,14 +15,15 @@ use crate::connection::Hangup;
 /// Enough for the widest request that is served. Each byte of a varint counts as a field.
 const MAX_FIELDS: usize = 8 * MAX_WIDTH;
 
-/// Decodes the start of `bytes`, and leaves the rest there.
-pub fn decode<R: Decodable>(bytes: &mut Bytes, version: i16) -> Result<R, Hangup> {
+/// Decodes the start of `bytes`, and leaves the rest there. It also gives the number of fields.
+pub fn decode<R: Decodable>(bytes: &mut Bytes, version: i16) -> Result<(R, usize), Hangup> {
     let mut metered = Metered { bytes, fields_left: MAX_FIELDS };
-    R::decode(&mut metered, version).map_err(|error| {
+    let decoded = R::decode(&mut metered, version).map_err(|error| {
         let is_limited = metered.fields_left < metered.bytes.len();
         let advice = format!("; if it has over {MAX_FIELDS} fields, split it");
         undecodable(format_args!("{error}{}", if is_limited { &advice } else { "" }))
-    })
+    })?;
+    Ok((decoded, MAX_FIELDS - metered.fields_left))
 }
 
 struct Metered<'a> {
@@ -75,7 +76,7 @@ mod tests {
     fn is_decoded<R: Encodable + Decodable + PartialEq>(request: &R, version: i16) -> bool {
         let mut bytes = BytesMut::new();
         request.encode(&mut bytes, version).unwrap();
-        decode::<R>(&mut bytes.freeze(), version).is_ok_and(|it| it == *request)
+        decode::<R>(&mut bytes.freeze(), version).is_ok_and(|it| it.0 == *request)
     }
 
     fn produce(partitions: usize, record_bytes: usize) -> ProduceRequest {

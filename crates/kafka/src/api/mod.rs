@@ -37,7 +37,7 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -62,6 +62,8 @@ pub const PRODUCE: i16 = ProduceRequest::KEY;
 
 /// The most topics and partitions that one produce request may name.
 const MAX_WIDTH: usize = 200_000;
+/// About what a field of a request takes in memory, with what is made from it until it is answered.
+const FIELD_BYTES: usize = 64;
 
 /// The client at the other end of a connection.
 pub struct Caller<'a> {
@@ -83,6 +85,8 @@ pub struct Caller<'a> {
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
+    /// See [`Self::request_bytes`].
+    request_bytes: AtomicUsize,
     validations: Mutex<fetch::Validations>,
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
@@ -101,6 +105,7 @@ impl<'a> Caller<'a> {
             library: library.into(),
             described: Mutex::default(),
             validations: Mutex::default(),
+            request_bytes: AtomicUsize::default(),
             moves_records,
             is_mixed,
             producing,
@@ -115,6 +120,18 @@ impl<'a> Caller<'a> {
     /// About how much memory its fetch session takes, between two requests.
     pub fn session_bytes(&self) -> usize {
         self.fetch_session.lock().as_ref().map_or(0, fetch::Session::memory_bytes)
+    }
+
+    /// About how much memory the request that it last started takes, until that is answered. The
+    /// batches that the accumulator has been given are counted there instead.
+    pub fn request_bytes(&self) -> usize {
+        self.request_bytes.load(Ordering::Relaxed)
+    }
+
+    fn decode<R: Decodable>(&self, bytes: &mut Bytes, version: i16) -> Result<R, Hangup> {
+        let (decoded, fields) = metered::decode(bytes, version)?;
+        self.request_bytes.fetch_add(fields * FIELD_BYTES, Ordering::Relaxed);
+        Ok(decoded)
     }
 }
 
@@ -186,7 +203,10 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         }
         _ => return Err(Hangup::Unsupported { key, version }),
     };
-    let header = metered::decode(&mut frame, api.request_header_version(version))?;
+    let len = frame.len();
+    // A request keeps the buffer that it came in, and all but a Produce also copies of its strings.
+    caller.request_bytes.store(if key == PRODUCE { len } else { 4 * len }, Ordering::Relaxed);
+    let header = caller.decode(&mut frame, api.request_header_version(version))?;
     let call = Call { door: caller.door, caller, header };
     match api {
         ApiKey::Produce => {
@@ -207,14 +227,14 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
             let request = call.decode(frame)?;
             Ok(async move { call.encode(&metadata::serve(&call, request).await?) }.boxed())
         }
+        ApiKey::Fetch => {
+            let answer = start_plain(call, frame);
+            // It drops what was decoded before it waits, and keeps far less for each partition.
+            caller.request_bytes.fetch_min(10 * len, Ordering::Relaxed);
+            answer
+        }
         _ => start_plain(call, frame),
     }
-}
-
-/// About how much memory a request of this length takes, while it waits for its answer.
-pub fn waiting_bytes(key: i16, len: usize) -> usize {
-    // A request keeps the buffer that it came in, beside what was decoded from that.
-    len * if key == FetchRequest::KEY { 10 } else { 4 }
 }
 
 fn is_served(key: i16, version: i16) -> bool {
@@ -227,7 +247,7 @@ impl Call<'_> {
     }
 
     fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, Hangup> {
-        metered::decode(&mut body, self.version())
+        self.caller.decode(&mut body, self.version())
     }
 
     fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, Hangup> {

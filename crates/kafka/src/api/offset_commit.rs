@@ -1,5 +1,7 @@
 //! OffsetCommit: answered once the offsets are on a majority of disks.
 
+use std::collections::BTreeMap;
+
 use kafka_protocol::ResponseError::{self, OffsetMetadataTooLarge};
 use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -14,7 +16,8 @@ use crate::groups::{Committed, Identity, Partition};
 const MAX_METADATA_BYTES: usize = 4096;
 
 pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
-    let (mut offsets, mut checks) = (Vec::new(), Vec::new());
+    // Of a partition that is named several times, only the last offset is saved.
+    let (mut offsets, mut checks) = (BTreeMap::new(), Vec::new());
     for topic in &request.topics {
         let stream = call.caller.stream(Right::Read, &topic.name);
         for partition in &topic.partitions {
@@ -26,12 +29,12 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
             if let Ok(tag) = tag {
                 let (space, offset) = (tag.space(), partition.committed_offset);
                 let committed = Committed { space, offset, metadata: metadata.into() };
-                offsets.push(((topic.name.to_string(), partition.partition_index), committed));
+                offsets.insert((topic.name.to_string(), partition.partition_index), committed);
             }
             checks.push(tag);
         }
     }
-    let committed = commit(call, &request, offsets).await;
+    let committed = commit(call, &request, Vec::from_iter(offsets)).await;
 
     let mut checks = checks.into_iter();
     let topics = request.topics.into_iter().map(|topic| {

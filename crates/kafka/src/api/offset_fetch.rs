@@ -2,41 +2,46 @@
 
 use std::collections::BTreeMap;
 
-use kafka_protocol::ResponseError;
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponsePartition, OffsetFetchResponseTopic,
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
+use tokio::sync::SemaphorePermit;
+use tokio::time::timeout;
 
 use super::{Call, code_of};
-use crate::groups::{Committed, Partition};
+use crate::answer_budget::COPY_PATIENCE;
+use crate::groups::{Committed, Ledger, Partition};
+
+/// The partitions of each topic, in order and without repeats.
+type Wanted = BTreeMap<TopicName, Vec<i32>>;
+type Offsets = BTreeMap<Partition, Committed>;
 
 pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
-    let offsets = offsets(call, &request.group_id).await;
+    let wanted = request.topics.map(wanted_in);
+    let offsets = offsets(call, &request.group_id, wanted.as_ref()).await;
     let code = code_of(&offsets);
-    let offsets = offsets.unwrap_or_default();
+    let (mut offsets, _turn) = offsets.unwrap_or_default();
 
-    let mut wanted = BTreeMap::<TopicName, Vec<i32>>::new();
-    match request.topics {
-        Some(topics) => topics.into_iter().for_each(|topic| {
-            wanted.entry(topic.name).or_default().extend(topic.partition_indexes);
-        }),
-        None => offsets.keys().for_each(|(topic, partition)| {
-            wanted.entry(TopicName(topic.clone().into())).or_default().push(*partition);
-        }),
-    }
-    let topics = wanted.into_iter().map(|(name, mut partitions)| {
-        partitions.sort_unstable();
-        partitions.dedup();
+    let wanted = wanted.unwrap_or_else(|| {
+        let mut all = Wanted::new();
+        for (topic, partition) in offsets.keys() {
+            all.entry(TopicName(topic.clone().into())).or_default().push(*partition);
+        }
+        all
+    });
+    let topics = wanted.into_iter().map(|(name, partitions)| {
         let mut key = (name.to_string(), 0);
         let answers = partitions.into_iter().map(|partition| {
             key.1 = partition;
-            let committed = offsets.get(&key);
-            let metadata = committed.map(|it| it.metadata.clone()).unwrap_or_default();
+            let committed = offsets.remove(&key).map(|it| (it.offset, it.metadata));
+            let (offset, metadata) = committed.unwrap_or((-1, String::new()));
             OffsetFetchResponsePartition::default()
                 .with_partition_index(partition)
                 .with_error_code(code)
-                .with_committed_offset(committed.map_or(-1, |it| it.offset))
+                .with_committed_offset(offset)
                 .with_metadata(Some(metadata.into()))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
@@ -44,17 +49,65 @@ pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchR
     OffsetFetchResponse::default().with_error_code(code).with_topics(topics.collect())
 }
 
-/// Offsets in a deleted stream do not carry over to a new one of its name.
-async fn offsets(
-    call: &Call<'_>,
+fn wanted_in(topics: Vec<OffsetFetchRequestTopic>) -> Wanted {
+    let mut wanted = Wanted::new();
+    for topic in topics {
+        wanted.entry(topic.name).or_default().extend(topic.partition_indexes);
+    }
+    for partitions in wanted.values_mut() {
+        partitions.sort_unstable();
+        partitions.dedup();
+    }
+    wanted
+}
+
+/// The offsets that are wanted, or all, with the turn that it took to copy them. Offsets in a
+/// deleted stream do not carry over to a new one of its name.
+async fn offsets<'a>(
+    call: &Call<'a>,
     group: &str,
-) -> Result<BTreeMap<Partition, Committed>, ResponseError> {
+    wanted: Option<&Wanted>,
+) -> Result<(Offsets, Option<SemaphorePermit<'a>>), ResponseError> {
     let seat = call.caller.seat(group)?;
-    let offsets =
-        seat.surely(|coordinator, _| coordinator.ledger().offsets(group).cloned()).await?;
-    let (mut offsets, catalog) = (offsets.unwrap_or_default(), call.door.catalog());
+    let bytes = seat.hastily(|coordinator, _| match wanted {
+        None => coordinator.ledger().offset_bytes_of(group),
+        // The rest of the copy is in proportion to the request, and is counted with that.
+        Some(wanted) => {
+            named(coordinator.ledger(), group, wanted).map(|(_, it)| it.metadata.len()).sum()
+        }
+    })?;
+    let turn = call.door.answers.turn_to_copy(bytes).await;
+    let mut offsets = seat.hastily(|coordinator, _| match wanted {
+        None => coordinator.ledger().offsets(group).cloned().unwrap_or_default(),
+        Some(wanted) => named(coordinator.ledger(), group, wanted)
+            .map(|(partition, it)| (partition.clone(), it.clone()))
+            .collect(),
+    })?;
+    match turn {
+        Some(_) => {
+            timeout(COPY_PATIENCE, seat.confirm()).await.or(Err(CoordinatorLoadInProgress))??
+        }
+        None => seat.confirm().await?,
+    }
+    let catalog = call.door.catalog();
     offsets.retain(|(topic, _), committed| {
         call.caller.may_see(topic) && !catalog.is_dead_space(committed.space)
     });
-    Ok(offsets)
+    Ok((offsets, turn))
+}
+
+/// Those of the wanted offsets that the group has.
+fn named<'a>(
+    ledger: &'a Ledger,
+    group: &str,
+    wanted: &'a Wanted,
+) -> impl Iterator<Item = (&'a Partition, &'a Committed)> + use<'a> {
+    let stored = ledger.offsets(group);
+    wanted.iter().flat_map(move |(topic, partitions)| {
+        let mut key = (topic.to_string(), 0);
+        partitions.iter().filter_map(move |&partition| {
+            key.1 = partition;
+            stored?.get_key_value(&key)
+        })
+    })
 }

@@ -37,11 +37,11 @@ pub async fn serve(
     }
     let infos =
         describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
-    let mut searches = Vec::new();
-    for (tag, question) in questions {
+    // A search is large, so each is made only when its turn comes.
+    let searches = questions.into_iter().map(|(tag, question)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        searches.push(async move { answer(call, info?, question).await });
-    }
+        async move { answer(call, info?, question).await }
+    });
     let ends = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut ends = ends.collect::<Vec<_>>().await.into_iter();
 

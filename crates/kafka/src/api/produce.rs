@@ -22,7 +22,7 @@ use tokio::time::timeout_at;
 
 use super::fingerprint::Fingerprint;
 use super::setbacks::{Circumstances, Numbers, Setbacks};
-use super::{Caller, Complaint, Library, millis};
+use super::{Caller, Complaint, FIELD_BYTES, Library, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
 use crate::connection::Hangup;
@@ -37,6 +37,11 @@ const CLIENT_WINDOW: usize = 5;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
+
+/// The most fields that one partition has in a request.
+const PARTITION_FIELDS: usize = 8;
+/// Batches may keep so much else of their request in memory, however small they are.
+const SLACK_BYTES: usize = 4 << 10;
 
 const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PATIENCE: Duration = Duration::from_secs(30);
@@ -63,7 +68,8 @@ pub async fn start(
     let (door, mut response) = (caller.door, ProduceResponse::default());
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
-    let (parcels, numbers) = pack(caller, &request, &mut response).await;
+    let (mut parcels, numbers) = pack(caller, &request, &mut response).await;
+    hand_over(caller, &mut parcels);
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let deadline = tokio::time::Instant::now() + patience;
     let is_mixed = caller.is_mixed.load(Ordering::Relaxed);
@@ -177,6 +183,20 @@ async fn pack(
     }
     parcels.sort_by_key(|(_, parcel)| parcel.submission.priority);
     (parcels, numbers)
+}
+
+/// Takes the batches that go to the accumulator off what the request is counted for. They may outlast
+/// its connection, so they are copied if they would keep far more than themselves in memory.
+fn hand_over(caller: &Caller<'_>, parcels: &mut [(ShardId, Parcel)]) {
+    let batches = parcels.iter().flat_map(|(_, parcel)| &parcel.submission.batches);
+    let bytes = batches.map(|batch| batch.data.len() + PARTITION_FIELDS * FIELD_BYTES).sum();
+    let rest_bytes = caller.request_bytes().saturating_sub(bytes);
+    caller.request_bytes.store(rest_bytes, Ordering::Relaxed);
+    if rest_bytes > SLACK_BYTES.max(bytes) {
+        for batch in parcels.iter_mut().flat_map(|(_, parcel)| &mut parcel.submission.batches) {
+            batch.data = Bytes::copy_from_slice(&batch.data);
+        }
+    }
 }
 
 fn serial_of(batch: Batch) -> Option<Serial> {

@@ -12,6 +12,7 @@ use kafka_protocol::ResponseError::{self, *};
 use tokio::sync::oneshot;
 
 use super::group::Group;
+use super::ledger::offset_bytes;
 use super::member::answer;
 use super::room::{MAX_OFFSET_BYTES, Resource, Room};
 use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
@@ -19,6 +20,9 @@ use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Par
 /// The part of [`MAX_OFFSET_BYTES`] which is kept for groups of up to [`SMALL_GROUP_BYTES`].
 const RESERVED_BYTES: usize = MAX_OFFSET_BYTES / 4;
 const SMALL_GROUP_BYTES: usize = 16 << 10;
+/// While changes of this size wait to be saved, whoever might add a large one is told to try again.
+/// A short request can have a whole roster saved, and its change stays if it hangs up.
+pub const MAX_UNSAVED_BYTES: usize = 64 << 20;
 /// For a group, a protocol, its type and an instance. Each must fit in the short strings of any
 /// version's answers, and all of them in a roster's record.
 const MAX_NAME_BYTES: usize = 1024;
@@ -42,6 +46,8 @@ pub struct Coordinator {
     /// Includes `changes`.
     ledger: Ledger,
     changes: Vec<Change>,
+    /// About how much memory `changes` takes.
+    unsaved_bytes: usize,
     room: Room,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
@@ -53,9 +59,9 @@ impl Coordinator {
         let resume =
             |(name, it): (&String, &Roster)| (name.clone(), Group::resume(now, it.clone()));
         let groups = ledger.rosters().map(resume).collect();
-        let (changes, room) = Default::default();
+        let (changes, unsaved_bytes, room, last_uptime) = Default::default();
         let mut this =
-            Self { instance, joins: 0, groups, ledger, changes, room, last_uptime: None };
+            Self { instance, joins: 0, groups, ledger, changes, unsaved_bytes, room, last_uptime };
         this.count_all();
         this
     }
@@ -71,6 +77,8 @@ impl Coordinator {
             Err(InconsistentGroupProtocol)
         } else if join.names().any(|name| name.len() > MAX_NAME_BYTES) {
             Err(InvalidRequest)
+        } else if self.is_backed_up(|| self.member_bytes_of(name)) {
+            Err(CoordinatorLoadInProgress)
         } else if join.member.is_empty() {
             self.find_or_found(now, name, join.user)
         } else {
@@ -136,6 +144,8 @@ impl Coordinator {
         let reserved = if is_small { 0 } else { RESERVED_BYTES };
         if growth > self.room_for(name, user, Resource::OffsetBytes, reserved) {
             return Err(InvalidCommitOffsetSize);
+        } else if self.is_backed_up(|| offset_bytes(&offsets)) {
+            return Err(CoordinatorLoadInProgress);
         }
         let group =
             if who.generation < 0 { self.find_or_found(now, name, user) } else { self.find(name) };
@@ -155,8 +165,14 @@ impl Coordinator {
         self.groups.get(name).map(Group::view)
     }
 
+    /// Every group, without its members.
     pub fn list(&self) -> Vec<(String, GroupView)> {
-        self.groups.iter().map(|(name, group)| (name.clone(), group.view())).collect()
+        self.groups.iter().map(|(name, group)| (name.clone(), group.outline())).collect()
+    }
+
+    /// About how much memory a group's members take.
+    pub fn member_bytes_of(&self, name: &str) -> usize {
+        self.groups.get(name).map_or(0, Group::member_bytes)
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -211,7 +227,13 @@ impl Coordinator {
     }
 
     pub fn take_changes(&mut self) -> Vec<Change> {
+        self.unsaved_bytes = 0;
         std::mem::take(&mut self.changes)
+    }
+
+    /// Whether a change of about this size must wait until those before it are being saved.
+    fn is_backed_up(&self, bytes: impl FnOnce() -> usize) -> bool {
+        self.unsaved_bytes > MAX_UNSAVED_BYTES && bytes() > SMALL_GROUP_BYTES
     }
 
     fn find(&mut self, name: &str) -> Result<&mut Group, ResponseError> {
@@ -268,6 +290,7 @@ impl Coordinator {
     }
 
     fn record(&mut self, change: Change) {
+        self.unsaved_bytes += change.memory_bytes();
         self.ledger.apply(change.clone());
         self.changes.push(change);
     }

@@ -292,6 +292,11 @@ impl Group {
     }
 
     pub fn view(&self) -> GroupView {
+        GroupView { members: self.member_views(), ..self.outline() }
+    }
+
+    /// A view without members.
+    pub fn outline(&self) -> GroupView {
         GroupView {
             state: match self.phase {
                 Phase::Empty => "Empty",
@@ -301,7 +306,7 @@ impl Group {
             },
             protocol_type: self.protocol_type.clone(),
             protocol: self.protocol.clone(),
-            members: self.member_views(),
+            members: Vec::new(),
         }
     }
 

@@ -39,6 +39,11 @@ impl Committed {
     }
 }
 
+/// About how much memory these offsets take.
+pub fn offset_bytes(offsets: &[(Partition, Committed)]) -> usize {
+    offsets.iter().map(|(partition, committed)| committed.weight(partition)).sum()
+}
+
 /// A group's members, once they have all been given their assignments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -116,6 +121,15 @@ pub enum Change {
 }
 
 impl Change {
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Roster(_, roster) => roster.member_bytes(),
+            Self::Offsets(_, offsets) => offset_bytes(offsets),
+            Self::Deleted(_) | Self::Unused(..) | Self::Founder(..) => 0,
+        }
+    }
+
     /// The change that says who founded a group, if one is needed.
     pub fn founding(group: &str, user: u64) -> Option<Self> {
         (user != ANONYMOUS_OWNER).then(|| Self::Founder(group.into(), user))

@@ -234,7 +234,8 @@ impl Seat {
         answer
     }
 
-    async fn confirm(&self) -> Result<(), ResponseError> {
+    /// Waits until all that the coordinator has said so far is safe to pass on.
+    pub async fn confirm(&self) -> Result<(), ResponseError> {
         let (waiter, saved) = oneshot::channel();
         self.desk.lock().as_mut().ok_or(NotCoordinator)?.waiters.push(waiter);
         self.has_waiters.notify_one();

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError::{self, GroupMaxSizeReached, InvalidCommitOffsetSize};
+use kafka_protocol::ResponseError::{self, *};
 
-use super::coordinator::Pending;
+use super::coordinator::{MAX_UNSAVED_BYTES, Pending};
 use super::group::GATHERING;
 use super::room::{MAX_GROUPS, MAX_MEMBER_BYTES, MAX_OFFSET_BYTES};
 use super::*;
@@ -138,6 +138,29 @@ fn the_assignments_of_all_groups_count_towards_that_limit() {
         coordinator.sync(GATHERING, &group, who, shares).try_recv().unwrap().err()
     });
     assert_eq!(refused, Some(GroupMaxSizeReached));
+}
+
+#[test]
+fn large_changes_wait_while_many_are_unsaved_and_small_ones_do_not() {
+    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let large = Bytes::from(vec![0; 1 << 20]);
+    join_as(ANN, &mut coordinator, "large", &large).unwrap();
+    let repeats = 2 * MAX_UNSAVED_BYTES / (1000 * 4000);
+    let refused = (0..repeats).find_map(|_| commit(&mut coordinator, "same", 1000, 1).err());
+    assert_eq!(refused, Some(CoordinatorLoadInProgress));
+    assert_eq!(join_as(ANN, &mut coordinator, "large", &Bytes::new()).err(), refused);
+    assert_eq!(commit(&mut coordinator, "same", 3, 2), Ok(()));
+    assert!(join_as(BOB, &mut coordinator, "small", &Bytes::new()).is_ok());
+    coordinator.take_changes();
+    assert_eq!(commit(&mut coordinator, "same", 1000, 3), Ok(()));
+    assert!(join_as(ANN, &mut coordinator, "large", &Bytes::new()).is_ok());
+}
+
+#[test]
+fn a_list_of_the_groups_copies_no_members() {
+    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    join_as(ANN, &mut coordinator, "one", &Bytes::new()).unwrap();
+    assert_eq!(Vec::from_iter(coordinator.list().iter().map(|(_, it)| it.members.len())), [0]);
 }
 
 /// The coordinator that takes over from a snapshot.
