@@ -88,6 +88,11 @@ impl Screen {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
             }
             Operation::Command(Command::Advance(stamp)) => *stamp <= self.horizon(),
+            // The leader takes it only for what every replica has lost.
+            Operation::Command(Command::AcceptLoss(ranges)) => {
+                self.account.is_administrator()
+                    && ranges.iter().all(|it| self.stream(it.tag).is_some())
+            }
             Operation::Command(_) => false,
         }
     }
@@ -163,8 +168,8 @@ fn with_true_times(mut request: Request) -> Request {
 
 #[cfg(test)]
 mod tests {
-    use tagline_control::Grant;
-    use tagline_log::ShardId;
+    use tagline_control::{Change, Grant, Retention};
+    use tagline_log::{ShardId, SliceRange};
 
     use super::*;
 
@@ -180,6 +185,32 @@ mod tests {
             Screened::Passed(Request::Nudge(_, passed)) => passed == stamp,
             verdict => matches!(verdict, Screened::Passed(_)),
         })
+    }
+
+    #[test]
+    fn only_an_administrator_gives_up_lost_records_and_only_those_of_streams() {
+        let stream = Stream {
+            name: "clicks".into(),
+            space: 100,
+            homes: vec![ShardId(1)],
+            retention: Retention { ms: None, partition_bytes: None, stream_bytes: None },
+            max_batch_bytes: None,
+            owner: None,
+            former_owner: None,
+        };
+        let (clicks, mut catalog) = (stream.tag(0).unwrap(), Catalog::default());
+        catalog.apply(&Change::from(stream));
+        let passes = |prefix: &str, tag| {
+            let grants = [Grant { right: Right::Admin, prefix: prefix.into() }].into();
+            let account = Arc::new(Account { name: "ann".into(), secret: None, grants });
+            let lost = vec![SliceRange { tag, after: Stamp::ZERO, through: Stamp(1) }];
+            let call = Request::Call(RequestId(1), ShardId(1), Command::AcceptLoss(lost).into());
+            let screen = Screen::new(account, watch::channel(catalog.clone()).1);
+            matches!(screen.judge(call), Screened::Passed(_))
+        };
+        assert!(passes("", clicks));
+        assert!(!passes("clicks", clicks));
+        assert!(!passes("", CATALOG_TAG));
     }
 
     #[test]
