@@ -94,10 +94,7 @@ impl Replica {
         if digest != own || node == cx.me && known.values().any(|&theirs| theirs != own) {
             tracing::error!(shard = %self.shard, index, peers = ?differing, "replicas differ in their state");
         }
-        let has_majority = |digest: &&u64| {
-            let holders = members.voters.iter().filter(|voter| known.get(voter) == Some(digest));
-            2 * holders.count() > members.voters.len()
-        };
+        let has_majority = |digest: &&u64| members.is_quorum(|it| known.get(&it) == Some(digest));
         match known.values().find(has_majority).copied() {
             Some(agreed) if agreed == own => {
                 // Those who are outvoted see to it themselves.

@@ -59,7 +59,13 @@ impl Replica {
                 (cx.space_of(node), raft.raft_log.committed.saturating_sub(matched));
             (is_absent, if space >= Space::VeryLow { lacking } else { 0 }, space)
         });
-        followers.truncate(voters.len() / 2);
+        // The worst go first. While voters change, a worse one may be needed by its group.
+        for spare in followers.clone().into_iter().rev() {
+            let is_left = |node| node == cx.me || node != spare && followers.contains(&node);
+            if self.state.members.is_quorum(is_left) {
+                followers.retain(|&node| node != spare);
+            }
+        }
         followers
     }
 

@@ -111,8 +111,7 @@ impl Replica {
         };
         let own_space = cx.store.space();
         let has_more_room = |node| cx.space_of(node) < own_space && self.streak(node) > 0;
-        let voters = &self.state.members.voters;
-        let is_too_full = voters.iter().filter(|&&it| has_more_room(it)).count() > voters.len() / 2;
+        let is_too_full = self.state.members.is_quorum(has_more_room);
         let is_urgent = is_sick || is_stopping || is_too_full;
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
         let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);

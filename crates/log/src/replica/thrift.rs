@@ -82,13 +82,12 @@ impl Replica {
     fn can_spare(&self, follower: NodeId, cx: &Context) -> bool {
         let progress = |node: NodeId| self.raft.raft.prs().get(node.0.into());
         let matched = |node| progress(node).map(|it| it.matched);
-        let voters = &self.state.members.voters;
-        let is_counted_on = |&&voter: &&NodeId| {
+        let is_counted_on = |voter| {
             (voter == cx.me || matched(voter) > matched(follower))
                 && cx.fitness(voter) != Fitness::Sick
         };
         // Finding out what a follower has takes several exchanges, and each would cost a tick.
         progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)
-            && voters.iter().filter(is_counted_on).count() > voters.len() / 2
+            && self.state.members.is_quorum(is_counted_on)
     }
 }

@@ -52,6 +52,12 @@ impl Members {
         self.joint.as_ref().map_or(std::slice::from_ref(&self.voters), |groups| groups)
     }
 
+    /// Whether the voters that `is_counted` picks are enough for a decision.
+    pub fn is_quorum(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let count = |group: &[NodeId]| group.iter().filter(|&&node| is_counted(node)).count();
+        self.groups().iter().all(|group| 2 * count(group) > group.len())
+    }
+
     /// The voters, without those that are only joining.
     pub fn old_group(&self) -> &[NodeId] {
         &self.groups()[0]

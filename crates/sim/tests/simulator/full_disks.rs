@@ -4,7 +4,7 @@ use tagline_log::store::{Disk, FileName, StoreConfig};
 use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::{ClientId, Fate, Shape, Stop, User, ms};
 
-use crate::stage::{NODES, Stage};
+use crate::stage::{HOME, NODES, Stage};
 
 const SMALL_BYTES: u64 = 400 << 10;
 /// Space is low below 96 KiB. Half of that must be left wherever nobody needs the bytes.
@@ -192,5 +192,26 @@ fn repairs_leave_no_second_copies_however_often_a_disk_is_damaged() {
     stage.run_for(ms(30_000));
     let after_bytes = stage.disk(rotten).used_bytes();
     assert!(after_bytes < before_bytes * 3 / 2, "it grew from {before_bytes} to {after_bytes}");
+    stage.finish();
+}
+
+#[test]
+fn a_move_off_two_full_replicas_ends_although_producers_keep_trying() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    NODES[1..3].iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
+    let user = stage.user();
+    stage.wait_for("the producer to be refused", |it| !is_taken(it, user, bulk(0)));
+    // A full node first frees its waste.
+    for &node in NODES[1..3].iter().cycle().take(6) {
+        stage.disk(node).set_capacity(stage.disk(node).used_bytes() + RESERVE_BYTES);
+        stage.run_for(ms(2500));
+    }
+    stage.begin_move(&[NODES[0], NODES[3], NODES[4]]);
+    stage.wait_for("the newcomers to vote", |it| {
+        it.replica(NODES[0], HOME).unwrap().voters.len() > 3
+    });
+    let record = stage.client(user).publish(&[((bulk(0), 1, 1000), None)])[0];
+    stage.outcome(record);
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(0)));
     stage.finish();
 }
