@@ -9,4 +9,10 @@ are stored and not yet applied. If every voter that anybody knows of has answere
 
 **Tests.** `after_a_power_cut_the_voters_do_not_wait_for_a_newcomer_that_never_had_a_vote`, in `crates/sim/tests/simulator/regrouping.rs`. The test after it shows that they do wait if the newcomer had one.
 
-**Cost.** An answer to a poll has one more field. If a majority of the voters are rolled back to before a move while the newcomer is silent, they no longer wait for it. That is more than the minority that is promised.
+**A bug in the first fix.** When the control shard grows from three replicas to five, two old disks are a minority of the five, and yet a majority of the three. With a third replica that had lagged,
+they went on as the old group, and acknowledged records were lost. They did not even wait for a newcomer that was alive. Now the rule applies only if a majority of the voters is at least half of the shard's holders,
+and only after the newcomers have had 300 ms to answer. The tests are `two_old_disks_of_five_do_not_go_on_with_a_laggard_as_the_three_that_they_once_were` and the one after it.
+
+**Cost.** An answer to a poll has one more field. If half of a moving shard's holders are rolled back to before the move while the newcomer is silent, they no longer wait for it. That is more than the minority that is promised.
+
+**What remains.** If power fails while three voters have two newcomers, and one of those stays away, an operator must vouch. The others cannot tell that from the run above.

@@ -160,9 +160,9 @@ impl Standing {
             if is_hasty {
                 return None;
             }
-            if !self.has_enough(members, placement, heard_leader)
-                && !self.has_heard_all_voters(own, voters.iter().chain(upcoming), placement)
-            {
+            let lacks_no_voter = self.may_do_without_newcomers(members, placement)
+                && self.has_heard_all_voters(own, voters.iter().chain(upcoming), placement);
+            if !lacks_no_voter && !self.has_enough(members, placement, heard_leader) {
                 return self.conclude_by_witness(term);
             }
             // A leader that has not answered may still be counting an earlier life's
@@ -250,6 +250,15 @@ impl Standing {
         let doubts = self.doubts(placement.holders());
         let covers_any = doubts == 0 || groups().all(|group| doubts < group.len() / 2);
         groups().all(|group| self.covers(group)) && (heard_leader || covers_any)
+    }
+
+    /// Old disks can hide a change of voters if they are a majority of a group. So that must take at
+    /// least half of the holders, as it does not when three grow to five. Even then, a newcomer that
+    /// is alive gets the time to answer.
+    fn may_do_without_newcomers(&self, members: &Members, placement: &Placement) -> bool {
+        let holders = placement.holders().count();
+        self.poll.age_ticks >= LEADER_TICKS
+            && members.groups().iter().all(|group| 2 * (group.len() / 2 + 1) >= holders)
     }
 
     /// Whether the answers prove that no silent holder has a vote. A later change of voters would be

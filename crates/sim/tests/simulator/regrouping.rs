@@ -137,3 +137,83 @@ fn a_founder_that_restarts_on_a_disk_from_before_the_shard_does_not_found_it_aga
         stage.finish();
     }
 }
+
+/// Moves the shard while its third replica lags, and saves a record. Then all nodes stop, and the first
+/// three come back, two of them on disks from before the newcomers had a vote.
+fn roll_back_two_beside_a_laggard(wanted: &[NodeId]) -> Stage {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    let (writer, [first, second, laggard, ..]) = (stage.writer(HOME), NODES);
+    stage.save(writer, ORDERS);
+    begin_move_everywhere(&mut stage, wanted);
+    let has_polled =
+        |it: &Stage, node| it.replica(node, HOME).is_some_and(|it| it.role != Role::Returning);
+    stage.step_until(|it| wanted.iter().all(|&node| has_polled(it, node)));
+    let backups = [first, second].map(|node| (node, stage.disk(node).snapshot()));
+    stage.isolate(laggard);
+    stage.step_until(|it| it.replica(first, HOME).unwrap().voters == wanted);
+    stage.append(writer, ORDERS);
+    stage.run_for(ms(500));
+
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    backups.iter().for_each(|(node, backup)| stage.disk(*node).restore(backup));
+    stage.heal();
+    for node in [first, second, laggard] {
+        stage.start(node).unwrap();
+        stage.offer_topology(node);
+        stage.run_for(ms(40));
+    }
+    stage
+}
+
+#[test]
+fn two_old_disks_of_five_do_not_go_on_with_a_laggard_as_the_three_that_they_once_were() {
+    let mut stage = roll_back_two_beside_a_laggard(&NODES);
+    stage.run_for(ms(5000));
+    assert_eq!(stage.leader(HOME), None, "it goes on without an acknowledged record");
+    NODES[3..].iter().for_each(|&node| stage.start(node).unwrap());
+    stage.finish();
+}
+
+#[test]
+fn a_newcomer_that_is_only_a_little_late_is_heard_before_the_old_voters_go_on() {
+    let mut stage = roll_back_two_beside_a_laggard(&[NODES[0], NODES[1], NODES[3]]);
+    stage.run_for(ms(40));
+    assert_eq!(stage.role(NODES[0]), Role::Returning);
+    NODES[3..].iter().for_each(|&node| stage.start(node).unwrap());
+    stage.finish();
+}
+
+#[test]
+fn a_founder_that_is_found_to_be_restored_with_its_memory_does_not_found_the_shard_again() {
+    let ([keeper, restored, laggard, ..], new) = (NODES, ShardId(2));
+    let begin = || {
+        let mut stage = Stage::new(Shape { nodes: 4, shards: 2, replicas: 3 }, None);
+        stage.nodes().for_each(|node| stage.tell_of_unmade_shards(node));
+        stage.run_for(ms(1000));
+        stage
+    };
+    let (mut stage, snapshot) = (begin(), begin());
+    stage.isolate(laggard);
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(new, Placement::new(NODES[..3].to_vec()));
+    stage.announce(topology);
+    stage.wait_for("a leader", |it| it.leader(new).is_some());
+    let writer = stage.writer(new);
+    stage.save(writer, Tag::local(new, 100, 0));
+    let (writer, tag) = (stage.writer(ShardId(1)), Tag::local(ShardId(1), 100, 0));
+    for _ in 0..10 {
+        stage.save(writer, tag);
+        stage.run_for(ms(100));
+    }
+
+    // The fourth node shares another shard with it, and tells it so before it gets the topology.
+    stage.stop(keeper, Stop::PowerCut);
+    stage.cut(restored, NODES[3]);
+    stage.restore_with_memory(restored, snapshot.into_world());
+    stage.run_for(ms(1000));
+    stage.heal();
+    stage.run_for(ms(5000));
+    assert_eq!(stage.leader(new), None, "it goes on without an acknowledged record");
+    stage.start(keeper).unwrap();
+    stage.finish();
+}
