@@ -152,8 +152,8 @@ fn only_one_peer_is_a_witness_since_the_other_may_miss_the_next_life() {
     stage.finish();
 }
 
-#[test]
-fn a_change_of_voters_while_it_is_stopped_voids_the_record() {
+/// Stops a replica at the start of a move, and starts it once the witness has had so many voters.
+fn waits_after_a_change_to(voter_counts: &[usize]) {
     let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
     stage.begin_move(&[WITNESS, STOPPED, NODES[3]]);
     stage.nodes().for_each(|node| stage.offer_topology(node));
@@ -163,14 +163,26 @@ fn a_change_of_voters_while_it_is_stopped_voids_the_record() {
     assert_eq!(stage.role(STOPPED), Role::Returning);
     assert_eq!(stage.replica(STOPPED, HOME).unwrap().waiting_for, []);
     stage.stop(STOPPED, Stop::Kill);
-    let has_changed = |it: &mut Stage| !it.replica(WITNESS, HOME).unwrap().voters.contains(&THIRD);
-    stage.wait_for("the group to change", has_changed);
+    for &count in voter_counts {
+        stage.step_until(|it| it.replica(WITNESS, HOME).unwrap().voters.len() == count);
+    }
     stage.isolate(THIRD);
     stage.isolate(NODES[3]);
+    stage.run_for(ms(200));
     stage.start(STOPPED).unwrap();
     stage.run_for(ms(3000));
     assert_eq!(stage.role(STOPPED), Role::Returning);
     stage.finish();
+}
+
+#[test]
+fn a_change_of_voters_while_it_is_stopped_voids_the_record() {
+    waits_after_a_change_to(&[4, 3]);
+}
+
+#[test]
+fn so_does_one_that_the_witness_has_stored_and_not_yet_seen_commit() {
+    waits_after_a_change_to(&[4]);
 }
 
 #[test]
