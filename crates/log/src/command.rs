@@ -353,7 +353,8 @@ pub struct Fence {
     /// The position of the fence before this one, if the shard knows of any.
     pub previous: Option<Position>,
     /// Names the last time that all of the shard's replicas restarted together, as they do in a
-    /// restore from a backup. Two restores from one backup have different names.
+    /// restore from a backup. Two restores from one backup have different names. A shard that was added
+    /// to a running cluster has one from the start.
     pub cold_start: Option<u64>,
 }
 

@@ -41,6 +41,11 @@ impl Topology {
         self.shards.keys().next_back().map_or(ShardId(0), |last| ShardId(last.0.saturating_add(1)))
     }
 
+    /// Whether it has not changed since its cluster was founded, except by its first branch.
+    pub(crate) fn is_as_founded(&self) -> bool {
+        self.version <= 1 + u64::from(!self.lineage.is_empty())
+    }
+
     /// Whether neither can have come from the other, so that a restore has undone one of them.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let (older, newer) =

@@ -6,10 +6,23 @@
 //!
 //! A cold start ends the instances of [bound](crate::Append::is_bound) writers. What they have in
 //! memory may follow from records, of this shard or of any other, that no longer exist.
+//!
+//! A shard's very first proposal is a cold start too, since the shard may have been added after a
+//! restore. Only the shards with which a cluster is founded are spared that.
 
 use super::Replica;
+use crate::Stamp;
 
 impl Replica {
+    /// Whether it must mark its first proposal, if it takes the lead now.
+    pub(super) fn is_cold(&self) -> bool {
+        let tail = self.raft.store();
+        let unapplied = tail.end().index.saturating_sub(self.applied.index);
+        let is_blank = self.state.last_stamp == Stamp::ZERO
+            && unapplied <= tail.term_starts_after(self.applied.term).count() as u64;
+        !(self.is_warm || self.is_original && is_blank)
+    }
+
     /// Notes whether a living leader has got past the proposal that it would have marked.
     pub(super) fn note_warmth(&mut self) {
         self.is_warm |= self.leader().is_some()

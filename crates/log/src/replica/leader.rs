@@ -297,7 +297,7 @@ impl Replica {
                 cx.health.note_lost_lead(cx.ticks);
             }
             self.abdicate(cx);
-            self.leadership = term.map(|term| Leadership::new(term, !self.is_warm));
+            self.leadership = term.map(|term| Leadership::new(term, self.is_cold()));
         }
     }
 

@@ -113,6 +113,8 @@ pub(crate) struct Replica {
     changed_index: u64,
     /// Whether it has seen its shard at work since the node started: see [`cold_start`].
     is_warm: bool,
+    /// Whether this process made it, empty, when the cluster was founded.
+    is_original: bool,
 }
 
 impl Replica {
@@ -123,6 +125,8 @@ impl Replica {
         disk: RecoveredShard,
         cx: &mut Context,
     ) -> Self {
+        let is_original =
+            disk.checkpoint.is_none() && disk.entries.is_empty() && cx.topology.is_as_founded();
         let founded = || ShardState::new(shard, founders).with_producer_limits(cx.tuning.producers);
         let (applied, state) = match disk.checkpoint {
             Some(Checkpoint { end, state }) => (end, ShardState::decode(&state, shard)),
@@ -178,6 +182,7 @@ impl Replica {
             mends: 0,
             changed_index: 0,
             is_warm: false,
+            is_original,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);

@@ -164,11 +164,9 @@ impl ShardState {
         self.has_proposal_in_term = false;
     }
 
-    /// Every replica has restarted, perhaps from a backup, unless this is the shard's first proposal.
+    /// Every replica has restarted or is new, perhaps after a restore from a backup.
     pub fn start_cold(&mut self) {
-        if self.last_stamp > Stamp::ZERO {
-            self.writers.interrupt_all();
-        }
+        self.writers.interrupt_all();
     }
 
     /// Carries out a proposal, and returns each command's outcome. Its slices are handed to `take`

@@ -77,3 +77,21 @@ fn a_worker_whose_clock_stood_still_through_a_restore_begins_no_undone_plan() {
     let entries = scene.job.progress(&mut scene.world).0;
     assert_eq!(entries, 2 * ACCOUNTS as usize, "tasks have committed by an undone plan");
 }
+
+#[test]
+fn a_shard_that_is_added_after_a_restore_takes_no_commit_by_an_undone_plan() {
+    let mut scene = with_an_undone_upgrade();
+    let Scene { world, job, worker, .. } = &mut scene;
+    job.renew_claims(world, *worker, false);
+    let shard = job.add_shard(world, vec![RESTORED]);
+    ALL_NODES.into_iter().for_each(|node| world.offer_topology(node));
+    let number = job.decide_move(job.movables().remove(OTHER_READER), shard).unwrap();
+    job.dispatch(world, number);
+    scene.pay_rounds(4);
+    scene.world.resume(scene.worker);
+    scene.pay_rounds(10);
+    let report = scene.report(OTHER_READER);
+    assert!(report.doubted_claim.is_some(), "a task runs by an undone plan: {report:?}");
+    scene.hand_all_to(scene.worker);
+    scene.finish();
+}
