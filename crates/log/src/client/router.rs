@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::Transmit;
 use super::vigil::{Debt, Step, Vigil};
 use crate::protocol::{Request, RequestId};
-use crate::{NodeId, ShardId, Topology};
+use crate::{Branch, NodeId, ShardId, Topology};
 
 pub(super) struct Router {
     topology: Topology,
     /// Another that is no newer, and the nodes that have given it since any last gave ours.
     rival: Option<(Topology, BTreeSet<NodeId>)>,
+    /// The last branch of each node of another history that a search has found.
+    strangers: BTreeMap<NodeId, Option<Branch>>,
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
     links: BTreeMap<NodeId, Vigil>,
@@ -30,6 +32,7 @@ impl Router {
         Self {
             topology,
             rival: None,
+            strangers: BTreeMap::new(),
             leaders,
             links,
             are_candidates_stale: false,
@@ -73,18 +76,26 @@ impl Router {
         }
     }
 
-    /// The same for a node that our topology need not list. If it is of another history, it may be
-    /// left over from before a restore, so it is heard only while our control shard is out of reach.
+    /// The same for a node that our topology need not list. Of two histories, either may be left over
+    /// from before a restore. So another is taken only once most replicas of its control shard have
+    /// given it, while most of ours are out of reach.
     pub fn hear_stranger(&mut self, node: NodeId, topology: &Topology) {
-        let is_in_touch = control_replicas(&self.topology).any(|it| self.is_usable(it));
-        if !(is_in_touch && topology.conflicts_with(&self.topology)) {
-            self.hear(node, topology);
+        if !topology.conflicts_with(&self.topology) {
+            return self.hear(node, topology);
+        } else if holds_for_most_of_control(&self.topology, |it| self.is_usable(it)) {
+            return self.strangers.clear();
+        }
+        let branch = topology.lineage.last().copied();
+        self.strangers.insert(node, branch);
+        if holds_for_most_of_control(topology, |it| self.strangers.get(&it) == Some(&branch)) {
+            self.adopt(topology);
         }
     }
 
     fn adopt(&mut self, topology: &Topology) {
         let is_gone = |shard| !topology.shards.contains_key(shard);
         self.shards_lost += self.topology.shards.keys().filter(|&it| is_gone(it)).count() as u64;
+        self.strangers.clear();
         self.leaders.retain(|shard, _| topology.shards.contains_key(shard));
         self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
         (self.topology, self.rival, self.are_candidates_stale) = (topology.clone(), None, true);
@@ -262,10 +273,15 @@ fn control_replicas(topology: &Topology) -> impl Iterator<Item = NodeId> {
     topology.shards.get(&ShardId::CONTROL).into_iter().flat_map(|it| it.replicas.iter().copied())
 }
 
+fn holds_for_most_of_control(topology: &Topology, holds: impl Fn(NodeId) -> bool) -> bool {
+    2 * control_replicas(topology).filter(|&it| holds(it)).count()
+        > control_replicas(topology).count()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Branch, Placement};
+    use crate::Placement;
 
     /// Five nodes, of which the first three have every shard.
     fn topology(version: u64, shards: u16) -> Topology {
@@ -304,18 +320,47 @@ mod tests {
         assert_eq!((router.topology(), router.shards_lost), (&restored, 1));
     }
 
-    #[test]
-    fn a_stranger_of_another_history_is_heard_only_while_the_control_shard_is_out_of_reach() {
-        let branch = |id| vec![Branch { since: 2, id }];
-        let ours = Topology { lineage: branch(20), ..topology(4, 2) };
-        let other = Topology { lineage: branch(50), ..topology(9, 3) };
-        let mut router = Router::new(ours.clone());
-        for node in (1..=3).map(NodeId) {
-            router.hear_stranger(NodeId(6), &other);
-            assert_eq!(router.topology(), &ours);
-            router.lost(node);
+    /// A topology of the branch `id`, whose control shard is on three nodes from `first` on.
+    fn history(id: u64, version: u64, first: u32) -> Topology {
+        let nodes = Vec::from_iter((first..first + 3).map(NodeId));
+        Topology {
+            version,
+            nodes: nodes.iter().map(|&node| (node, String::new())).collect(),
+            shards: [(ShardId::CONTROL, Placement::new(nodes))].into(),
+            lineage: vec![Branch { since: 2, id }],
         }
-        router.hear_stranger(NodeId(6), &other);
+    }
+
+    #[test]
+    fn one_node_of_an_undone_history_draws_no_client_away_during_an_outage() {
+        let (restored, undone) = (history(20, 4, 1), history(50, 9, 6));
+        let mut router = Router::new(restored.clone());
+        (1..=3).for_each(|node| router.lost(NodeId(node)));
+        (0..3).for_each(|_| router.hear_stranger(NodeId(6), &undone));
+        assert_eq!(router.topology(), &restored);
+    }
+
+    #[test]
+    fn one_node_of_an_undone_history_keeps_no_client_from_the_restored_cluster() {
+        let (restored, undone) = (history(20, 4, 1), history(50, 9, 6));
+        let mut router = Router::new(undone.clone());
+        (7..=8).for_each(|node| router.lost(NodeId(node)));
+        router.hear_stranger(NodeId(1), &restored);
+        router.hear_stranger(NodeId(6), &undone);
+        router.hear_stranger(NodeId(2), &restored);
+        assert_eq!(router.topology(), &restored);
+    }
+
+    #[test]
+    fn strangers_of_another_history_are_heard_only_while_the_control_shard_is_out_of_reach() {
+        let (ours, other) = (history(20, 4, 1), history(50, 9, 6));
+        let mut router = Router::new(ours.clone());
+        for lost in (1..=2).map(NodeId) {
+            (6..=8).for_each(|node| router.hear_stranger(NodeId(node), &other));
+            assert_eq!(router.topology(), &ours);
+            router.lost(lost);
+        }
+        (6..=7).for_each(|node| router.hear_stranger(NodeId(node), &other));
         assert_eq!(router.topology(), &other);
     }
 }

@@ -1,13 +1,14 @@
 //! Finding a cluster from a [`Contact`]: when a session opens, and again whenever the nodes that it
 //! knows are of no help.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
 
 use super::link::ConnectError;
 use crate::store::{FolderState, Identity};
-use crate::{ClusterIdentity, Contact, Introduction, Session, Topology};
+use crate::{ClusterIdentity, Contact, Introduction, Session, ShardId, Topology};
 
 /// The least time between two searches of one session.
 const SEARCH_PAUSE: Duration = Duration::from_secs(2);
@@ -54,12 +55,15 @@ pub(super) struct Rediscovery {
     /// The version of the topology that the contact was last told of.
     noted_version: Option<u64>,
     questions: Questions,
+    /// The addresses that the last search has asked.
+    asked: BTreeSet<String>,
     searched_at: Option<Instant>,
 }
 
 impl Rediscovery {
     pub fn new(contact: Contact) -> Self {
-        Self { contact, noted_version: None, questions: JoinSet::new(), searched_at: None }
+        let (questions, asked) = Default::default();
+        Self { contact, noted_version: None, questions, asked, searched_at: None }
     }
 
     /// Passes on the answers that have come, and asks again if the session wants that. The session
@@ -68,6 +72,9 @@ impl Rediscovery {
         while let Some(outcome) = self.questions.try_join_next() {
             if let Ok(Ok((owner, topology))) = outcome {
                 session.hear_topology(owner.node, &topology);
+                if topology.conflicts_with(session.topology()) {
+                    self.ask_control_shard(&topology);
+                }
             }
         }
         let version = Some(session.topology().version);
@@ -78,6 +85,18 @@ impl Rediscovery {
         if session.take_search_request() && self.searched_at.is_none_or(|at| at.elapsed() >= pause)
         {
             (self.questions, self.searched_at) = (ask_all(&self.contact), Some(Instant::now()));
+            self.asked = self.contact.known_addresses();
+        }
+    }
+
+    /// Another history counts only if most of these give it, and the contact may not know them.
+    fn ask_control_shard(&mut self, topology: &Topology) {
+        let control = topology.shards.get(&ShardId::CONTROL).into_iter();
+        let nodes = control.flat_map(|place| &place.replicas);
+        for address in nodes.filter_map(|node| topology.nodes.get(node)) {
+            if self.asked.insert(address.clone()) {
+                self.questions.spawn(ask(self.contact.clone(), address.clone()));
+            }
         }
     }
 }

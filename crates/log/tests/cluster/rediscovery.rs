@@ -70,3 +70,18 @@ async fn a_client_finds_a_restored_cluster_although_all_its_nodes_were_added_aft
     restored.server.set_topology(topology);
     assert_is_served_by(&client, 1).await;
 }
+
+#[tokio::test]
+async fn a_client_finds_a_restored_cluster_whose_control_shard_has_moved_to_an_unknown_node() {
+    let (known, unknown, undone) = (generation(1, 1), generation(3, 1), generation(2, 9));
+    let client = connect(&Contact::from(&known.address)).await;
+    client.learn(undone.topology.clone());
+    assert_is_served_by(&client, 2).await;
+
+    let mut topology = Topology { version: 2, ..unknown.topology.clone() };
+    topology.nodes.extend(known.topology.nodes.clone());
+    topology.lineage.push(Branch { since: 2, id: 20 });
+    [&known, &unknown].into_iter().for_each(|it| it.server.set_topology(topology.clone()));
+    drop(undone);
+    assert_is_served_by(&client, 3).await;
+}
