@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
@@ -43,13 +43,24 @@ fn await_load(cli: &Cli) {
     cli.wait_until("the load has begun", Duration::from_secs(60), has_load).unwrap();
 }
 
-/// Runs a test whose faults must all fall within its load, whose length is fixed in advance. How long
-/// faults take depends on the machine, so a run that says that its load ended first is followed by one
-/// that is twice as long. Every run must pass all of its checks.
-fn with_long_enough_load(first_seconds: u64, run: impl Fn(&str) -> bool) {
-    let load = |seconds| MESSY_LOAD.replace("--seconds 4", &format!("--seconds {seconds} --audit"));
-    let is_covered = (0..6).any(|doublings| run(&load(first_seconds << doublings)));
-    assert!(is_covered, "every load ended before the last fault");
+/// A messy and audited load that goes on for so long, and then until it is told to finish.
+struct OpenEndedLoad(Child);
+
+impl OpenEndedLoad {
+    fn start(cluster: &LocalCluster, least_seconds: u64) -> Self {
+        let length = format!("--seconds {least_seconds} --until-eof --audit");
+        let mut command = bench(cluster, &MESSY_LOAD.replace("--seconds 4", &length));
+        Self(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Checks that the load has lasted until now, and that every answer was right.
+    #[track_caller]
+    fn finish(mut self) {
+        assert_eq!(self.0.try_wait().unwrap(), None, "the load had ended before the last fault");
+        let output = self.0.wait_with_output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success(), "{:#}", report["violations"]);
+    }
 }
 
 #[test]
@@ -177,51 +188,39 @@ fn run_three_shares(options: &str, lead_s: u64) -> [Output; 3] {
 
 #[test]
 fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
-    with_long_enough_load(10, |load| {
-        let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
-        let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
-        let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
-        cluster.cli().run(&words(job)).unwrap();
-        let status = cluster.cli().status().unwrap();
-        let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
+    let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
+    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    cluster.cli().run(&words(job)).unwrap();
+    let status = cluster.cli().status().unwrap();
+    let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
 
-        let (is_covered, (report, success)) = std::thread::scope(|scope| {
-            let run = scope.spawn(|| report(&mut bench(&cluster, load)));
-            await_load(cluster.cli());
-            for node in leaving.map(Option::unwrap) {
-                cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
-                node.process().kill().unwrap();
-            }
-            (!run.is_finished(), run.join().unwrap())
-        });
-        assert!(success, "{:#}", report["violations"]);
-        assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
-        is_covered
-    });
+    let load = OpenEndedLoad::start(&cluster, 10);
+    await_load(cluster.cli());
+    for node in leaving.map(Option::unwrap) {
+        cluster.cli().run(&["drain", &node.id.to_string()]).unwrap();
+        node.process().kill().unwrap();
+    }
+    load.finish();
+    assert!(cluster.cli().status().unwrap().shards.iter().all(|it| !it.replicas.contains(&2)));
 }
 
 #[test]
 fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
-    with_long_enough_load(8, |load| {
-        let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
-        let cluster = with_job(job);
-        let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
+    let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
+    let cluster = with_job(job);
+    let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
 
-        let (is_covered, (report, success)) = std::thread::scope(|scope| {
-            let run = scope.spawn(|| report(&mut bench(&cluster, load)));
-            await_load(cluster.cli());
-            json("shard add 3 --json").unwrap();
-            let moves = json("shard rebalance --json").unwrap();
-            assert_ne!(moves, Value::Array(Vec::new()));
-            (!run.is_finished(), run.join().unwrap())
-        });
-        assert!(success, "{:#}", report["violations"]);
-        let shards = json("shard list --json").unwrap();
-        let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
-        assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
-        assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
-        is_covered
-    });
+    let load = OpenEndedLoad::start(&cluster, 8);
+    await_load(cluster.cli());
+    json("shard add 3 --json").unwrap();
+    let moves = json("shard rebalance --json").unwrap();
+    assert_ne!(moves, Value::Array(Vec::new()));
+    load.finish();
+    let shards = json("shard list --json").unwrap();
+    let mut tasks = shards.as_array().unwrap().iter().map(|it| it["tasks"].as_u64().unwrap());
+    assert!(tasks.all(|count| (2..=3).contains(&count)), "{shards}");
+    assert_eq!(json("shard rebalance --json").unwrap(), Value::Array(Vec::new()));
 }
 
 #[test]
@@ -273,33 +272,26 @@ fn every_answer_is_right_with_no_memory_for_state_when_caches_are_deleted_and_da
 
 #[test]
 fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
-    with_long_enough_load(15, |load| {
-        let layout = Layout { restart: false, ..Layout::default() };
-        let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
-        let cli = cluster.cli().clone();
-        let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
-        cli.run(&words(job)).unwrap();
-        let mut command = bench(&cluster, load);
-        let run = std::thread::spawn(move || report(&mut command));
-        std::thread::sleep(Duration::from_secs(2));
-        await_load(&cli);
+    let layout = Layout { restart: false, ..Layout::default() };
+    let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let cli = cluster.cli().clone();
+    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    cli.run(&words(job)).unwrap();
+    let load = OpenEndedLoad::start(&cluster, 15);
+    std::thread::sleep(Duration::from_secs(2));
+    await_load(&cli);
 
-        let mut is_covered = true;
-        for node in cli.status().unwrap().nodes {
-            is_covered &= !run.is_finished();
-            let command_line = node.process().command_line().unwrap();
-            node.process().terminate().unwrap();
-            while !node.process().has_ended() {
-                std::thread::sleep(Duration::from_millis(10));
-            }
-            assert!(cli.run(&words("wait --timeout 0s")).is_err(), "{} is missed", node.name());
-            cluster.spawn(&command_line).unwrap();
-            cli.run(&words("wait --timeout 1m")).unwrap();
+    for node in cli.status().unwrap().nodes {
+        let command_line = node.process().command_line().unwrap();
+        node.process().terminate().unwrap();
+        while !node.process().has_ended() {
+            std::thread::sleep(Duration::from_millis(10));
         }
-        let (report, success) = run.join().unwrap();
-        assert!(success, "{:#}", report["violations"]);
-        is_covered
-    });
+        assert!(cli.run(&words("wait --timeout 0s")).is_err(), "{} is missed", node.name());
+        cluster.spawn(&command_line).unwrap();
+        cli.run(&words("wait --timeout 1m")).unwrap();
+    }
+    load.finish();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use humantime::parse_duration;
 
 use super::setup::{Setup, follow, fresh_seed, settle_disk, watch};
@@ -39,6 +39,9 @@ pub struct BenchBilling {
     /// How long to send
     #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
+    /// Go on sending after that until standard input ends, for an hour at most
+    #[arg(long, hide = true, conflicts_with = "share")]
+    until_eof: bool,
     /// Seconds left out of the latency figures; at most half the run
     #[arg(long, default_value_t = 5, value_name = "SECONDS")]
     warmup: u64,
@@ -105,7 +108,7 @@ impl BenchBilling {
         let usual = if has_job { CONTRACT_ATTRIBUTION } else { EVERYDAY_ATTRIBUTION };
         let load = Load {
             rate: self.rate,
-            duration: Duration::from_secs(self.seconds),
+            duration: Duration::from_secs(self.seconds + if self.until_eof { 3600 } else { 0 }),
             seed: self.seed.unwrap_or_else(fresh_seed),
             attribution: self.attribution.unwrap_or(usual),
             lateness: self.lateness,
@@ -134,6 +137,11 @@ impl BenchBilling {
         let mut trial = Trial::start(cli.address(), plan)?;
         status.iter().for_each(|status| watch(&trial, status));
         self.watch.iter().for_each(|(name, process)| trial.watch(name, *process));
+        if self.until_eof {
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
+            ensure!(trial.now() < load.duration, "the load ended before standard input did");
+            trial.wind_down(Duration::from_secs(self.seconds));
+        }
         follow(&trial, load.duration);
         let report = trial.finish();
 

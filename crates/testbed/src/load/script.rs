@@ -73,6 +73,8 @@ pub(crate) struct Script {
     advertisers: Arc<Advertisers>,
     beats_per_second: f64,
     last_beat: u64,
+    /// The last beat as it was planned. Orphans click on impressions beyond it.
+    latest_beat: u64,
     /// For each lane, how many beats a click follows its impression.
     ages: [u64; LANES as usize],
     /// For each lane, how many beats a held-back impression follows its click.
@@ -90,13 +92,15 @@ impl Script {
         let quickest = QUICKEST_CLICK.as_secs_f64();
         let spread = 0.9 * load.attribution.as_secs_f64() / quickest;
         let longest_delay = 2.0 * load.lateness.as_secs_f64();
+        let last_beat = (load.duration.as_secs_f64() * beats_per_second) as u64;
         Self {
             start_ms,
             partitions,
             producers: 1,
             advertisers: Arc::new(Advertisers::new(draw(load.seed, Purpose::Names, 0) as u32)),
             beats_per_second,
-            last_beat: (load.duration.as_secs_f64() * beats_per_second) as u64,
+            last_beat,
+            latest_beat: last_beat,
             ages: std::array::from_fn(|lane| in_beats(quickest * spread.powf(place(lane)))),
             delays: std::array::from_fn(|lane| in_beats(longest_delay * place(lane)) + LANES),
             accounts: vec![(0, 0); Advertisers::COUNT],
@@ -137,8 +141,14 @@ impl Script {
         self.last_beat
     }
 
-    /// Moves the last beat, to a time that has not been played yet. A load with orphans or early
-    /// clicks must keep its end, since those depend on it.
+    /// How far ahead an early click's impression can be.
+    pub fn foresight(&self) -> Duration {
+        let has_early_clicks = self.load.mess.late > 0.0;
+        self.due(if has_early_clicks { self.delays[LANES as usize - 1] + 1 } else { 0 })
+    }
+
+    /// Brings the last beat forward, to a time that is at least [`Script::foresight`] after all that
+    /// has been played. Then none of that depends on the change.
     pub fn end_at(&mut self, time: Duration) {
         self.last_beat = (time.as_secs_f64() * self.beats_per_second) as u64;
     }
@@ -283,7 +293,7 @@ impl Script {
                 (beat - draw(self.load.seed, Purpose::Click, beat) % ages, slot::FOR_LATE_CLICK)
             }
             ClickKind::Early => (beat + self.delays[lane(beat)], slot::HELD_BACK),
-            ClickKind::Orphan => (self.last_beat + beat, slot::USUAL),
+            ClickKind::Orphan => (self.latest_beat + beat, slot::USUAL),
             ClickKind::Usual | ClickKind::Duplicate => {
                 match beat.checked_sub(self.ages[lane(beat)]) {
                     Some(shown) => (shown, slot::USUAL),
@@ -345,60 +355,4 @@ fn draw(seed: u64, purpose: Purpose, number: u64) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
-    use rustc_hash::FxHashSet;
-
-    use super::*;
-    use crate::load::{Encoder, Mess};
-
-    fn script(seed: u64, mess: Mess) -> Script {
-        let [duration, attribution, lateness] = [20, 10, 5].map(Duration::from_secs);
-        let load = Load { rate: 10_000, duration, seed, attribution, lateness, mess };
-        Script::new(load, [3, 4, 4, 2], 1_800_000_000_000)
-    }
-
-    fn events(mut script: Script, stream: Stream) -> Vec<Event> {
-        let mut events = Vec::new();
-        for beat in 0..=script.last_beat() {
-            script.play(beat, stream, |_, event| events.push(*event));
-        }
-        events
-    }
-
-    #[test]
-    fn the_standard_load_has_the_contracts_mix_and_skew() {
-        let count = |stream, wanted: fn(&Event) -> bool| {
-            events(script(1, Mess::default()), stream).into_iter().filter(wanted).count()
-        };
-        assert_eq!(count(Stream::Bids, |it| matches!(it, Event::Bid { .. })), 140_000);
-        assert_eq!(count(Stream::Impressions, |it| matches!(it, Event::Impression(_))), 56_000);
-        assert_eq!(count(Stream::Clicks, |it| matches!(it, Event::Click(_))), 4_000);
-        assert_eq!(count(Stream::Budgets, |it| matches!(it, Event::Budget { .. })), 2_000);
-        let top = count(Stream::Bids, |it| matches!(it, Event::Bid { advertiser: 0, .. }));
-        assert!((20_500..22_500).contains(&top), "the top advertiser has 15%, not {top}");
-    }
-
-    #[test]
-    fn each_standard_click_matches_an_impression_of_its_own() {
-        let mut clicked = FxHashSet::default();
-        for event in events(script(2, Mess::default()), Stream::Clicks) {
-            if let Event::Click(Click { ts, impression, impression_id, .. }) = event {
-                assert!((0..=10_000).contains(&(ts - impression.unwrap().ts)));
-                assert!(clicked.insert(impression_id));
-            }
-        }
-    }
-
-    #[test]
-    fn a_seed_decides_every_byte() {
-        let bytes = |seed| {
-            let (script, mut encoder, mut bytes) =
-                (script(seed, Mess::SOME), Encoder::default(), vec![]);
-            for event in Stream::INPUTS.into_iter().flat_map(|it| events(script.clone(), it)) {
-                bytes.extend(encoder.encode(&event, script.advertisers()).1.unwrap_or_default());
-            }
-            bytes.into_iter().collect::<Vec<u8>>()
-        };
-        assert!(bytes(3) == bytes(3) && bytes(3) != bytes(4));
-    }
-}
+mod tests;

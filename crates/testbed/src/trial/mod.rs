@@ -215,11 +215,12 @@ impl Trial {
         self.now() < self.shared.end() && !self.shared.is_stopped()
     }
 
-    /// Ends the load sooner than was planned, and says when: after the next whole second, but not
-    /// before `earliest`. Only for the standard load, from one machine and without an audit.
+    /// Ends the load sooner than was planned, and says when: a whole second or two after what
+    /// has been sent is complete, but not before `earliest`. Only for a load from one machine.
     pub fn wind_down(&self, earliest: Duration) -> Duration {
         let mut end = self.shared.end.lock();
-        *end = Duration::from_secs(self.now().as_secs() + 2).max(earliest).min(*end);
+        let complete_at = self.now() + self.shared.script.foresight();
+        *end = Duration::from_secs(complete_at.as_secs() + 2).max(earliest).min(*end);
         *end
     }
 
@@ -252,8 +253,10 @@ impl Trial {
         if is_complete {
             self.oracle().close();
             if self.shared.plan.audits {
-                let (history, script) = (self.shared.history.lock(), &self.shared.script);
-                audited = history.audit(script, &self.directory, &mut self.oracle().findings);
+                let (history, mut script) =
+                    (self.shared.history.lock(), self.shared.script.clone());
+                script.end_at(self.shared.end());
+                audited = history.audit(&script, &self.directory, &mut self.oracle().findings);
             }
         }
         let troubles =
