@@ -10,3 +10,7 @@ worker as draining until that reaches the node again (`control/src/controller/cu
 **Tests.** `a_worker_that_cannot_reach_one_leader_loses_its_tasks_and_is_not_given_them_again` in `sim/tests/simulator/crowd.rs`, and `control/tests/controller/cuts.rs`.
 
 **Cost.** The worker loses all of its tasks, including those that did not need the node. Beats and reports have a new field.
+
+**What remains.** If every worker is cut off from one leader or another, the job stalls. Moving tasks cannot cure that, because a task after a shuffle reads from every shard.
+The lead would have to move to a replica that the workers reach, which has not been tried. See
+`known_issue_a_job_stalls_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach` in `sim/tests/simulator/crowd.rs`.

@@ -123,21 +123,23 @@ impl Crowd {
         breach.map_or(Ok(Starved { needless_takeovers, replacement }), Err)
     }
 
-    /// Makes a run in which one worker loses its link to a data shard's leader, for good. Gives the
-    /// number of its tasks before that, and after each of 30 seconds. Fails if any output is wrong,
+    /// Makes a run in which so many workers lose their links to a data shard's leader, for good. Gives
+    /// the number of their tasks before that, and after each of 30 seconds. Fails if any output is wrong,
     /// or never comes.
-    pub fn cut_one_link(self) -> Result<Vec<usize>, Breach> {
+    pub fn cut_links(self, workers: usize) -> Result<Vec<usize>, Breach> {
         let mut cluster = Cluster::gather(self)?;
         cluster.start_job()?;
         cluster.work_for(RUN_IN);
-        let (worker, world) = (cluster.workers[0], &mut cluster.world);
+        let (workers, world) = (cluster.workers[..workers].to_vec(), &mut cluster.world);
         let leader = world.leader(ShardId(1)).expect("the job runs");
         assert_ne!(Some(leader), world.leader(ShardId::CONTROL));
-        world.cut(worker, leader);
-        world.cut(leader, worker);
+        for &worker in &workers {
+            world.cut(worker, leader);
+            world.cut(leader, worker);
+        }
         let mut counts = Vec::new();
         for _ in 0..=30 {
-            counts.push(reports(&mut cluster.world, &[worker]).count());
+            counts.push(reports(&mut cluster.world, &workers).count());
             cluster.work_for(ms(1000));
         }
         cluster.deployment.finish(&mut cluster.world).pop().map_or(Ok(counts), Err)

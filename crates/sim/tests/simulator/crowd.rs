@@ -40,9 +40,15 @@ fn a_task_whose_thread_hangs_commits_again_within_two_seconds() {
 #[test]
 fn a_worker_that_cannot_reach_one_leader_loses_its_tasks_and_is_not_given_them_again() {
     for seed in 1..=3 {
-        let tasks = Crowd { workers: 10, seed }.cut_one_link().unwrap();
+        let tasks = Crowd { workers: 10, seed }.cut_links(1).unwrap();
         assert!(tasks[0] > 0 && tasks[8..].iter().all(|&count| count == 0), "{tasks:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "every payment to be accounted for")]
+fn known_issue_a_job_stalls_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach() {
+    Crowd { workers: 10, seed: 1 }.cut_links(10).unwrap();
 }
 
 #[test]
