@@ -10,3 +10,5 @@ after the backup from which a cluster was restored looks the same.
 **Tests.** `a_removed_node_that_is_switched_on_cannot_enrol_itself_again` in `control/tests/controller/shards.rs`, and `tagline/tests/control/replaced_peers.rs`.
 
 **Cost.** The catalog grows by one id for each removed node, and has a new format.
+
+A removed node learns of its removal only from a node that it knows. If all of those have been replaced, it stays out, but runs on alone until it is stopped.
