@@ -24,6 +24,9 @@ const GONE_TICKS: u64 = 500;
 const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
 /// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
 const MAX_GAP: Duration = Duration::from_secs(3);
+/// While the store has so many reads to do, a connection may have only a few queries among them.
+const MANY_READS: usize = 4096;
+const FEW_QUERIES: usize = 16;
 
 /// One request or subscription of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +52,8 @@ pub(crate) struct Context {
     pub(super) running_time: Duration,
     pub(super) outputs: VecDeque<Output>,
     pub(super) errands: FxHashMap<Ticket, (ShardId, Errand)>,
+    /// How many of the errands are each connection's queries.
+    pub(super) queries: FxHashMap<ConnectionId, usize>,
     pub(super) connections: FxHashMap<ConnectionId, Connection>,
     pub(super) push_limiter: PushLimiter,
     pub(super) peers: BTreeMap<NodeId, Peer>,
@@ -179,6 +184,7 @@ impl Context {
             }
         }
         for asker in askers {
+            self.end_query(asker);
             self.answer(asker, Err(crate::Refusal::NotLeader(None).into()));
         }
     }
@@ -253,6 +259,22 @@ impl Context {
     }
 
     pub fn await_store(&mut self, ticket: Ticket, shard: ShardId, errand: Errand) {
+        if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
+            *self.queries.entry(asker.connection).or_default() += 1;
+        }
         self.errands.insert(ticket, (shard, errand));
+    }
+
+    /// Whether a query may wait for the store.
+    pub fn has_room_for_query(&self, asker: Asker) -> bool {
+        self.errands.len() < MANY_READS
+            || self.queries.get(&asker.connection).is_none_or(|&count| count < FEW_QUERIES)
+    }
+
+    /// Notes that a query no longer waits for the store.
+    pub(super) fn end_query(&mut self, asker: Asker) {
+        if let Some(count @ 2..) = self.queries.remove(&asker.connection) {
+            self.queries.insert(asker.connection, count - 1);
+        }
     }
 }

@@ -150,6 +150,7 @@ impl Node {
             running_time: Duration::ZERO,
             outputs: Default::default(),
             errands: Default::default(),
+            queries: Default::default(),
             connections: Default::default(),
             push_limiter: Default::default(),
             peers: BTreeMap::new(),
@@ -322,6 +323,9 @@ impl Node {
             match event {
                 Event::Read { ticket, .. } | Event::Found { ticket, .. } => {
                     if let Some((shard, errand)) = cx.errands.remove(&ticket) {
+                        if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
+                            cx.end_query(asker);
+                        }
                         let replica =
                             self.replicas.get_mut(&shard).expect("errands end with their replica");
                         replica.handle_read(ticket, errand, event, cx);
@@ -381,6 +385,7 @@ fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
     let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
     for (_, (_, errand)) in orphans {
         if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
+            cx.end_query(asker);
             cx.answer(asker, Err(Refusal::NotLeader(None).into()));
         }
     }

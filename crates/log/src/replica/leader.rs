@@ -19,7 +19,7 @@ use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
-use crate::{Answer, Command, Failure, Operation, Query, Refusal, ShardId, Stamp, Tuning};
+use crate::{Answer, Command, Failure, Item, Operation, Query, Refusal, ShardId, Stamp, Tuning};
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
@@ -338,7 +338,9 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
         Operation::Command(command) => match command {
             Command::Append(_) => run_bytes,
             Command::Publish(items) => {
-                items.iter().map(|item| 32 + 24 * item.parts.len() + item.data.len()).sum()
+                let opening =
+                    |it: &Item| it.opening.as_ref().map_or(0, |it| 5 * it.checksums.len());
+                items.iter().map(|it| 32 + 24 * it.parts.len() + it.data.len() + opening(it)).sum()
             }
             Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
             Command::Hold(holds) => 30 * holds.len(),

@@ -88,6 +88,9 @@ impl Replica {
             Query::List => Answer::Tags(tags.list()),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
+            Query::Seek(..) | Query::Last(_) if !cx.has_room_for_query(asker) => {
+                return cx.answer(asker, Err(Refusal::Busy.into()));
+            }
             Query::Seek(tag, seek) => {
                 let ticket = cx.store.seek(self.shard, tag, seek);
                 return cx.await_store(ticket, self.shard, Errand::Seek(asker, tag));

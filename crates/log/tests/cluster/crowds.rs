@@ -1,7 +1,9 @@
 //! Very many subscriptions to one tag. A driver can keep to its budgets only between two flushes,
-//! so no single flush may give them all a copy of the tag's slices.
+//! so no single flush may give them all a copy of the tag's slices. And very many calls, which must
+//! not queue without limit.
 
 use tagline_log::protocol::{End, Request, RequestId, Response, Subscription};
+use tagline_log::store::Lane;
 use tagline_log::*;
 
 use crate::trio::{NODES, SHARD, TAG, Trio};
@@ -33,11 +35,17 @@ fn publication() -> Command {
 
 /// Flushes each node once, as a driver does, and gives the responses.
 fn flush(trio: &mut Trio) -> Vec<Response> {
+    flush_but_for(None, trio)
+}
+
+/// The same, but the jobs of one lane never end.
+fn flush_but_for(stuck: Option<Lane>, trio: &mut Trio) -> Vec<Response> {
     let mut responses = Vec::new();
     for from in NODES {
         trio.node(from).flush();
         for output in Vec::from_iter(std::iter::from_fn(|| trio.node(from).poll_output())) {
             match output {
+                Output::Job(job) if Some(job.lane()) == stuck => {}
                 Output::Job(job) => trio.node(from).handle_done(job.run()),
                 Output::Send { to, envelope, .. } => trio.node(to).handle_envelope(from, envelope),
                 Output::Respond(_, response) => responses.push(response),
@@ -84,4 +92,36 @@ fn a_client_whose_subscriptions_are_refused_is_told_why() {
     let responses = flush(&mut trio);
     assert!(responses.iter().all(|it| matches!(it, Response::Ended(_, End::TooManyTags))));
     assert_eq!(responses.len(), 3);
+}
+
+fn is_busy(response: &Response) -> bool {
+    matches!(response, Response::Answer(_, Err(Failure::Refused(Refusal::Busy))))
+}
+
+#[test]
+fn a_client_whose_seeks_pile_up_is_refused_and_another_is_not() {
+    let mut trio = Trio::new();
+    trio.call(publication());
+    let mut refuses = |client, count| {
+        let seek = Request::Call(RequestId(0), SHARD, Query::Seek(TAG, Seek::Offset(1)).into());
+        (0..count).for_each(|_| trio.node(NODES[0]).handle_request(client, seek.clone()).unwrap());
+        Vec::from_iter((0..10).flat_map(|_| flush_but_for(Some(Lane::Read), &mut trio)))
+            .iter()
+            .any(is_busy)
+    };
+    assert!(!refuses(CLIENT, 32));
+    assert!((0..1000).any(|_| refuses(CLIENT, 32)), "its seeks queue without limit");
+    assert!(!refuses(ConnectionId(3), 4));
+}
+
+#[test]
+fn the_checksums_of_an_opening_count_towards_a_leaders_backlog() {
+    let mut trio = Trio::new();
+    trio.call(publication());
+    let checksums = vec![std::num::NonZeroU32::MAX; 100_000];
+    let opening = Some(Box::new(Opening { first_ms: 0, checksums }));
+    let item = Item { opening, ..Item::new(TAG, 1, None, vec![0].into()) };
+    let call = Request::Call(RequestId(0), SHARD, Command::Publish(vec![item]).into());
+    (0..2).for_each(|_| ask(&mut trio, call.clone()));
+    assert!(flush(&mut trio).iter().any(is_busy), "both went into one entry");
 }
