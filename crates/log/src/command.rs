@@ -188,9 +188,9 @@ pub struct Item<B = Bytes> {
 
 /// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
 ///
-/// Such a source gives each part the [checksum](Part::checksum) of its last record. It keeps its
-/// records in order, and never cuts the rest of a part in two. So if this item repeats any stored
-/// record, it also repeats the last one of that record's part.
+/// Such a source gives each part the checksums of its [last](Part::checksum) record and its
+/// [middle](Part::middle_checksum) one. It keeps its records in order, and cuts the rest of a part
+/// only beyond the middle. So if this item repeats any stored record, it also repeats one of those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     /// The time of the first record.
@@ -227,6 +227,8 @@ pub struct Part {
     /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
     /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
+    /// The checksum of its middle record, if its source sends [`Opening`]s and may cut it in two.
+    pub middle_checksum: Option<NonZeroU32>,
     /// Set if its source may count from zero again within an epoch. Such a source must give
     /// checksums, and its first part is taken for a retry only while no later one is stored.
     pub may_restart: bool,
@@ -235,7 +237,7 @@ pub struct Part {
 impl Part {
     /// One without a checksum.
     pub fn new(serial: Serial, count: u32) -> Self {
-        Self { serial, count, checksum: None, may_restart: false }
+        Self { serial, count, checksum: None, middle_checksum: None, may_restart: false }
     }
 }
 

@@ -30,6 +30,8 @@ pub struct ProducedBatch {
     pub serial: Option<Serial>,
     /// See [`Part::checksum`].
     pub checksum: Option<NonZeroU32>,
+    /// See [`Part::middle_checksum`].
+    pub middle_checksum: Option<NonZeroU32>,
     /// See [`Part::may_restart`].
     pub may_restart: bool,
     /// See [`Item::opening`].
@@ -57,8 +59,8 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<Part> {
-        let Self { count, checksum, may_restart, .. } = *self;
-        self.serial.map(|serial| Part { serial, count, checksum, may_restart })
+        let Self { count, checksum, middle_checksum, may_restart, .. } = *self;
+        self.serial.map(|serial| Part { serial, count, checksum, middle_checksum, may_restart })
     }
 
     /// The item that stores it as it came.

@@ -26,6 +26,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         count: 1,
         max_timestamp_ms: 1000 - source,
         checksum: None,
+        middle_checksum: None,
         may_restart: false,
         opening: None,
         serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),

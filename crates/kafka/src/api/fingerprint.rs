@@ -3,6 +3,10 @@
 //! At a new epoch, librdkafka and franz-go may send all that is unanswered as new, on every partition.
 //! franz-go sends the same batches. librdkafka joins what is left of a batch whose first records have
 //! timed out with those behind it, so its records are looked at one by one.
+//!
+//! What is left of a full batch may no longer fit in one, because times are written relative to the
+//! first record's. But no record then grows by as much as the smallest one takes. So the cut comes
+//! beyond the middle, and there is none if half of the records have timed out.
 
 use std::num::NonZeroU32;
 
@@ -18,6 +22,8 @@ const MAX_LISTED: u32 = 1 << 16;
 pub struct Fingerprint {
     /// See [`tagline_log::Part::checksum`].
     pub checksum: Option<NonZeroU32>,
+    /// See [`tagline_log::Part::middle_checksum`].
+    pub middle_checksum: Option<NonZeroU32>,
     pub opening: Option<Box<Opening>>,
     /// If so, the log may judge the batch by its timestamps, so it must not be merged with others.
     pub begins_epoch: bool,
@@ -34,6 +40,7 @@ impl Fingerprint {
         let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });
         Self {
             checksum: is_whole.then(|| non_zero(batch.content_checksum())),
+            middle_checksum: None,
             opening: (is_by_record && begins_epoch).then(empty),
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
@@ -44,6 +51,8 @@ impl Fingerprint {
     pub fn add(&mut self, record: &Record) {
         if self.last_index == Some(record.index) {
             self.checksum = Some(non_zero(record.checksum()));
+        } else if self.last_index.is_some_and(|last| last / 2 == record.index) {
+            self.middle_checksum = Some(non_zero(record.checksum()));
         }
         if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
             if record.index == 0 {

@@ -285,6 +285,7 @@ fn validate(
         max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
         serial: serial_of(batch),
         checksum: fingerprint.checksum,
+        middle_checksum: fingerprint.middle_checksum,
         may_restart: library.may_restart_numbering(),
         opening: fingerprint.opening,
         is_repeat: false,

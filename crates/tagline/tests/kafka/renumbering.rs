@@ -45,6 +45,18 @@ fn what_librdkafka_has_left_of_a_stored_batch_is_not_stored_again_under_a_new_ep
 }
 
 #[test]
+fn neither_piece_of_a_stored_batch_that_librdkafka_cuts_at_a_new_epoch_is_stored_again() {
+    let (cluster, producer) = start();
+    let send = |epoch, values: &[&str]| {
+        send_as(&cluster, "librdkafka", batch(values, Some(Producer { epoch, ..producer }))).0
+    };
+    assert_eq!(send(0, &["1", "2", "3", "4", "5", "6"]), Ok(0));
+    assert_eq!(send(1, &["2", "3", "4"]), Err(UnknownServerError));
+    assert_eq!(send(2, &["5", "6"]), Err(UnknownServerError));
+    assert_eq!(send(3, &["7"]), Ok(6));
+}
+
+#[test]
 fn a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equals_the_first() {
     let (cluster, producer) = start();
     let (stored, mut wire) = send_as(&cluster, "kgo", batch(&["1"], Some(producer)));

@@ -41,17 +41,23 @@ pub(super) struct Window {
 struct Batch {
     count: u32,
     checksum: Option<NonZeroU32>,
+    middle_checksum: Option<NonZeroU32>,
     at: Published,
 }
 
-const UNUSED: Batch = Batch { count: 0, checksum: None, at: Published { offset: 0, logged_ms: 0 } };
+const UNUSED: Batch = Batch {
+    count: 0,
+    checksum: None,
+    middle_checksum: None,
+    at: Published { offset: 0, logged_ms: 0 },
+};
 
 impl Window {
     pub const EMPTY: Self =
         Self { epoch: 0, next: 0, stored: 0, peak_ms: 0, batches: [UNUSED; BATCHES] };
 
     pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
-        let Part { serial, count, checksum, may_restart } = part;
+        let Part { serial, count, checksum, may_restart, .. } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
@@ -97,7 +103,9 @@ impl Window {
 
     /// Whether a part that would begin a new epoch may repeat some of the stored records.
     pub fn may_overlap(&self, part: Part, Opening { first_ms, checksums }: &Opening) -> bool {
-        let is_listed = |batch: &Batch| batch.checksum.is_some_and(|it| checksums.contains(&it));
+        let is_listed = |batch: &Batch| {
+            batch.checksum.iter().chain(&batch.middle_checksum).any(|it| checksums.contains(it))
+        };
         let may_be_unlisted =
             |batch: &Batch| batch.count.min(part.count) as usize > checksums.len();
         let is_unsure = self.has_lost_batches() || self.batches.iter().any(may_be_unlisted);
@@ -112,12 +120,12 @@ impl Window {
     }
 
     pub fn record(&mut self, part: Part, time_ms: u64, at: Published) {
-        let Part { serial, count, checksum, .. } = part;
+        let Part { serial, count, checksum, middle_checksum, .. } = part;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
         self.batches.copy_within(..BATCHES - 1, 1);
-        self.batches[0] = Batch { count, checksum, at };
+        self.batches[0] = Batch { count, checksum, middle_checksum, at };
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
         self.stored = self.stored.saturating_add(count).min(MAX_STORED);
         self.peak_ms = self.peak_ms.max(time_ms);

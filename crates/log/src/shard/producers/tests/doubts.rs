@@ -111,7 +111,8 @@ fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
 /// Sends a batch of one record whose contents have this checksum, as franz-go would.
 fn send_contents(shard: &mut Shard, (epoch, first): (u16, u32), checksum: u32) -> Fate {
     let serial = Serial { source: 0, epoch, first, owner: 0 };
-    let part = Part { serial, count: 1, checksum: checksum.try_into().ok(), may_restart: true };
+    let part =
+        Part { checksum: checksum.try_into().ok(), may_restart: true, ..Part::new(serial, 1) };
     let (parts, time_ms) = (vec![part], shard.declared_ms);
     publish(shard, Item { parts, time_ms, ..Item::new(tag(0), 1, None, &b"x"[..]) })
 }
