@@ -92,6 +92,11 @@ impl<'a> Batch<'a> {
         Compression::from_code((self.attributes() & CODEC_MASK) as u8)
     }
 
+    /// Its leader epoch. Brokers set that, so what a producer puts there is only a habit of its library.
+    pub fn leader_epoch(self) -> i32 {
+        i32::from_be_bytes(self.field(at::LEADER_EPOCH))
+    }
+
     /// The producer's numbering, if it is idempotent.
     pub fn producer(self) -> Option<Producer> {
         let id = i64::from_be_bytes(self.field(at::PRODUCER_ID));

@@ -3,6 +3,7 @@
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
+use tagline_batch::Batch;
 
 use super::{APIS, Call};
 
@@ -16,7 +17,7 @@ pub enum Library {
     },
     Java,
     FranzGo,
-    /// It has given a name that is not known here. Applications can give franz-go one of their own.
+    /// It has given a name that is not known here. Applications can rename franz-go and librdkafka.
     Unknown,
     Other,
 }
@@ -24,16 +25,26 @@ pub enum Library {
 impl Library {
     /// Confluent's bindings of librdkafka give their own names.
     pub fn of(request: &ApiVersionsRequest) -> Self {
+        let version = request.client_software_version.as_str();
         match request.client_software_name.as_str() {
-            name if name.contains("rdkafka") || name.starts_with("confluent-kafka") => {
-                let release = librdkafka_release(&request.client_software_version);
-                Self::Librdkafka { knows_epochs: release >= Some((2, 1)) }
+            name if name.starts_with("confluent-kafka")
+                || [name, version].iter().any(|it| it.contains("rdkafka")) =>
+            {
+                Self::Librdkafka { knows_epochs: librdkafka_release(version) >= Some((2, 1)) }
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
             // These never count again, and their retries could fail the checks for those that do.
             "" | "sarama" | "kafka-python" => Self::Other,
             _ => Self::Unknown,
+        }
+    }
+
+    /// Tells a renamed librdkafka by a batch. It writes a leader epoch of 0, and franz-go one of -1.
+    pub fn having_sent(self, batch: Batch) -> Self {
+        match (self, batch.leader_epoch()) {
+            (Self::Unknown, 0) => Self::Librdkafka { knows_epochs: false },
+            _ => self,
         }
     }
 

@@ -15,7 +15,7 @@ use tagline_log::TagInfo;
 
 use super::fetch::Question;
 use super::list_offsets::describe;
-use super::{Call, code_of};
+use super::{Call, Library, code_of};
 use crate::door::tag_of;
 use crate::leader_epoch::NO_EPOCH;
 use crate::partitions::end_of_epoch;
@@ -62,7 +62,9 @@ pub async fn serve(
 async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u64, ResponseError> {
     let validations = &call.caller.validations;
     // Only librdkafka can be moved past the epoch that it names before it has the answer.
-    let may_move = call.caller.library.lock().is_librdkafka();
+    // An unknown name may be one that an application has given it.
+    let may_move =
+        matches!(*call.caller.library.lock(), Library::Librdkafka { .. } | Library::Unknown);
     let is_served = validations.lock().is_served(info.tag);
     let end = match may_move && is_served {
         // A restore would have broken the connection.

@@ -127,7 +127,7 @@ async fn pack(
     response: &mut ProduceResponse,
 ) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
-    let library = *caller.library.lock();
+    let library = library_of(caller, request);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
@@ -197,6 +197,15 @@ fn hand_over(caller: &Caller<'_>, parcels: &mut [(ShardId, Parcel)]) {
             batch.data = Bytes::copy_from_slice(&batch.data);
         }
     }
+}
+
+/// The caller's library, which its first batch may show better than its name did.
+fn library_of(caller: &Caller, request: &ProduceRequest) -> Library {
+    let mut partitions = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
+    let first = partitions.next().and_then(|it| Batch::parse(it.records.as_ref()?).ok());
+    let mut library = caller.library.lock();
+    *library = first.map_or(*library, |batch| library.having_sent(batch));
+    *library
 }
 
 fn serial_of(batch: Batch) -> Option<Serial> {

@@ -223,8 +223,12 @@ fn a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expire
 
 /// What librdkafka is first told through a new connection, and what once it has kept asking.
 fn ask_as_librdkafka(cluster: &Cluster, epoch: i32) -> (Outcome<i64>, i64) {
+    ask_as(cluster, "librdkafka", epoch)
+}
+
+fn ask_as(cluster: &Cluster, software: &'static str, epoch: i32) -> (Outcome<i64>, i64) {
     cluster.with_leader(|wire| {
-        let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+        let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
         call_in(wire, 3, &hello)?;
         let first = match ask_end_of_epoch(wire, epoch) {
             Err(NotLeaderOrFollower) => return Err(NotLeaderOrFollower),
@@ -249,6 +253,13 @@ fn librdkafka_is_told_where_an_epoch_ends_only_once_it_has_stood_still() {
     let (first, end) = with_two_epochs(&cluster);
     assert_eq!(ask_as_librdkafka(&cluster, first), (Err(RequestTimedOut), end - 1));
     assert_eq!(ask_as_librdkafka(&cluster, first - 60), (Err(RequestTimedOut), 0));
+}
+
+#[test]
+fn a_consumer_with_an_unknown_name_may_be_librdkafka_and_must_stand_still_too() {
+    let cluster = Cluster::start(&[]);
+    let (first, end) = with_two_epochs(&cluster);
+    assert_eq!(ask_as(&cluster, "exchange", first), (Err(RequestTimedOut), end - 1));
 }
 
 /// The log is as after a restore from a snapshot of running nodes, taken within the first epoch. The

@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::ApiVersionsRequest;
-use tagline_batch::Producer;
+use tagline_batch::{Producer, set_leader_epoch};
 
 use crate::harness::{Cluster, persist};
 use crate::wire::*;
@@ -71,6 +71,17 @@ fn franz_go_under_another_name_loses_no_records_when_it_counts_again() {
     let (cluster, producer) = start();
     let send = |value| send_as(&cluster, "exchange", batch(&[value], Some(producer))).0;
     assert_eq!([send("2"), send("1")], [Ok(0), Err(OutOfOrderSequenceNumber)]);
+}
+
+#[test]
+fn librdkafka_under_another_name_may_retry_its_first_batch_after_a_second_is_stored() {
+    let (cluster, producer) = start();
+    let send = |sequence, value| {
+        let mut batch = batch(&[value], Some(Producer { sequence, ..producer }));
+        set_leader_epoch(&mut batch, 0);
+        send_as(&cluster, "exchange", batch).0
+    };
+    assert_eq!([send(0, "1"), send(1, "2"), send(0, "1")], [Ok(0), Ok(1), Ok(0)]);
 }
 
 /// Byte for byte, this is also the retry of a batch whose answer was lost with its connection.
