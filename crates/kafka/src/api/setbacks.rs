@@ -7,9 +7,10 @@
 //!
 //! The gap may also be for good, because the topic was made again, the cluster was restored or the
 //! producer was forgotten. Java and franz-go then take a new epoch at `OUT_OF_ORDER_SEQUENCE_NUMBER`.
-//! For librdkafka that error is fatal. So is `UNKNOWN_PRODUCER_ID`, unless it is the first error that
-//! the batch has met, which no node can know. So librdkafka gets neither. Its batch fails alone after
-//! some tries, and the next ones come under a new epoch.
+//! For librdkafka's oldest batch that error is fatal. So is `UNKNOWN_PRODUCER_ID`, unless it is the
+//! first error that the batch has met, which no node can know. So that batch gets neither. After some
+//! tries a batch behind it is called out of order, and both come again under a new epoch. If there is
+//! none behind it, it fails alone, and the next ones come under a new epoch.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -178,7 +179,10 @@ impl Partition {
             _ => (batch, 1),
         };
         if tries < TRIES {
-            excuse(answer);
+            match tries == TRIES - 1 && batch != lowest {
+                true => replace(answer, OutOfOrderSequenceNumber, "a new epoch is needed"),
+                false => excuse(answer),
+            }
             return Some((lowest, tries));
         }
         let message =
@@ -263,7 +267,8 @@ mod tests {
         let mut connection = Connection::of_librdkafka();
         assert_eq!([(1, GAP), (0, 0)].map(|it| connection.told(it.0, it.1)), [AGAIN, 0]);
         let mut try_five = || [7, 8, 9, 10, 11].map(|first| connection.told(first, GAP));
-        (1..TRIES).for_each(|_| assert_eq!(try_five(), [AGAIN; 5]));
+        (2..TRIES).for_each(|_| assert_eq!(try_five(), [AGAIN; 5]));
+        assert_eq!(try_five(), [AGAIN, GAP, GAP, GAP, GAP], "it takes a new epoch, and none fails");
         assert_eq!(try_five(), [FAILS_ALONE, AGAIN, AGAIN, AGAIN, AGAIN]);
     }
 
