@@ -26,5 +26,8 @@ and it then grows to 250. In one the consumer had read the undone log up to 200,
 The new leader gets the same fetch at 200 in both. The first needs to go back, and the protocol's only means is `OFFSET_OUT_OF_RANGE`, at which the second would jump to the end and lose records.
 Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
 
+A librdkafka that has been given another name and version is refused at most once, and does not check if the leader's epoch is the one that it knew
+(`known_issue_a_librdkafka_that_hides_what_it_is_skips_after_a_restore`). To treat every unknown client as librdkafka would hold those without epochs up for ten seconds at each connection. That has not been tried.
+
 Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on. A client that names its old epoch
 and gets no metadata for two seconds is served unchecked.

@@ -18,4 +18,9 @@ are no longer merged (`a_numbered_batch_does_not_take_on_another_producers_time_
 **What remains.** Beyond that share they are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
 Once a producer is forgotten, its retry of a batch that was stamped ahead looks like another forgotten producer's new batch, when that time has come. To tell them apart the shard must keep
 the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Ranges of times would make the refusal rarer, and have not been tried. They would need the time of every record,
-since librdkafka regroups its records at a new epoch, and a shard is told only each batch's latest.
+since librdkafka regroups its records at a new epoch, and a shard is told only each batch's latest. The door could supply those times. One range would not do, because a time that is minutes ahead
+and one in microseconds would together cover all that is to come.
+
+A producer's own timestamp can shut it out too. Once it has been summarised, which takes over 200,000 pairs on the shard, a [new epoch](new-epoch-doubles-a-retry.md) must begin later than all that it has stored.
+If one of those times was in the future, each of its batches for that shard fails until then, or until it is restarted
+(`known_issue_one_time_in_the_future_shuts_a_summarised_producer_out_at_its_next_epoch`). Nothing is lost in silence or doubled.

@@ -15,7 +15,7 @@ and the second would be lost in silence.
 A producer whose batches are all equal, timestamps included, is refused after a new epoch until it sends another or is restarted.
 
 **A second fix.** A whole batch's checksum missed the common case. When the first records of a batch time out, librdkafka joins the rest with whatever is behind them.
-In `timeout-splits-a-stored-batch`, 34 of 43 records were stored twice. The rest of a batch is never cut in two, so a batch that repeats any stored record also repeats the last
+In `timeout-splits-a-stored-batch`, 34 of 43 records were stored twice. Unless the rest of a batch is [cut in two](new-epoch-cuts-a-stored-batch.md), a batch that repeats any stored record also repeats the last
 record of that record's batch. A librdkafka batch's checksum is therefore that of its last record, and one that begins an epoch brings the checksums of all its records (`Opening`).
 It is refused if one of the window's five is among them. Where the checksums are gone, because the producer was summarised or forgotten, a batch is refused unless its first record
 is later than all that the producer had stored. A franz-go batch is judged by its latest time there.

@@ -16,5 +16,9 @@ what a batch has met elsewhere, so librdkafka is no longer sent that error at al
 A connection that wrote over 20,000 partitions used to lose its count of tries, and be excused until its records timed out:
 `a_gap_of_librdkafka_ends_although_it_writes_more_partitions_than_are_remembered`.
 
-**Cost.** A librdkafka producer that was forgotten, or whose topic was made again or restored, reports one batch as failed after about seven seconds. That batch is not stored.
+**Sparing the batch.** librdkafka also takes a new epoch if a batch *behind* its oldest is called out of order, and then sends both again. So at the oldest's ninth try, the door says that of any batch behind it.
+In `busy-producer-outlives-its-numbering` a record failed without this, and none does with it. The test is `a_gap_of_librdkafka_is_excused_although_nothing_has_changed_but_not_for_ever`.
+It helps only if some partition's oldest batch has fewer than five records, because librdkafka counts records against its limit of five requests in flight.
+
+**Cost.** Otherwise, a librdkafka producer that was forgotten, or whose topic was made again or restored, reports one batch as failed after about seven seconds. That batch is not stored.
 The new epoch needed [a fix of its own](new-epoch-doubles-a-retry.md).

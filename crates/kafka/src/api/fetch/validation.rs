@@ -174,6 +174,17 @@ mod tests {
     }
 
     #[test]
+    fn a_renamed_librdkafka_checks_if_its_version_shows_what_it_is() {
+        assert!(is_made_to_check(["exchange", "v1.0-librdkafka-v2.3.0"], 11, NO_EPOCH));
+    }
+
+    #[test]
+    #[should_panic(expected = "it reads on unchecked")]
+    fn known_issue_a_librdkafka_that_hides_what_it_is_skips_after_a_restore() {
+        assert!(is_made_to_check(["exchange", "1.0"], 12, NO_EPOCH), "it reads on unchecked");
+    }
+
+    #[test]
     fn librdkafka_has_stood_still_once_it_has_asked_the_same_of_one_leader_for_a_while() {
         let (mut validations, start) = (Validations::default(), Instant::now());
         let mut ask = |batch_epoch, leader_epoch, ms| {

@@ -200,6 +200,16 @@ fn a_regrouped_retry_is_judged_by_its_first_time_where_checksums_cannot_tell() {
 }
 
 #[test]
+#[should_panic(expected = "it is shut out")]
+fn known_issue_one_time_in_the_future_shuts_a_summarised_producer_out_at_its_next_epoch() {
+    let shard = &mut Shard::small(HERE);
+    send_records(shard, (0, 0), u32::MAX - 1..u32::MAX).unwrap();
+    summarise(shard);
+    let mut fates = (1..100).map(|nth| send_records(shard, (nth as u16, 0), nth..nth + 1));
+    assert!(fates.any(|fate| fate.is_ok()), "it is shut out");
+}
+
+#[test]
 fn other_contents_at_sequence_zero_are_not_taken_for_a_retry() {
     let shard = &mut Shard::new(HERE);
     assert_eq!([10, 10].map(|it| send_contents(shard, (0, 0), it)), [Ok(0); 2]);
