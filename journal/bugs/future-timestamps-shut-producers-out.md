@@ -15,11 +15,15 @@ Such producers may keep a sixteenth of the table and 100,000 pairs, those furthe
 A producer whose small batch was merged with such a batch used to count as being ahead too, even if it was another user's. Numbered batches whose timestamps are over a minute apart
 are no longer merged (`a_numbered_batch_does_not_take_on_another_producers_time_in_the_future`).
 
-**What remains.** Beyond that share they are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
+**A second fix.** The likeliest times in the future are in microseconds or nanoseconds. The door now divides any that is beyond the year 2100 by a thousand until it is not, and the producer table goes by that
+(`Item::plausible_ms`). A retry gets the same time again, so it is still recognised. The record keeps its own timestamp. The tests are `a_timestamp_in_the_wrong_unit_does_not_put_its_producer_in_the_future`
+and `an_absurd_time_shuts_nobody_out_if_a_plausible_one_is_given_for_it`. Such a batch is not merged, and items have a new field.
+
+**What remains.** Times between now and 2100 are taken as they are. Beyond their share, such producers are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
 Once a producer is forgotten, its retry of a batch that was stamped ahead looks like another forgotten producer's new batch, when that time has come. To tell them apart the shard must keep
 the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Ranges of times would make the refusal rarer, and have not been tried. They would need the time of every record,
 since librdkafka regroups its records at a new epoch, and a shard is told only each batch's latest. The door could supply those times. One range would not do, because a time that is minutes ahead
-and one in microseconds would together cover all that is to come.
+and one that is years ahead would together cover all that lies between.
 
 A producer's own timestamp can shut it out too. Once it has been summarised, which takes over 200,000 pairs on the shard, a [new epoch](new-epoch-doubles-a-retry.md) must begin later than all that it has stored.
 If one of those times was in the future, each of its batches for that shard fails until then, or until it is restarted

@@ -184,6 +184,9 @@ pub struct Item<B = Bytes> {
     pub is_input: bool,
     /// Set if its only part begins an epoch, and may hold records that were sent in other parts before.
     pub opening: Option<Box<Opening>>,
+    /// If set, its only part is told from a retry by this time and not by `time_ms`, which is absurd.
+    /// A retry must give the same.
+    pub plausible_ms: Option<u64>,
 }
 
 /// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
@@ -193,7 +196,7 @@ pub struct Item<B = Bytes> {
 /// only beyond the middle. So if this item repeats any stored record, it also repeats one of those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
-    /// The time of the first record.
+    /// The time of the first record, made [plausible](Item::plausible_ms).
     pub first_ms: u64,
     /// The checksum of each record, or of as many of the first as can be afforded.
     pub checksums: Vec<NonZeroU32>,
@@ -212,6 +215,7 @@ impl<B> Item<B> {
             data,
             is_input: false,
             opening: None,
+            plausible_ms: None,
         }
     }
 }

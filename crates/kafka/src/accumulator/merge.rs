@@ -36,6 +36,8 @@ pub struct ProducedBatch {
     pub may_restart: bool,
     /// See [`Item::opening`].
     pub opening: Option<Box<Opening>>,
+    /// See [`Item::plausible_ms`].
+    pub plausible_ms: Option<u64>,
     /// Set to ask only whether it was stored before.
     pub is_repeat: bool,
     /// Whether a job reads its stream.
@@ -76,6 +78,7 @@ impl ProducedBatch {
             data,
             is_input,
             opening: self.opening.clone(),
+            plausible_ms: self.plausible_ms,
         }
     }
 }
@@ -141,6 +144,7 @@ impl Merger {
             data: data.into(),
             is_input,
             opening: None,
+            plausible_ms: None,
         }
     }
 }

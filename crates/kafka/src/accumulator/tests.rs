@@ -29,6 +29,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         middle_checksum: None,
         may_restart: false,
         opening: None,
+        plausible_ms: None,
         serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),
         is_repeat: false,
         is_input: false,

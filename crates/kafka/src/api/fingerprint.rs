@@ -17,6 +17,8 @@ use super::Library;
 
 /// The most records that an [`Opening`] lists. By default librdkafka's batches have up to 10,000.
 const MAX_LISTED: u32 = 1 << 16;
+/// The start of the year 2100. It is fixed, so that every node judges a retry as it did the first try.
+const ABSURD_MS: u64 = 4_102_444_800_000;
 
 /// It is complete once it has been given each of the batch's records.
 pub struct Fingerprint {
@@ -25,6 +27,8 @@ pub struct Fingerprint {
     /// See [`tagline_log::Part::middle_checksum`].
     pub middle_checksum: Option<NonZeroU32>,
     pub opening: Option<Box<Opening>>,
+    /// The latest of the records' [`plausible`] times.
+    pub latest_ms: u64,
     /// If so, the log may judge the batch by its timestamps, so it must not be merged with others.
     pub begins_epoch: bool,
     /// The index of the record that stands for the batch, if one does.
@@ -42,6 +46,7 @@ impl Fingerprint {
             checksum: is_whole.then(|| non_zero(batch.content_checksum())),
             middle_checksum: None,
             opening: (is_by_record && begins_epoch).then(empty),
+            latest_ms: 0,
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
         }
@@ -49,6 +54,8 @@ impl Fingerprint {
 
     #[inline]
     pub fn add(&mut self, record: &Record) {
+        let time_ms = plausible(record.timestamp_ms);
+        self.latest_ms = self.latest_ms.max(time_ms);
         if self.last_index == Some(record.index) {
             self.checksum = Some(non_zero(record.checksum()));
         } else if self.last_index.is_some_and(|last| last / 2 == record.index) {
@@ -56,11 +63,22 @@ impl Fingerprint {
         }
         if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
             if record.index == 0 {
-                opening.first_ms = record.timestamp_ms.max(0) as u64;
+                opening.first_ms = time_ms;
             }
             opening.checksums.push(non_zero(record.checksum()));
         }
     }
+}
+
+/// Takes an absurd timestamp to be in microseconds or nanoseconds. Where the log has only times to go
+/// by, a new batch must be later than all that it could repeat, and none would be later than that one.
+/// Any rule is safe here, as long as a record always gets the same time.
+fn plausible(timestamp_ms: i64) -> u64 {
+    let mut time_ms = timestamp_ms.max(0) as u64;
+    while time_ms >= ABSURD_MS {
+        time_ms /= 1000;
+    }
+    time_ms
 }
 
 fn non_zero(checksum: u32) -> NonZeroU32 {

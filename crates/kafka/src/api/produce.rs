@@ -284,19 +284,23 @@ fn validate(
         .with_borrow_mut(|unpacker| unpacker.validate_with(batch, |it| fingerprint.add(it)));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let validated = validated.map_err(invalid)?;
+    let max_timestamp_ms = validated.max_timestamp_ms.max(0) as u64;
+    let plausible_ms = Some(fingerprint.latest_ms).filter(|&it| it != max_timestamp_ms);
     // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
     let is_mergeable = batch.common_timestamp_ms().is_none()
         && validated.max_timestamp_ms >= 0
+        && plausible_ms.is_none()
         && !fingerprint.begins_epoch;
     Ok(ProducedBatch {
         tag,
         count: batch.count(),
-        max_timestamp_ms: validated.max_timestamp_ms.max(0) as u64,
+        max_timestamp_ms,
         serial: serial_of(batch),
         checksum: fingerprint.checksum,
         middle_checksum: fingerprint.middle_checksum,
         may_restart: library.may_restart_numbering(),
         opening: fingerprint.opening,
+        plausible_ms,
         is_repeat: false,
         is_input: false,
         compression: batch.compression().map_err(invalid)?,
@@ -355,4 +359,32 @@ fn explain(failure: Failure) -> Complaint {
 fn report(answer: &mut PartitionProduceResponse, result: Result<i64, Complaint>) {
     (answer.error_code, answer.error_message) = Complaint::of(&result);
     answer.base_offset = result.unwrap_or(-1);
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_batch::{BatchBuilder, Compression, Producer};
+
+    use super::*;
+
+    const NOW_MS: i64 = 1_800_000_000_000;
+
+    /// The times by which the log judges a batch that begins an epoch: its first, and its latest.
+    fn judged_times(timestamps: &[i64]) -> [i64; 2] {
+        let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
+        timestamps.iter().for_each(|&it| builder.push(it, None, None));
+        builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
+        let (tag, library) =
+            (Tag::local(ShardId(1), 100, 0), Library::Librdkafka { knows_epochs: true });
+        let item = validate(tag, data.into(), library, &mut 0).ok().unwrap().to_item();
+        assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
+        [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
+            .map(|it| it as i64)
+    }
+
+    #[test]
+    fn a_timestamp_in_the_wrong_unit_does_not_put_its_producer_in_the_future() {
+        assert_eq!(judged_times(&[NOW_MS * 1000, NOW_MS * 1_000_000]), [NOW_MS; 2]);
+        assert_eq!(judged_times(&[NOW_MS, i64::MAX, NOW_MS + 1]), [NOW_MS, NOW_MS + 1]);
+    }
 }

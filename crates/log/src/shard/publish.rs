@@ -27,7 +27,8 @@ impl ShardState {
                     let opening = item.opening.as_deref();
                     let overlaps =
                         opening.is_some_and(|it| producers.may_overlap(item.tag, part, it));
-                    producers.judge((item.tag, part, item.time_ms), now_ms, |verdict| {
+                    let time_ms = item.plausible_ms.unwrap_or(item.time_ms);
+                    producers.judge((item.tag, part, time_ms), now_ms, |verdict| {
                         let verdict = if overlaps { Err(Refusal::MayBeStored) } else { verdict };
                         self.settle(&item, verdict, effects)
                     })

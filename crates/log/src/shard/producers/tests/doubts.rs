@@ -200,6 +200,17 @@ fn a_regrouped_retry_is_judged_by_its_first_time_where_checksums_cannot_tell() {
 }
 
 #[test]
+fn an_absurd_time_shuts_nobody_out_if_a_plausible_one_is_given_for_it() {
+    let absurd = || Item { time_ms: u64::MAX / 2, plausible_ms: Some(3), ..item_of((0, 0), 1..4) };
+    let shard = &mut Shard::small(HERE);
+    publish(shard, absurd()).unwrap();
+    summarise(shard);
+    assert_eq!(publish(shard, absurd()), Err(Refusal::AlreadyStored));
+    assert_eq!(send_records(shard, (1, 0), 3..5), Err(Refusal::MayBeStored));
+    assert!(send_records(shard, (2, 0), 5..6).is_ok());
+}
+
+#[test]
 #[should_panic(expected = "it is shut out")]
 fn known_issue_one_time_in_the_future_shuts_a_summarised_producer_out_at_its_next_epoch() {
     let shard = &mut Shard::small(HERE);
