@@ -32,12 +32,10 @@ An event that is late only in its own partition now gets a further row, or misse
 their window closes. Sessions, and windows whose rows lead to timers or other windows, no longer spread the sending of their panes over time, and their late events wait
 for every partition. So do the events of a shuffle that comes before a window or a join. A pane takes one more byte, and an event in a join up to ten.
 
-**What is refused.** A shuffle does not tell of every step of each watermark. So if a process after one had timers or expiring state that followed different
-watermarks, timing decided the order of its timers, and what they found expired. And where timers followed only the narrower of two streams, an event of a partition that
-only the wider has could come before or after any of them. Both kinds of job are now refused at their start, including those whose results happened not to depend on it.
-
-**What remains.** After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, and in
-the order of its rows among the timers of a later process (`known_issue_after_a_shuffle_what_follows_one_sides_timers_depends_on_timing`).
+**What remains.** After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
+what it finds expired, and in its order among other timers, also those of a later process. And where timers follow only the narrower of two streams, an event of a partition
+that only the wider has may come before or after any of them. Three `known_issue_` tests show this. We tried refusing such jobs at their start, and undid that: it also
+refused billing's own join behind a shuffle, whose results do not depend on timing, and `timers_on` is promised to work.
 
 Take two runs in which a partition's left watermark passes a timer. In the first, another partition's right stream then stays quiet for ever. In the second, it has long
 been beyond the timer, but the task that reads it is down. The timer's task has received the same in both. In the first it must fire, since that is what `timers_on` is

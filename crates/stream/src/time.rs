@@ -125,10 +125,6 @@ impl Clock {
         self.0.parents.iter().for_each(Self::follow_alone);
     }
 
-    pub fn is(&self, other: &Self) -> bool {
-        Rc::ptr_eq(&self.0, &other.0)
-    }
-
     pub fn is_followed_alone(&self) -> bool {
         self.0.is_followed_alone.get()
     }

@@ -262,8 +262,6 @@ pub(crate) struct Graph {
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
     pub constants: Vec<(String, String)>,
-    /// Whether a process after a shuffle has timers or expiry that follow different watermarks.
-    pub(super) mixes_watermarks: bool,
     /// The types of the stores' keys and values, each under its subject.
     types: Vec<(String, StoredType)>,
 }

@@ -57,9 +57,6 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
-        if graph.mixes_watermarks {
-            return Err(PlanError::MixedWatermarks);
-        }
         graph.complete_groups();
         graph.fixed = self.known.into_iter().collect();
         self.error.map_or(Ok(graph), Err)

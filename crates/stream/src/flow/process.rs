@@ -169,9 +169,6 @@ impl<K: Key> State<K> {
     }
 
     /// Timers that follow the watermark of one side alone, if the input has two.
-    ///
-    /// After a shuffle, the job is refused if the process also has expiring state or timers that follow
-    /// another watermark, or if this side has fewer partitions than the other.
     pub fn timers_on(&mut self, name: &str, side: Side) -> Timers<K> {
         let clock = self.sides.as_ref().map_or(&self.clock, |sides| &sides[side as usize]);
         if self.sides.is_some() {
@@ -368,8 +365,6 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let process = make(&mut state);
         let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
         followed.iter().for_each(|clock| clock.demand(1));
-        let is_mixed = followed.iter().any(|clock| !clock.is(&followed[0]));
-        graph.borrow_mut().mixes_watermarks |= is_mixed && stage > 0;
         // Any process may ask for `Out::watermark`.
         input.observe();
 

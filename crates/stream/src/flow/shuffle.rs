@@ -38,8 +38,6 @@ pub(crate) struct Shuffle {
     pub group: usize,
     /// One of the shuffles that brought its events to the stage that sends them.
     pub previous: Option<usize>,
-    /// The inlets whose events it takes, if it comes from the first stage.
-    pub inlets: Vec<usize>,
     /// The watermark of what one lane sends.
     pub sent: Clock,
     /// The least watermark of all senders, as of the events that have been pushed on.
@@ -202,7 +200,6 @@ impl<T: Data> Stream<T> {
             is_keyed,
             group: number,
             previous: previous.filter(|_| feed != Feed::Bulk),
-            inlets: self.inlets,
             sent: self.clock,
             received,
             receive,

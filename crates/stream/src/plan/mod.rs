@@ -76,13 +76,6 @@ pub enum PlanError {
     /// The numbers of tasks and partitions do not fit the job or the streams that exist.
     #[error("{0}")]
     Unfit(String),
-    /// A shuffle does not tell in which order two watermarks rose, so results would depend on timing.
-    #[error(
-        "a process after a shuffle has timers that follow one side alone, and also other timers or \
-         expiring state, so an outage could change its results; have them all follow one \
-         watermark, or make both sides `already_partitioned`"
-    )]
-    MixedWatermarks,
 }
 
 impl JobSpec {

@@ -159,23 +159,6 @@ impl<'a> Planner<'a> {
                 ));
             }
         }
-        // An event of a partition that the followed stream lacks would be tied to none of its watermarks.
-        let widest = |inlets: &[usize]| {
-            let streams = inlets.iter().map(|&it| &self.graph.inlets[it].stream);
-            streams.map(|it| (width(it), it)).max()
-        };
-        for followed in self.graph.shuffles.iter().filter(|it| it.received.is_followed_alone()) {
-            let peers = self.graph.shuffles.iter().filter(|it| it.group == followed.group);
-            if let Some((few, narrow)) = widest(&followed.inlets)
-                && let Some((many, wide)) = peers.filter_map(|it| widest(&it.inlets)).max()
-                && few < many
-            {
-                return unfit(format!(
-                    "timers follow stream {narrow} alone, which has {few} partitions where {wide} \
-                     has {many}, so an outage could change their results; give it as many"
-                ));
-            }
-        }
         let mut fixed = self.streams.iter().filter(|(_, it)| it.access == Access::Write);
         match fixed.find(|(stream, _)| width(stream) != partitions) {
             Some((stream, _)) => unfit(format!(

@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Params, PlanError,
-    Process, Rehearsal, Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
+    Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Process, Rehearsal,
+    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
 };
 
 use crate::rehearse;
@@ -221,12 +221,13 @@ fn timers_of_the_wider_side() {
     });
 }
 
+/// An event of a partition that only the wider stream has is tied to no watermark of the narrower.
 #[test]
-fn timers_that_follow_only_the_narrower_of_two_streams_are_refused() {
-    let define = |job: &mut Job| connected(job).process(Witness::of_left).write(Sink::json("out"));
-    let (streams, spec) = ([("left", 1), ("right", 3)], JobSpec::default());
-    let refusal = Rehearsal::over(&streams, Definition::new("test", define), &spec).err();
-    assert!(refusal.is_some_and(|it| it.to_string().contains("timers follow stream left alone")));
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_timers_that_follow_only_the_narrower_of_two_streams_depend_on_timing() {
+    assert_timeless_with_widths([1, 3], |job| {
+        connected(job).process(Witness::of_left).write(Sink::json("out"));
+    });
 }
 
 #[test]
@@ -268,20 +269,23 @@ fn timers_of_both_sides_and_expiry_within_a_partition() {
 }
 
 #[test]
-fn after_a_shuffle_timers_and_expiry_that_follow_different_watermarks_are_refused() {
-    let two_sides = |job: &mut Job| connected(job).process(Sides::new).write(Sink::json("out"));
-    let beside_expiry = |job: &mut Job| {
+fn timers_of_one_side_beside_expiry_by_both() {
+    assert_timeless(|job| {
         let make = |state: &mut State<u32>| {
             let (recent, timers) =
                 (state.expiring("recent"), state.timers_on("timers", Side::Left));
             Witness::with(state, Some(recent), timers)
         };
         connected(job).process(make).write(Sink::json("out"));
-    };
-    for define in [two_sides, beside_expiry] {
-        let verdict = Definition::new("test", define).release(&Params::new());
-        assert_eq!(verdict.err(), Some(PlanError::MixedWatermarks));
-    }
+    });
+}
+
+/// Which of them have fired before each event is certain. Their order since the last event is not, as a
+/// shuffle does not tell of every step of each watermark.
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_after_a_shuffle_the_order_of_two_sides_timers_depends_on_timing() {
+    assert_timeless(|job| connected(job).process(Sides::new).write(Sink::json("out")));
 }
 
 /// The rows of such timers carry the watermark of both sides, of which they do not wait for one.
