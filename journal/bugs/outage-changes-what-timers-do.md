@@ -9,7 +9,7 @@ ten times a second. With several senders, one could also be any distance ahead o
 **Fix.** A lane now does all that its watermarks have made due before each event, earliest first (`task/lane.rs`). A shuffled event carries
 the watermark that its sender had just before it. With one sender, the receiver moves its own watermark to that. With several, events wait in
 the receiver's state and are taken in the order of those watermarks, and then of their senders (`task/sorter.rs`). Sorting by event time
-would have broken each partition's order. Only the shuffles that lead to timers, expiring state, `split_late`, or a later window or join are sorted,
+would have broken each partition's order. Only the shuffles that lead to timers, expiring state, `split_late`, sessions or a second window are sorted,
 and none of billing's is.
 Timers and rows that fall due together go in the order of their keys, since a takeover loses the order in which they came.
 Where connected streams have different numbers of partitions, an event of a sender that has only one of them is ranked by that one's watermark.
@@ -19,6 +19,10 @@ A late event used to meet a window, a session or an interval join before or afte
 One whose pane has closed there is shuffled alone with that watermark, and gets a further row in each window that ends by then (`flow/window.rs`). Sessions take
 their panes through the sorter. An interval join stamps each event with the watermark, and makes a pair only if neither event could have been forgotten before the
 other came (`flow/join.rs`). Billing's rule 5 demands one row for an open window and allows either for a late event, so billing uses `merging_late_events`.
+
+At first every shuffle before a window or a join was sorted too. That stopped ordinary jobs: while one partition was quiet, a `scan` that also fed a window wrote nothing, and a join
+behind a `scan` made no pairs. Now an event carries its partition's watermark through such shuffles as a *stamp*, and does not wait. A pair has the greater stamp of its two events.
+Sessions, and whatever needs the rows of a window in order, still have earlier shuffles sorted, but only those whose events reach no sink without a window (`Graph::complete_groups`).
 
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
 layouts, and demands the same rows.
@@ -30,9 +34,12 @@ timers. Shuffled events have a header where they need one, and tasks have more s
 
 An event that is late only in its own partition now gets a further row, or misses a partner, where a slow partition used to save it. Such rows stay in memory until
 their window closes. Sessions, and windows whose rows lead to timers or other windows, no longer spread the sending of their panes over time, and their late events wait
-for every partition. So do the events of a shuffle that comes before a window or a join. A pane takes one more byte, and an event in a join up to ten.
+for every partition. A pane takes one more byte, and an event in a join, or in a shuffle before a window or a join, up to ten.
 
-**What remains.** After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
+**What remains.** Behind a shuffle that is left unsorted for another branch's sake, timing decides which session a late event joins, and where a window's further row comes among
+later timers. Every event is still counted once, and a `known_issue_` test shows it. Sorting would make that branch's results wait for a quiet partition, which is worse.
+
+After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
 what it finds expired, and in its order among other timers, also those of a later process. And where timers follow only the narrower of two streams, an event of a partition
 that only the wider has may come before or after any of them. Three `known_issue_` tests show this. We tried refusing such jobs at their start, and undid that: it also
 refused billing's own join behind a shuffle, whose results do not depend on timing, and `timers_on` is promised to work.

@@ -29,6 +29,16 @@ pub(crate) fn floor(time: Time, grain: Time) -> Time {
 #[derive(Clone)]
 pub(crate) struct Clock(Rc<Dial>);
 
+/// What raises a clock.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Owner {
+    /// The first half of a window, which closes each partition's partial aggregates.
+    Panes,
+    /// The second half.
+    Rows,
+    Other,
+}
+
 struct Dial {
     /// `None` if the clock simply shows the least of its parents.
     time: Option<Cell<Time>>,
@@ -38,6 +48,13 @@ struct Dial {
     is_awaited: Cell<bool>,
     /// Whether results depend on what it shows at each event.
     needs_order: Cell<bool>,
+    /// Whether only the results of late events depend on that.
+    prefers_order: Cell<bool>,
+    /// Whether a window or a join asks what its partition's watermark was at each event.
+    needs_stamps: Cell<bool>,
+    /// Whether its events reach a sink without waiting in a window.
+    is_prompt: Cell<bool>,
+    owner: Owner,
     /// Whether timers follow it without the stream that it is connected to.
     is_followed_alone: Cell<bool>,
     /// See [`Clock::foresee`].
@@ -52,6 +69,10 @@ impl Dial {
             grain: Cell::new(0),
             is_awaited: Cell::new(false),
             needs_order: Cell::new(false),
+            prefers_order: Cell::new(false),
+            needs_stamps: Cell::new(false),
+            is_prompt: Cell::new(false),
+            owner: Owner::Other,
             is_followed_alone: Cell::new(false),
             foreseen: Cell::new(Time::MIN),
             parents,
@@ -63,6 +84,11 @@ impl Clock {
     /// A clock that its owner raises, never past any of `parents`.
     pub fn behind(parents: Vec<Clock>) -> Self {
         Self(Rc::new(Dial::new(Some(Time::MIN), parents)))
+    }
+
+    /// The same for one half of a window.
+    pub fn behind_window(owner: Owner, parent: Clock) -> Self {
+        Self(Rc::new(Dial { owner, ..Dial::new(Some(Time::MIN), vec![parent]) }))
     }
 
     /// A clock that shows the least of `parents`.
@@ -116,13 +142,62 @@ impl Clock {
     /// Asks that the order of events, and what the clock shows at each, depend only on the input.
     pub fn demand_order(&self) {
         self.0.needs_order.set(true);
-        self.0.parents.iter().for_each(Self::demand_order);
+        match self.0.owner {
+            Owner::Panes => self.0.parents.iter().for_each(Self::prefer_order),
+            _ => self.0.parents.iter().for_each(Self::demand_order),
+        }
+    }
+
+    /// The same where only late events are affected, which is no reason to hold up a prompt result.
+    fn prefer_order(&self) {
+        self.0.prefers_order.set(true);
+        self.0.parents.iter().for_each(Self::prefer_order);
+    }
+
+    /// Turns the preference into a demand on the shuffle that has this clock, but on none before it.
+    pub fn grant_order(&self) {
+        if self.0.prefers_order.get() {
+            self.0.needs_order.set(true);
+            self.0
+                .parents
+                .iter()
+                .filter(|it| it.0.owner == Owner::Panes)
+                .for_each(Self::demand_order);
+        }
+    }
+
+    /// Asks that shuffled events bring the watermark that their own partition had. A window's rows have
+    /// no partition, so for them only an order will do.
+    pub fn demand_stamps(&self) {
+        if self.0.owner != Owner::Other {
+            return self.prefer_order();
+        }
+        self.0.needs_stamps.set(true);
+        self.0.parents.iter().for_each(Self::demand_stamps);
+    }
+
+    /// Notes that its events are written to a stream.
+    pub fn mark_prompt(&self) {
+        if self.0.owner == Owner::Other {
+            self.0.is_prompt.set(true);
+            self.0.parents.iter().for_each(Self::mark_prompt);
+        }
+    }
+
+    pub fn is_prompt(&self) -> bool {
+        self.0.is_prompt.get()
+    }
+
+    pub fn needs_stamps(&self) -> bool {
+        self.0.needs_stamps.get()
     }
 
     /// Notes that timers follow it without the stream that it is connected to.
     pub fn follow_alone(&self) {
         self.0.is_followed_alone.set(true);
-        self.0.parents.iter().for_each(Self::follow_alone);
+        if self.0.owner != Owner::Panes {
+            self.0.parents.iter().for_each(Self::follow_alone);
+        }
     }
 
     pub fn is_followed_alone(&self) -> bool {

@@ -48,6 +48,13 @@ pub(crate) struct Step {
 }
 
 impl Step {
+    /// The watermark that the event's own partition had before it. After a shuffle, `clock` is behind
+    /// that by as much as the slowest sender happens to be.
+    #[inline]
+    pub fn stamp(&self, clock: &Clock) -> Time {
+        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(Time::MIN))
+    }
+
     /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
     pub fn spend(&mut self, fuel: usize) -> bool {
         let may = self.fuel > 0 && !self.outbox.is_full();
@@ -320,6 +327,9 @@ impl Graph {
             let mut fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
             if it.received.needs_order() {
                 fact += ", in their order";
+            }
+            if it.received.needs_stamps() {
+                fact += ", with each event's own";
             }
             if it.group != number {
                 fact += &format!(", together with shuffle {}", it.group);

@@ -44,17 +44,19 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
     }
 }
 
-/// An event, and the watermark where it was before the join's shuffle. The join's own is no further
+/// An event, and the watermark that its partition had before it. The join's own is no further
 /// when the event arrives.
 type Stamped<T> = (T, Time);
 
 impl<K: Key, L: Data> Keyed<K, L> {
     fn stamped(self, clock: &Clock) -> Keyed<K, Stamped<L>> {
-        clock.demand_order();
+        clock.demand_stamps();
         let Self { stream, key_of, shuffle, sides } = self;
         let next = stream.sibling();
         let (outlet, clock) = (next.outlet.clone(), clock.clone());
-        stream.outlet.attach_in_order(move |step, event| outlet.push(step, (event, clock.get())));
+        stream
+            .outlet
+            .attach_in_order(move |step, event| outlet.push(step, (event, step.stamp(&clock))));
         let key_of = Rc::new(move |event: &Stamped<L>| key_of(&event.0));
         Keyed { stream: next, key_of, shuffle, sides }
     }
@@ -101,7 +103,7 @@ impl<K: Key, T: Data> Buckets<K, T> {
         key: &K,
         times: RangeInclusive<Time>,
         (stamp, expiry): (Time, Time),
-        mut visit: impl FnMut(Time, &T),
+        mut visit: impl FnMut(Time, &T, Time),
     ) {
         let (first, width) = (floor(*times.start(), self.width), self.width);
         let next = |start: &Time| start.checked_add(width).map(|it| floor(it, width));
@@ -111,7 +113,7 @@ impl<K: Key, T: Data> Buckets<K, T> {
             }
             self.events.for_each(&(key.clone(), start), |(time, (event, its_stamp))| {
                 if times.contains(time) && *its_stamp < expiry {
-                    visit(*time, event);
+                    visit(*time, event, stamp.max(*its_stamp));
                 }
             });
         }
@@ -138,21 +140,25 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
         let (time, least, most) = (out.time(), *self.within.start(), *self.within.end());
-        let mut pair = |at: Time, left: &L, right: &R| {
-            out.emit_at(time.max(at), (left.clone(), right.clone()));
+        let mut pair = |at: Time, left: &L, right: &R, stamp: Time| {
+            out.emit_stamped(time.max(at), stamp, (left.clone(), right.clone()));
         };
         let expiry = match event {
             Either::Left(left) => {
                 let times = time.saturating_add(least)..=time.saturating_add(most);
                 let expiry = self.lefts.expiry(time);
-                self.rights.visit(key, times, (left.1, expiry), |at, it| pair(at, &left.0, it));
+                self.rights.visit(key, times, (left.1, expiry), |at, it, stamp| {
+                    pair(at, &left.0, it, stamp)
+                });
                 self.lefts.keep(key, time, left);
                 expiry
             }
             Either::Right(right) => {
                 let times = time.saturating_sub(most)..=time.saturating_sub(least);
                 let expiry = self.rights.expiry(time);
-                self.lefts.visit(key, times, (right.1, expiry), |at, it| pair(at, it, &right.0));
+                self.lefts.visit(key, times, (right.1, expiry), |at, it, stamp| {
+                    pair(at, it, &right.0, stamp)
+                });
                 self.rights.keep(key, time, right);
                 expiry
             }

@@ -14,6 +14,7 @@ mod keyed;
 mod pane_folder;
 mod parcels;
 mod process;
+mod scan;
 mod session;
 mod shuffle;
 mod sink;

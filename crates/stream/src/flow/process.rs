@@ -78,6 +78,14 @@ impl<T> Out<'_, T> {
         self.outlet.push(self.step, event);
     }
 
+    /// Makes an event with a time and a [stamp](Step::stamp) of its own.
+    pub(super) fn emit_stamped(&mut self, time: Time, stamp: Time, event: T) {
+        let origin = self.step.origin;
+        self.step.origin.iter_mut().for_each(|it| it.stamp = Some(stamp));
+        self.emit_at(time, event);
+        self.step.origin = origin;
+    }
+
     /// Makes an event with a time of its own.
     pub fn emit_at(&mut self, time: Time, event: T) {
         Pulse::beat();
@@ -303,27 +311,6 @@ impl<P: Process> Operator for Running<P> {
     }
 }
 
-type Handler<S, T, U> = Box<dyn Fn(&mut S, T, &mut Out<'_, U>)>;
-
-struct Scan<K, T, S, U> {
-    states: Table<K, S>,
-    handle: Handler<S, T, U>,
-}
-
-impl<K: Key, T: 'static, S: Data + Default, U: 'static> Process for Scan<K, T, S, U> {
-    type Key = K;
-    type In = T;
-    type Out = U;
-
-    fn on_event(&mut self, key: &K, event: T, out: &mut Out<'_, U>) {
-        (self.handle)(&mut self.states.entry(key), event, out);
-    }
-
-    fn prefetch(&mut self, key: &K, _: &T) {
-        self.states.prefetch(key);
-    }
-}
-
 impl<K: Key, T: Data> Keyed<K, T> {
     /// Runs the [`Process`] that `make` returns. There is one for each partition, not each key.
     pub fn process<P>(self, make: impl FnOnce(&mut State<K>) -> P) -> Stream<P::Out>
@@ -389,18 +376,5 @@ impl<K: Key, T: Data> Keyed<K, T> {
             move |step: &mut Step, event| Running::push(&running, step, key_of(&event), event);
         stream.outlet.attach(push);
         next
-    }
-
-    /// Handles each event with its key's state, which starts as the default and never expires.
-    /// For anything more, see [`Keyed::process`].
-    pub fn scan<S: Data + Default, U: 'static>(
-        self,
-        name: &str,
-        handle: impl Fn(&mut S, T, &mut Out<'_, U>) + 'static,
-    ) -> Stream<U> {
-        self.process(|state| Scan {
-            states: state.table(name).on_demand(),
-            handle: Box::new(handle),
-        })
     }
 }

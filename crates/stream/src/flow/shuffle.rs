@@ -9,7 +9,7 @@
 //! again has only one task.
 //!
 //! ```text
-//! slice = (header, time, input record, event)*
+//! slice = (header, time, input record, [stamp], event)*
 //! header = [shuffle], [sender], watermark*          see `Link`
 //! ```
 
@@ -57,6 +57,8 @@ pub(crate) struct Link {
     pub sender: Option<u32>,
     /// The shuffles whose watermarks go with each event, and the sender's clocks for them.
     pub watermarks: Vec<(usize, Clock)>,
+    /// The least of the sender's clocks for the shuffles that need [stamps](Step::stamp).
+    pub stamps: Clock,
     /// Hashes are taken modulo this. See [`Graph::needs_whole_partitions`].
     pub modulus: u32,
 }
@@ -139,8 +141,14 @@ impl Graph {
         }
     }
 
-    /// Has every shuffle send watermarks if one of its group needs them for its order.
+    /// Decides which groups are sorted, and has all of their shuffles send watermarks.
     pub(super) fn complete_groups(&self) {
+        for shuffle in &self.shuffles {
+            if !self.members(shuffle.group).iter().any(|&it| self.shuffles[it].received.is_prompt())
+            {
+                shuffle.received.grant_order();
+            }
+        }
         for shuffle in self.shuffles.iter().filter(|it| it.received.needs_order()) {
             self.members(shuffle.group).iter().for_each(|&it| self.shuffles[it].received.observe());
         }
@@ -183,11 +191,13 @@ impl<T: Data> Stream<T> {
             shuffle: Some(number),
             ..self.sibling()
         };
-        let outlet = next.outlet.clone();
+        let (outlet, clock) = (next.outlet.clone(), received.clone());
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let (time, record, event) = take(input)?;
+            let (time, record) = take(input)?;
+            let stamp = if clock.needs_stamps() { Some(take(input)?) } else { None };
+            let event = take(input)?;
             if let Some(step) = step {
-                step.origin.iter_mut().for_each(|origin| origin.record = record);
+                step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
                 outlet.push_at(step, time, event);
             }
             Ok(())
@@ -201,7 +211,7 @@ impl<T: Data> Stream<T> {
             group: number,
             previous: previous.filter(|_| feed != Feed::Bulk),
             sent: self.clock,
-            received,
+            received: received.clone(),
             receive,
             event: StoredType::of::<T>(),
             link: link.clone(),
@@ -210,9 +220,11 @@ impl<T: Data> Stream<T> {
             let (hash, time) = (hash_of(step, &event), step.time);
             let record = step.origin.and_then(|origin| origin.record);
             let link = link.get().expect("a task links its shuffles");
+            let stamp = received.needs_stamps().then(|| step.stamp(&link.stamps));
             step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
                 put(out, &(time, record));
+                stamp.iter().for_each(|stamp| put(out, stamp));
                 let start = out.len();
                 put_readable(out, &event);
                 out.len() - start

@@ -54,6 +54,7 @@ impl<T: 'static> Stream<T> {
         let detour: Detour = self.sibling();
         let records = detour.outlet.clone();
         self.graph.borrow_mut().detours.push(detour);
+        self.clock.mark_prompt();
         for &inlet in &self.origins {
             self.graph.borrow_mut().inlets[inlet].is_awaited = true;
         }
@@ -95,6 +96,7 @@ pub(super) fn align_sinks(graph: &RefCell<Graph>) {
     for (number, (detour, stage)) in detours.into_iter().zip(stages).enumerate() {
         if detour.stage < stage {
             let records = detour.relayed_to(stage, Feed::Ordered, |_, record| record.0);
+            records.clock.mark_prompt();
             let output = &mut graph.borrow_mut().outputs[number];
             (output.stage, output.shuffle) = (stage, records.shuffle);
             records.outlet.attach_in_order(move |step, (partition, key, value)| {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::graph::{Due, Operator, Outlet, Step};
 use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
-use crate::time::{Clock, floor, gcd};
+use crate::time::{Clock, Owner, floor, gcd};
 use crate::{Data, Key, Keyed, Stream, Time, millis};
 
 /// All partitions close their panes at the same moment. They send them in this many pieces or so,
@@ -77,7 +77,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let pace = self.shuffle.map(|_| Pace::default());
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
         let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
-        let panes = stream.emit_when_due(agenda.clone(), &name, width, pace);
+        let panes = stream.emit_when_due(agenda.clone(), &name, width, Owner::Panes, pace);
         let panes = panes.map(|(key, partial)| (key, (partial, None)));
 
         let (add, output) = (Rc::new(add), panes.clock.clone());
@@ -89,12 +89,12 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (clock, late) = (stream.clock.clone(), panes.outlet.clone());
         stream.outlet.attach_in_order(move |step, event| {
             let end = || floor(step.time, width).saturating_add(width);
-            if !(marks_late_events && end() <= clock.get()) {
+            if !(marks_late_events && end() <= step.stamp(&clock)) {
                 return folder.borrow_mut().push(step, event);
             }
             let (last, key, mut partial) = (end() - 1, key_of(&event), A::default());
             add_late(&mut partial, step.time, event);
-            late.push_at(step, last, (key, (partial, Some(clock.get()))));
+            late.push_at(step, last, (key, (partial, Some(step.stamp(&clock)))));
         });
         match self.shuffle {
             Some(_) => panes.shuffle_panes(&name),
@@ -131,18 +131,19 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
         if !merges_late_events {
-            keyed.stream.clock.demand_order();
+            keyed.stream.clock.demand_stamps();
         }
         let add = move |partial: &mut A, _, event| add(partial, event);
         let panes = keyed.panes(name, width, !merges_late_events, add);
         let agenda = Rc::new(RefCell::new(Agenda::new()));
-        let mut windows = panes.emit_when_due(agenda.clone(), name, width, None);
+        let mut windows = panes.emit_when_due(agenda.clone(), name, width, Owner::Rows, None);
         let further = Rc::new(RefCell::new(FurtherRows::new()));
         if !merges_late_events {
             let rows = panes.emit_when_due(
                 further.clone(),
                 &format!("{name} rows of late events"),
                 width,
+                Owner::Rows,
                 None,
             );
             windows = windows.merge_here(rows.flat_map(|((key, _), row)| Some((key, row?))));
@@ -192,11 +193,12 @@ impl<T: 'static> Stream<T> {
         agenda: Rc<RefCell<Agenda<K, A>>>,
         name: &str,
         width: Time,
+        owner: Owner,
         pace: Option<Pace>,
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
         input.demand(width);
-        let output = Clock::behind(vec![input.clone()]);
+        let output = Clock::behind_window(owner, input.clone());
         let next = Stream {
             clock: output.clone(),
             origins: Vec::new(),

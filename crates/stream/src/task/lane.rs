@@ -13,6 +13,7 @@ use super::{Fault, Origin, Task};
 use crate::encoding::Misfit;
 use crate::flow::{Deferred, Due, Graph, Link, Step};
 use crate::plan::Wiring;
+use crate::time::Clock;
 use crate::{Definition, Pulse, Time};
 
 /// The fuel that one timer, one row of a window or one sorted event takes.
@@ -55,11 +56,13 @@ impl Lane {
             let is_timed = needs_order || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
+            let stamped = clocks.clone().filter(|it| graph.shuffles[it.0].received.needs_stamps());
             shuffle.link.get_or_init(|| Link {
                 carrier,
                 is_shared: carried.len() > 1,
                 sender: is_sorted.then_some(sender),
                 watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
+                stamps: Clock::least(stamped.map(|it| it.1).collect()),
                 modulus: match graph.needs_whole_partitions(shuffle.group) {
                     true => wiring.layout.stages[shuffle.to].partitions(),
                     false => u32::MAX,

@@ -102,6 +102,9 @@ pub(crate) struct Origin {
     offset: u64,
     /// The record of a stream that it is, or was made from. What a window or a timer made has none.
     pub record: Option<StreamRecord>,
+    /// The [stamp](Step::stamp) that it brought through a shuffle.
+    #[serde(skip)]
+    pub stamp: Option<Time>,
 }
 
 /// One record of a stream that the job reads.

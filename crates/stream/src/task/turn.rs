@@ -152,7 +152,7 @@ impl Task {
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
-        step.origin = Some(Origin { tag, shard, offset, record: None });
+        step.origin = Some(Origin { tag, shard, offset, record: None, stamp: None });
         match input {
             Input::Source { inlet, .. } => {
                 lane.show_source_clocks(step);
@@ -165,7 +165,7 @@ impl Task {
                     .try_for_each(|it| it.map(drop))?;
                 while offset < end && !step.outbox.is_full() && settle(graph, step) {
                     let record = Some(StreamRecord { inlet: inlet as u32, partition, offset });
-                    step.origin = Some(Origin { tag, shard, offset, record });
+                    step.origin = Some(Origin { tag, shard, offset, record, stamp: None });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
                     let cap = Cap::new(&mark, record.timestamp_ms).disproved(is_disproved);
@@ -181,7 +181,8 @@ impl Task {
                 uncapped = graph.inlets[inlet].held_back_from();
             }
             Input::Events { shuffle, .. } => {
-                let origin = |taken| Origin { tag, shard, offset: start + taken, record: None };
+                let origin =
+                    |taken| Origin { tag, shard, offset: start + taken, record: None, stamp: None };
                 let admit = |taken| (start + taken < end).then(|| origin(taken));
                 offset += lane.receive(step, (shuffle, &slice.data), start - mark.offset, admit)?;
             }

@@ -80,8 +80,6 @@ fn the_distinct_users_of_a_hot_key_are_counted() {
 
 #[test]
 fn large_panes_of_several_senders_arrive_whole_and_once_wherever_a_takeover_comes() {
-    const WORDS: usize = 5;
-    const WORD_BYTES: usize = 900_000;
     fn define(job: &mut Job) {
         job.read(Source::json("words").timed_by(|word: &Event| word.1))
             .key_by(|word| word.0.len())
@@ -90,6 +88,24 @@ fn large_panes_of_several_senders_arrive_whole_and_once_wherever_a_takeover_come
             .map(|row| ["a", "b"].map(|letter| row.value.matches(letter).count()))
             .write(Sink::json("letters"));
     }
+    check_takeovers_among_large_panes(define);
+}
+
+#[test]
+fn so_do_those_of_sessions_whose_pieces_wait_to_be_sorted() {
+    check_takeovers_among_large_panes(|job| {
+        job.read(Source::json("words").timed_by(|word: &Event| word.1))
+            .key_by(|word| word.0.len())
+            .sessions(MINUTE / 2)
+            .aggregate("text", |text: &mut String, word| *text += &word.0, |text, it| *text += it)
+            .map(|row| ["a", "b"].map(|letter| row.value.matches(letter).count()))
+            .write(Sink::json("letters"));
+    });
+}
+
+fn check_takeovers_among_large_panes(define: fn(&mut Job)) {
+    const WORDS: usize = 5;
+    const WORD_BYTES: usize = 900_000;
     let spec = JobSpec { partitions: Some(2), tasks: Some(3), ..JobSpec::default() };
     for steps in 0.. {
         let mut job = Rehearsal::with(Definition::new("words", define), &spec).unwrap();

@@ -129,3 +129,94 @@ fn a_late_event_gets_its_row_once_its_window_has_closed_and_waits_for_nothing_mo
     assert_eq!(counts_after(1, &[30, 100]), [4, 1, 1]);
     assert_eq!(counts_after(0, &[40]), [1, 1]);
 }
+
+/// Events after a keyed shuffle, which are also written to "prompt".
+fn also_written(job: &mut Job) -> Keyed<u32, Event> {
+    let (events, copies) = by_key(merged(job)).shuffled().branch(Event::clone);
+    copies.write(Sink::json("prompt"));
+    events.key_by(|event| event.0 % 7)
+}
+
+#[test]
+fn a_window_holds_back_no_other_branch_of_the_shuffle_before_it() {
+    const SPAN: Duration = Duration::from_millis(50);
+    let jobs: [fn(&mut Job); 3] = [
+        |job| also_written(job).tumbling(SPAN).count("n").write(Sink::json("out")),
+        |job| also_written(job).sessions(SPAN).count("n").write(Sink::json("out")),
+        |job| {
+            let keys = also_written(job).tumbling(SPAN).count("n").map(|it| it.key);
+            keys.key_by(u32::clone).process(Witness::new).write(Sink::json("out"));
+        },
+    ];
+    for define in jobs {
+        let mut job = rehearse(define, 3, 6);
+        job.send("left", "", &(1, 10));
+        assert_eq!(job.take::<Event>("prompt"), [(1, 10)]);
+    }
+}
+
+#[test]
+fn a_join_after_a_shuffle_gives_its_pairs_while_other_partitions_are_quiet() {
+    let define = |job: &mut Job| {
+        let [left, right] = STREAMS.map(|it| by_key(by_key(read(job, it)).shuffled()));
+        left.interval_join("pairs", right, 0..=60).write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 3, 6);
+    job.send("left", "", &(1, 10));
+    job.send("right", "", &(1, 20));
+    assert_eq!(job.take::<(Event, Event)>("out"), [((1, 10), (1, 20))]);
+}
+
+#[test]
+fn windows_of_late_events_after_shuffles_that_do_not_wait() {
+    const SPAN: Duration = Duration::from_millis(50);
+    assert_timeless(|job| also_written(job).tumbling(SPAN).count("n").write(Sink::json("out")));
+    assert_timeless_in(&[(3, 1), (3, 8)], 150, |job| {
+        let (events, copies) = also_written(job).shuffled().branch(Event::clone);
+        copies.write(Sink::json("more"));
+        by_key(events).tumbling(SPAN).count("n").write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn sessions_of_events_that_are_on_time_after_a_shuffle_that_does_not_wait() {
+    assert_timeless_in(&LAYOUTS, LATENESS_MS, sessions_beside_a_prompt_branch);
+}
+
+fn sessions_beside_a_prompt_branch(job: &mut Job) {
+    also_written(job).sessions(Duration::from_millis(50)).count("n").write(Sink::json("out"));
+}
+
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_after_a_shuffle_that_does_not_wait_the_session_of_a_late_event_depends_on_timing() {
+    assert_timeless(sessions_beside_a_prompt_branch);
+}
+
+#[test]
+fn windows_of_the_pairs_and_rows_of_late_events() {
+    const SPAN: Duration = Duration::from_millis(50);
+    fn count(keys: Stream<u32>) {
+        keys.key_by(|key| key % 7).tumbling(2 * SPAN).count("m").write(Sink::json("out"));
+    }
+    assert_timeless(|job| count(by_key(merged(job)).tumbling(SPAN).count("n").map(|it| it.key)));
+    assert_timeless(|job| {
+        let (left, right) = (by_key(read(job, "left")), by_key(read(job, "right")));
+        count(left.interval_join("pairs", right, -30..=60).map(|it| it.0.0));
+    });
+}
+
+#[test]
+fn after_a_shuffle_a_late_event_gets_its_row_although_time_stands_still() {
+    let define = |job: &mut Job| {
+        let events = by_key(by_key(read(job, "left")).shuffled());
+        events.tumbling(Duration::from_millis(50)).count("n").write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 2, 4);
+    for (partition, event) in [(0, "[0,1000]"), (1, "[0,1000]"), (0, "[0,10]")] {
+        job.send_batch("left", partition, [(None, Some(event.as_bytes()))]);
+        job.run();
+    }
+    let row = Window { key: 0, start: 0, end: 50, value: 1 };
+    assert_eq!(job.take::<Window<u32, u64>>("out"), [row]);
+}
