@@ -187,7 +187,7 @@ impl Session {
         let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
         match purpose {
             Purpose::User | Purpose::WhileConnected | Purpose::Move => {
-                let result = result.map_err(|it| if doubtful { Failure::Unknown } else { it });
+                let result = if doubtful { after_doubt(result) } else { result };
                 self.events.push_back(Event::Answered { call: id, result });
             }
             Purpose::Withdrawal(refusal) => {
@@ -219,6 +219,13 @@ fn next_step(
         }
         _ => None,
     }
+}
+
+/// A refusal of the last attempt says nothing of an earlier one whose answer was lost. An item's own
+/// refusal does, because the shard looks for a repeat first, unless the item was left out for room.
+fn after_doubt(result: Result<Answer, Failure>) -> Result<Answer, Failure> {
+    let is_left_out = |it: &Answer| matches!(it, Answer::Published(fates) if fates.contains(&Err(Refusal::DiskFull)));
+    result.ok().filter(|answer| !is_left_out(answer)).ok_or(Failure::Unknown)
 }
 
 /// The refusal that every item of a publish met, if they all met the same.

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use tagline_log::{Command, HolderId, ReadSpec, Role, Stamp, Tag, WriterId, WriterSpec};
-use tagline_sim::Fate;
+use tagline_log::{
+    Answer, Command, Failure, HolderId, Item, ReadSpec, Refusal, Role, Serial, Stamp, Tag,
+    WriterId, WriterSpec,
+};
+use tagline_sim::{CallId, ClientId, Fate, Stop, User, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
 
@@ -141,4 +144,79 @@ fn busy_partitions_cannot_use_up_the_room_for_a_silent_one_of_their_stream() {
         stage.wait_for("the hold", |it| it.client(user).is_settled());
     }
     assert!(is_taken(&mut stage, silent));
+}
+
+/// Full disks, on which no job has read `ORDERS`.
+fn full_of_unread_orders() -> (Stage, ClientId<User>) {
+    let mut stage = Stage::group(3);
+    stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
+    let (user, mut refusals) = (stage.user(), 0);
+    stage.wait_for("unread input to be refused for good", |it| {
+        let record = it.client(user).publish_as(true, &[((ORDERS, 1, 1000), None)])[0];
+        refusals = if it.outcome(record) == Fate::Refused { refusals + 1 } else { 0 };
+        refusals > 50
+    });
+    (stage, user)
+}
+
+fn read_orders_to_their_end(stage: &mut Stage) {
+    let (user, read) = (stage.user(), stage.read(ReadSpec::new([ORDERS])));
+    stage.run_for(ms(500));
+    let end = stage.seen(read).last().unwrap().stamp;
+    stage.client(user).call(HOME, Command::Hold(vec![(HolderId(1), ORDERS, end)]));
+    stage.wait_for("the hold", |it| it.client(user).is_settled());
+}
+
+/// Sends batches of one idempotent producer, each given by its tag and its sequence number.
+fn produce(stage: &mut Stage, user: ClientId<User>, batches: &[(Tag, u32)]) -> CallId {
+    let item = |&(tag, first): &(Tag, u32)| {
+        let serial = Serial { source: 1, epoch: 0, first, owner: 0 };
+        Item { is_input: true, ..Item::new(tag, 1, Some(serial), vec![0; 100].into()) }
+    };
+    stage.client(user).call(HOME, Command::Publish(batches.iter().map(item).collect()))
+}
+
+fn refusals(stage: &mut Stage, call: CallId) -> Result<Vec<Option<Refusal>>, Failure> {
+    stage.wait_for("the answer", |it| it.history.borrow()[call].answer.is_some());
+    let (_, answer) = stage.history.borrow()[call].answer.clone().unwrap();
+    let Answer::Published(fates) = answer? else { panic!("it is no answer to a publish") };
+    Ok(fates.into_iter().map(Result::err).collect())
+}
+
+/// Storing the batch is what makes its partition unread, so its retry finds no room.
+#[test]
+fn a_stored_batch_is_not_called_refused_when_its_retry_is_left_out() {
+    let (mut stage, user) = full_of_unread_orders();
+    let leader = stage.leader(HOME).unwrap();
+    stage.cut(leader, user);
+    let silent = Tag::local(HOME, 101, 0);
+    let call = produce(&mut stage, user, &[(silent, 0), (ORDERS, 0)]);
+    stage.run_for(ms(20));
+    stage.pause(user);
+    let read = stage.read(ReadSpec::new([silent]));
+    read_orders_to_their_end(&mut stage);
+    assert_eq!(stage.seen(read).len(), 1);
+    stage.stop(leader, Stop::PowerCut);
+    for _ in 0..300 {
+        let disks = stage.nodes().map(|node| stage.disk(node));
+        disks.for_each(|disk| disk.set_capacity(disk.used_bytes() + (60 << 10)));
+        stage.run_for(ms(10));
+    }
+    stage.resume(user);
+    assert_eq!(refusals(&mut stage, call), Err(Failure::Unknown));
+}
+
+#[test]
+fn no_batch_of_a_producer_is_stored_ahead_of_one_that_was_left_out() {
+    let (mut stage, user) = full_of_unread_orders();
+    let send = |stage: &mut Stage, batches: &[_]| {
+        let call = produce(stage, user, batches);
+        refusals(stage, call).unwrap()
+    };
+    let silent = Tag::local(HOME, 101, 0);
+    let refused = send(&mut stage, &[(silent, 0), (ORDERS, 0), (silent, 1)]);
+    assert_eq!(refused, [None, Some(Refusal::DiskFull), None]);
+    read_orders_to_their_end(&mut stage);
+    assert_eq!(send(&mut stage, &[(ORDERS, 1)]), [Some(Refusal::OutOfOrder)]);
+    assert_eq!(send(&mut stage, &[(ORDERS, 0), (ORDERS, 1)]), [None, None]);
 }
