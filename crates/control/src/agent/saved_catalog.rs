@@ -182,6 +182,20 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn a_full_disk_leaves_the_last_copy_and_no_draft() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = ClusterIdentity::new("tagline", 1).id;
+        let file = CatalogFile { dir: dir.path().into(), cluster };
+        file.save(&catalog(1, 10)).unwrap();
+        std::os::unix::fs::symlink("/dev/full", dir.path().join(DRAFT_NAME)).unwrap();
+        assert_eq!(file.save(&catalog(1, 11)).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_eq!(file.load(), Some(catalog(1, 10)));
+        file.save(&catalog(1, 11)).unwrap();
+        assert_eq!(file.load(), Some(catalog(1, 11)));
+    }
+
+    #[test]
     fn a_damaged_file_or_another_clusters_is_not_loaded() {
         let dir = tempfile::tempdir().unwrap();
         let [own, foreign] = [1, 2].map(|id| CatalogFile {
