@@ -11,4 +11,4 @@ A follower with no room even for markers takes no committed entries that have re
 
 **Test.** `a_trim_commits_beside_a_stopped_node_although_the_other_follower_has_no_room_to_catch_up` and `a_follower_that_deferred_its_copy_knows_what_it_lacks_after_a_power_cut`, in `crates/sim/tests/simulator/full_disks.rs`.
 
-**Cost.** Until the repair, the node reports damage although its disk is sound, and reads of those records need another replica.
+**Cost.** Until the repair, the node reports damage although its disk is sound, and reads of those records need another replica. This fix caused [four more bugs](deferred-copy-loses-records.md), which are fixed.

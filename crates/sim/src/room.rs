@@ -39,9 +39,7 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
     }
     let user = world.launch(|topology, seed| User::new(history, topology, seed));
     let tags_of = |shard| (0..TAGS_PER_SHARD).map(move |it| Tag::local(ShardId(shard), SPACE, it));
-    // Streams are on the control shard only if there is no other.
-    let shards = world.shape().shards;
-    let tags = (u16::from(shards > 1)..shards).flat_map(tags_of).collect();
+    let tags = (0..world.shape().shards).flat_map(tags_of).collect();
     let flood = Flood { history, user, tags, next_trim: Cell::default() };
 
     let end = ms(world.rng.random_range(4000..10_000));

@@ -125,6 +125,12 @@ impl Copier {
         self.offer.as_ref().map(|offer| offer.checkpoint.end)
     }
 
+    /// The tags that are still to be copied for the snapshot on offer.
+    pub fn wanted_tags(&self) -> impl Iterator<Item = Tag> {
+        let wants = self.wants.iter().filter(|want| want.damaged_after.is_none());
+        wants.flat_map(|want| want.tags.iter().map(|it| it.0))
+    }
+
     pub fn damaged(&self) -> usize {
         self.wants.iter().filter(|want| want.damaged_after.is_some()).count()
     }
@@ -195,6 +201,7 @@ impl Replica {
         let Some(state) = ShardState::decode(&checkpoint.state, self.shard) else {
             return tracing::error!(shard = %self.shard, %sender, "refusing a snapshot that cannot be decoded");
         };
+        self.apply_entries_under(&state.lineage, checkpoint.end, cx);
         if !self.may_adopt(&state, checkpoint.end, cx) {
             return;
         }
@@ -286,7 +293,7 @@ impl Replica {
             }
         }
         offer.noting_cut = Some(cx.store.request_cut());
-        self.room.has_deferred_copy = true;
+        self.set_deferred_copy(true, cx);
     }
 
     /// Asks for the next page, if one is wanted and the last is done with.

@@ -12,6 +12,7 @@ impl Replica {
         if self.lives.insert(from, letter.from) != Some(letter.from) {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
+            self.wholeness.forget(from);
             self.counts.note_new_life(from);
             self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
@@ -83,6 +84,8 @@ impl Replica {
                 self.handle_keepalive(from, (term, commit), period_ticks, cx)
             }
             Message::Behind(index) => self.handle_behind(from, index),
+            Message::Whole(changes) => self.wholeness.handle_whole(from, changes, cx),
+            Message::Deferring => self.wholeness.handle_deferring(from, cx),
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {

@@ -45,7 +45,13 @@ impl Replica {
 
     /// The members if all of its log should commit.
     pub(super) fn upcoming_members(&self) -> Members {
-        let changes = self.unapplied().filter_map(entry::decode_change);
+        self.members_through(u64::MAX)
+    }
+
+    /// The members once its log is applied up to `index`.
+    pub(super) fn members_through(&self, index: u64) -> Members {
+        let entries = self.unapplied().take_while(|it| it.index <= index);
+        let changes = entries.filter_map(entry::decode_change);
         changes.fold(self.state.members.clone(), |members, (change, version)| {
             members.after(&change, version).unwrap_or(members)
         })

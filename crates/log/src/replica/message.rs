@@ -120,6 +120,11 @@ pub(crate) enum Message {
     },
     /// From a leader, to a replica that has long owed it an answer: it has committed this index.
     Behind(u64),
+    /// From a follower in a joint group: it is [whole](super::wholeness), and holds so many committed
+    /// changes of members.
+    Whole(u64),
+    /// From a follower that has yet to make up for a copy that it deferred.
+    Deferring,
 }
 
 impl Letter {
@@ -131,7 +136,11 @@ impl Letter {
             }
             other => matches!(
                 other,
-                Message::Wake | Message::Digest { .. } | Message::Conflict | Message::LifeOf(..)
+                Message::Wake
+                    | Message::Deferring
+                    | Message::Digest { .. }
+                    | Message::Conflict
+                    | Message::LifeOf(..)
             ),
         }
     }

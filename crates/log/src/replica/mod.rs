@@ -3,8 +3,8 @@
 //! An operation's way: [`leader`] gathers it into a proposal; [`ready`] writes that, sends it with
 //! [`thrift`], and applies it once a majority has synced it; [`feed`] pushes its slices to readers.
 //! [`election`], [`standing`], [`steering`], [`copier`], [`relief`], [`comparison`], [`history`] and
-//! [`halt`] deal with things going wrong, [`room`] with full disks, and [`quiescence`] with nothing
-//! going on.
+//! [`halt`] deal with things going wrong, [`room`] and [`wholeness`] with full disks, and
+//! [`quiescence`] with nothing going on.
 
 mod audience;
 mod awaited_input;
@@ -36,6 +36,7 @@ mod steering;
 mod stopwatch;
 mod tail;
 mod thrift;
+mod wholeness;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -59,6 +60,7 @@ use room::Room;
 use standing::Standing;
 use tail::Tail;
 use thrift::Thrift;
+use wholeness::Wholeness;
 
 use crate::node::Context;
 use crate::shard::ShardState;
@@ -105,6 +107,7 @@ pub(crate) struct Replica {
     feed: Feed,
     copier: Copier,
     room: Room,
+    wholeness: Wholeness,
     comparison: Comparison,
     halted: Option<Halted>,
     /// How often it has halted and been mended since the node started.
@@ -177,6 +180,7 @@ impl Replica {
             feed: Feed::new(shard),
             copier: Copier::new(life),
             room: Room::default(),
+            wholeness: Wholeness::default(),
             comparison: Comparison::new(cx),
             halted: None,
             mends: 0,
@@ -228,6 +232,7 @@ impl Replica {
         self.shrink_tail(cx);
         self.remind_needed(cx);
         self.tick_relief(cx);
+        self.tick_wholeness(cx);
     }
 
     /// Does all that the input so far has made possible.

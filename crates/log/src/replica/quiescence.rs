@@ -91,6 +91,7 @@ impl Replica {
             && leadership.steering.heir.is_none()
             && cx.ticks >= cx.shuns_lead_until
             && !cx.health.is_sick()
+            && !self.has_deferred_copy()
             && self.patience.factor() == 1
             && wanted.first() == Some(&cx.me)
             && members.learners.is_empty()

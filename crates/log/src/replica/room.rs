@@ -32,8 +32,6 @@ pub(super) struct Room {
     pub left_behind: BTreeSet<NodeId>,
     /// Until this tick, the leader's commits wait for this follower.
     needed_until_tick: u64,
-    /// Whether some of the damage is a copy that was deferred, and may be more than the disk holds.
-    pub has_deferred_copy: bool,
 }
 
 /// Whether a command is refused when there is no room. The catalog is not, since it decides what is
@@ -164,22 +162,20 @@ impl Replica {
             && cx.store.space() >= Space::VeryLow
             && self.lost().is_none()
             && self.halted.is_none()
-            && !self.holds_only_the_catalog(cx)
+            && !self.copies_only_the_catalog()
         {
             self.defer_copy(cx);
-        } else if self.room.has_deferred_copy && !self.copier.is_catching_up() {
-            self.room.has_deferred_copy = self.copier.damaged() > 0;
         }
     }
 
-    /// Beside data shards, the control shard has little more than the catalog.
-    fn holds_only_the_catalog(&self, cx: &Context) -> bool {
-        self.shard == ShardId::CONTROL && cx.topology.shards.len() > 1
+    /// The catalog is small, and decides what is deleted. It has the first space to itself.
+    fn copies_only_the_catalog(&self) -> bool {
+        self.shard == ShardId::CONTROL && self.copier.wanted_tags().all(|tag| tag.space() == 0)
     }
 
     /// Whether this replica may copy more of what damage has taken.
     pub(super) fn may_repair(&self, cx: &Context) -> bool {
-        let limit = if self.room.has_deferred_copy { Space::VeryLow } else { Space::Exhausted };
+        let limit = if self.has_deferred_copy() { Space::VeryLow } else { Space::Exhausted };
         !cx.store.has_pending_imports(self.shard) && cx.store.space() < limit
     }
 
@@ -187,7 +183,7 @@ impl Replica {
     /// still serves producers, since its shard has a majority without it.
     pub(super) fn has_room_to_catch_up(&self, is_voter: bool, cx: &Context) -> bool {
         match cx.store.space() {
-            _ if self.holds_only_the_catalog(cx) => true,
+            _ if self.copies_only_the_catalog() => true,
             space if cx.ticks < self.room.needed_until_tick => space < Space::Exhausted,
             space if is_voter => space < Space::VeryLow,
             _ => cx.store.has_room_for_new_replicas(),

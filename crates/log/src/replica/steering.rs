@@ -1,6 +1,6 @@
 //! A leader's housekeeping: changing the group towards the topology, and handing over when another
 //! replica should lead, because it is preferred, or this node is [sick](crate::health), about to
-//! stop, or the only one of a majority that is full.
+//! stop, the only one of a majority that is full, or has deferred a copy.
 
 use std::collections::BTreeMap;
 
@@ -112,7 +112,8 @@ impl Replica {
         let own_space = cx.store.space();
         let has_more_room = |node| cx.space_of(node) < own_space && self.streak(node) > 0;
         let is_too_full = self.state.members.is_quorum(has_more_room);
-        let is_urgent = is_sick || is_stopping || is_too_full;
+        let is_lacking = self.has_deferred_copy();
+        let is_urgent = is_sick || is_stopping || is_too_full || is_lacking;
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
         let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
         let suits = |space| space < own_space || space == own_space && !is_too_full;
@@ -121,7 +122,8 @@ impl Replica {
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
                 && (must_leave || !cx.has_hung_read(node))
-                && (must_leave || is_sick || suits(cx.space_of(node)))
+                && (must_leave || is_sick || !self.wholeness.is_deferring(node, cx))
+                && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
         });
         let heir = able.min_by_key(|&node| cx.fitness(node));
         heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
@@ -160,7 +162,11 @@ impl Replica {
         let version = cx.topology.version.max(members.topology_version);
         let keeps_up = |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS;
         let change = match members.next_step(cx.wanted(self.shard), keeps_up) {
-            Some(Change::LeaveJoint) if members.new_group().contains(&cx.me) => Change::LeaveJoint,
+            Some(Change::LeaveJoint)
+                if members.new_group().contains(&cx.me) && self.can_spare_old_voters(cx) =>
+            {
+                Change::LeaveJoint
+            }
             Some(Change::LeaveJoint) | None => return,
             Some(_) if cx.topology.version < version => return,
             Some(change) => change,

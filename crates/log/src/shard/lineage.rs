@@ -48,6 +48,12 @@ impl Lineage {
         self.0.push(start);
     }
 
+    /// The term of the entry at `index`, if the log has one there and remembers its term.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        let later = self.0.partition_point(|start| start.index <= index);
+        self.0[..later].last().map(|start| start.term)
+    }
+
     /// Names `end`, which is the last entry of a state with this lineage.
     pub fn name(&self, end: LogEnd) -> Committed {
         Committed { end, term_id: self.0.last().and_then(|last| last.id) }

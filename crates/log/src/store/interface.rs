@@ -41,6 +41,8 @@ pub struct Ballot {
     pub committed: Option<Committed>,
     /// How often the replica has given up the entry that it named, on an operator's word.
     pub losses: u32,
+    /// Whether some of its damage is a copy that it put off, and may be more than the disk holds.
+    pub has_deferred_copy: bool,
 }
 
 impl Ballot {

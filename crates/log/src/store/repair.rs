@@ -37,6 +37,11 @@ impl Store {
         self.shards.present.get(&shard).is_some_and(|shard| shard.pending_imports > 0)
     }
 
+    /// Whether the shard has no known damage, and a restart would bring none back.
+    pub fn is_whole(&self, shard: ShardId) -> bool {
+        self.shards.present.get(&shard).is_some_and(|it| it.gaps.is_empty() && it.mended.is_empty())
+    }
+
     pub(super) fn finish_import(
         &mut self,
         (id, tenancy): (ShardId, Tenancy),

@@ -6,32 +6,32 @@ use tagline_sim::{ClientId, Fate, Shape, Stop, User, ms};
 
 use crate::stage::{HOME, NODES, Stage};
 
-const SMALL_BYTES: u64 = 400 << 10;
+pub const SMALL_BYTES: u64 = 400 << 10;
 /// Space is low below 96 KiB. Half of that must be left wherever nobody needs the bytes.
 const RESERVE_BYTES: u64 = 48 << 10;
 
 /// Four nodes. Shard 1 is on nodes 2, 3 and 4, and shard 2 on nodes 3, 4 and 1.
-fn cluster() -> Stage {
+pub fn cluster() -> Stage {
     Stage::new(Shape { nodes: 4, shards: 3, replicas: 3 }, None)
 }
 
-fn bulk(shard: u16) -> Tag {
+pub fn bulk(shard: u16) -> Tag {
     Tag::local(ShardId(shard), 100, 0)
 }
 
-fn is_taken(stage: &mut Stage, user: ClientId<User>, tag: Tag) -> bool {
+pub fn is_taken(stage: &mut Stage, user: ClientId<User>, tag: Tag) -> bool {
     let record = stage.client(user).publish(&[((tag, 1, 1000), None)])[0];
     matches!(stage.outcome(record), Fate::Published(_))
 }
 
 #[track_caller]
-fn pour(stage: &mut Stage, user: ClientId<User>, tags: &[Tag], rounds: usize) {
+pub fn pour(stage: &mut Stage, user: ClientId<User>, tags: &[Tag], rounds: usize) {
     for &tag in tags.iter().cycle().take(rounds * tags.len()) {
         assert!(is_taken(stage, user, tag), "a majority has room");
     }
 }
 
-fn trim(stage: &mut Stage, user: ClientId<User>, tag: Tag) {
+pub fn trim(stage: &mut Stage, user: ClientId<User>, tag: Tag) {
     stage.client(user).call(tag.anchor(), Command::Trim(vec![(tag, Stamp::MAX)]));
     stage.wait_for("the trim", |it| it.client(user).is_settled());
 }
@@ -42,7 +42,7 @@ fn assert_has_reserve(stage: &Stage, node: NodeId) {
     assert!(free_bytes >= RESERVE_BYTES, "node {node} has only {free_bytes} bytes left");
 }
 
-fn is_level(stage: &Stage, shard: ShardId, node: NodeId) -> bool {
+pub fn is_level(stage: &Stage, shard: ShardId, node: NodeId) -> bool {
     let applied = |node| stage.replica(node, shard).map(|it| it.applied);
     stage.leader(shard).is_some_and(|leader| applied(leader) == applied(node))
 }

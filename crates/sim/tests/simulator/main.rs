@@ -4,6 +4,7 @@ mod awaited_input;
 mod clean_stops;
 mod clocks;
 mod crowd;
+mod deferred_copies;
 mod full_disks;
 mod histories;
 mod holes;
