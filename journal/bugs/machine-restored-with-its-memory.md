@@ -6,13 +6,15 @@ replica that lacked records as soon as its leader died. A restored leader wrote 
 **Fix.** Each message between replicas carries a count, and echoes the highest count that its sender has heard from the receiver (`replica/rewind.rs`). A replica raises its count
 at most ten times a second, and only after the peer has echoed it. So a restored replica cannot catch up with the counts that it has forgotten, and no clock is trusted.
 
+- A peer keeps the counts of the sender's last 64 lives. At first it kept only the present one's, and so missed a second restore from the same snapshot.
+- Pages of a copy and snapshots travel on another connection, and their counts are not heeded. At first they were, so a slow live connection lost all its messages during a copy.
 - A peer ignores messages whose count is more than one behind, and answers them with its echo.
 - A node that gets an echo of a count which it has not sent takes all its replicas out of Raft, and polls as after a restart.
 - A replica that has uncommitted entries from a term that it led is also copied anew, since Raft would take those for the forgotten ones.
 
-**Tests.** `crates/sim/tests/simulator/rewinds.rs`.
+**Tests.** `crates/sim/tests/simulator/rewinds.rs`, and the unit test in `replica/rewind.rs`.
 
-**Cost.** Each message between replicas grows by two to eight bytes. One that is overtaken by more than a tenth of a second can be dropped.
+**Cost.** Each message between replicas grows by two to eight bytes. One that is overtaken on the live route, as after a reconnection, by more than a tenth of a second can be dropped.
 
 **What remains.** Only a peer that has heard the node for about 0.2 s of the undone time, or for two keepalives of an idle shard, can tell, and only until that peer restarts.
 Without such a peer no rule among the nodes can help. Take replicas A, B and C, with C cut off, and a snapshot of B.

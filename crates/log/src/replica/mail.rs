@@ -13,7 +13,6 @@ impl Replica {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
             self.wholeness.forget(from);
-            self.counts.note_new_life(from);
             self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;

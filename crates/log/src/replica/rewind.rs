@@ -6,7 +6,7 @@
 //! replica cannot catch up with the counts that it has forgotten, however long it runs. The peer
 //! ignores its letters, and the first echo tells it what has happened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
 
@@ -17,48 +17,55 @@ use crate::{Halt, NodeId};
 
 /// The least time between two rises of a count.
 const RISE_TICKS: u64 = 10;
+/// How many of a peer's lives are remembered. One snapshot may be restored again and again.
+const KEPT_LIVES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Counts(BTreeMap<NodeId, Count>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Count {
     /// What this replica sends. It never falls, not even when a new life begins.
     own: u64,
     rose_at_tick: u64,
-    /// The highest that has come from the peer's present life.
-    heard: u64,
+    /// The highest that has come from each life of the peer, with the last one heard at the back.
+    heard: VecDeque<(Life, u64)>,
 }
 
-impl Counts {
-    fn of(&self, peer: NodeId) -> Count {
-        self.0.get(&peer).copied().unwrap_or_default()
-    }
-
-    pub fn note_new_life(&mut self, peer: NodeId) {
-        self.0.entry(peer).or_default().heard = 0;
+impl Count {
+    /// Whether `letter` is about as recent as any from its life. Bulk messages travel apart from the
+    /// others, so either may overtake the other by far, and they carry only what has committed.
+    fn hear(&mut self, letter: &Letter) -> bool {
+        if letter.message.route() == Route::Bulk {
+            return true;
+        }
+        let known = self.heard.iter().rposition(|&(life, _)| life == letter.from);
+        let earlier = known.and_then(|at| self.heard.remove(at)).map_or(0, |(_, count)| count);
+        if self.heard.len() >= KEPT_LIVES {
+            self.heard.pop_front();
+        }
+        self.heard.push_back((letter.from, earlier.max(letter.count)));
+        earlier.saturating_sub(letter.count) <= 1
     }
 }
 
 impl Replica {
     /// Puts the counts in a letter that is about to leave.
     pub(super) fn fill_counts(&self, to: NodeId, letter: &mut Letter) {
-        let Count { own, heard, .. } = self.counts.of(to);
-        let is_for_present_life = letter.to == self.lives.get(&to).copied();
-        (letter.count, letter.echo) = (own, if is_for_present_life { heard } else { 0 });
+        let Some(Count { own, heard, .. }) = self.counts.0.get(&to) else { return };
+        let echo = heard.iter().rfind(|&&(life, _)| Some(life) == letter.to);
+        (letter.count, letter.echo) = (*own, echo.map_or(0, |&(_, count)| count));
     }
 
     /// Takes in a letter's counts. False if the peer has sent much later ones, so that it is either
     /// long delayed or from a process that has gone back in time.
     pub(super) fn check_counts(&mut self, from: NodeId, letter: &Letter, cx: &mut Context) -> bool {
         let count = self.counts.0.entry(from).or_default();
-        count.heard = count.heard.max(letter.count);
         let is_echoed = letter.to == Some(self.life) && letter.echo == count.own;
         if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
             (count.own, count.rose_at_tick) = (count.own + 1, cx.ticks);
         }
-        // Bulk messages may wait for long, and carry only what has committed.
-        let is_current = count.heard - letter.count <= 1 || letter.message.route() == Route::Bulk;
+        let is_current = count.hear(letter);
         if !is_current {
             self.send(from, Message::Introduce, cx);
         }
@@ -67,7 +74,8 @@ impl Replica {
 
     /// Whether `letter` echoes a count that this replica does not remember sending.
     pub fn is_shown_rewound(&self, from: NodeId, letter: &Letter) -> bool {
-        letter.to == Some(self.life) && letter.echo > self.counts.of(from).own
+        let own = self.counts.0.get(&from).map_or(0, |count| count.own);
+        letter.to == Some(self.life) && letter.echo > own
     }
 
     /// Returns like a replica on an old disk. A leader may also have written entries in place of those
@@ -81,5 +89,19 @@ impl Replica {
         }
         // The random generator has gone back too.
         self.begin_life(Life(cx.rng.random::<u64>() ^ cx.wall_ns()), cx);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn letters_are_not_dropped_because_the_pages_of_a_copy_have_overtaken_them() {
+        let letter = |count, message| Letter { from: Life(1), to: None, count, echo: 0, message };
+        let mut count = Count::default();
+        assert!(count.hear(&letter(9, Message::Copied { id: 0, page: None })));
+        assert!(count.hear(&letter(5, Message::Wake)));
+        assert!(!count.hear(&letter(3, Message::Wake)));
     }
 }

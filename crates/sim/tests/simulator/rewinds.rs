@@ -57,6 +57,26 @@ fn a_restored_follower_that_has_met_its_leader_elects_no_laggard_however_long_it
 }
 
 #[test]
+fn a_follower_that_is_restored_from_the_same_snapshot_twice_is_told_so_twice() {
+    let (mut stage, writer, first) = run_and_snapshot(|it| it.isolate(THIRD));
+    let (.., second) = run_and_snapshot(|it| it.isolate(THIRD));
+    save_for_a_second(&mut stage, writer);
+    stage.restore_with_memory(FOLLOWER, first.into_world());
+    stage.heal();
+    stage.run_for(ms(2000));
+    stage.isolate(THIRD);
+    let saved = save_for_a_second(&mut stage, writer);
+    stage.restore_with_memory(FOLLOWER, second.into_world());
+    stage.run_for(ms(1000));
+    assert_eq!(stage.coverage().count("gone back in time"), 2);
+
+    stage.stop(LEADER, Stop::PowerCut);
+    assert!(!goes_on_without(&mut stage, saved), "an acknowledged record is lost");
+    stage.start(LEADER).unwrap();
+    stage.finish();
+}
+
+#[test]
 fn a_restored_leader_does_not_pass_new_entries_off_as_those_that_it_has_forgotten() {
     let (mut stage, writer, snapshot) = run_and_snapshot(|_| {});
     save_for_a_second(&mut stage, writer);
