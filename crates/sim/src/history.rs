@@ -12,6 +12,17 @@ use tagline_log::{
     ReadError, ReadSpec, Refusal, ShardId, Slice, Spaces, Stamp, Start, Tag, TagInfo, WriterSpec,
 };
 
+/// An operator's word that the clocks which a leader doubted are right.
+#[derive(Clone, Copy, Debug)]
+pub struct Acceptance {
+    /// What the leader showed.
+    pub skew: ClockSkew,
+    /// When the command was given.
+    pub when: Duration,
+    /// Whether that leader had yet to apply its log, which may hold a later logged time.
+    pub may_be_outdated: bool,
+}
+
 /// One history, written by every [`User`](crate::User) of a world.
 pub type SharedHistory = Rc<RefCell<History>>;
 
@@ -30,8 +41,8 @@ pub struct History {
     pub(crate) audit: Option<Audit>,
     /// Set once half of some group's clocks have been far off, which the log cannot make up for.
     pub clocks_were_wild: bool,
-    /// The clocks that an operator has accepted, each with the shard that doubted them, and when.
-    pub accepted_clocks: Vec<(ShardId, ClockSkew, Duration)>,
+    /// The clocks that an operator has accepted, each with the shard that doubted them.
+    pub accepted_clocks: Vec<(ShardId, Acceptance)>,
     /// The times to which a replica was seen to set its shard's time back, and when.
     pub lows: Vec<(ShardId, u64, Duration)>,
 }

@@ -4,11 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_log::ClockSkew;
-
 use super::evidence::sightings;
 use super::{Evidence, Verdict, require};
-use crate::history::{Fate, Sent};
+use crate::history::{Acceptance, Fate, Sent};
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.
@@ -46,7 +44,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
     }
     for (shard, timeline) in timelines {
         let accepted = history.accepted_clocks.iter().filter(|it| it.0 == shard);
-        let accepted = Vec::from_iter(accepted.map(|&(_, skew, when)| (skew, when)));
+        let accepted = Vec::from_iter(accepted.map(|it| it.1));
         let lows = history.lows.iter().filter(|it| it.0 == shard);
         let lows = Vec::from_iter(lows.map(|&(_, logged_ms, when)| (logged_ms, when)));
         let step = unexcused_step_back(timeline.into_values().collect(), &accepted, &lows);
@@ -61,7 +59,7 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
 /// stand in for a record between the two: the step down to it must be excused, and the rest is forward.
 fn unexcused_step_back(
     mut timeline: Vec<Logging>,
-    accepted: &[(ClockSkew, Duration)],
+    accepted: &[Acceptance],
     lows: &[(u64, Duration)],
 ) -> Option<[Logging; 2]> {
     // A record was stored before any later one was acknowledged, and after any earlier one was sent.
@@ -74,8 +72,9 @@ fn unexcused_step_back(
     let mut pairs = timeline.windows(2).map(|pair| [pair[0], pair[1]]);
     pairs.find(|&[earlier, later]| {
         let is_excused = |to_ms, until| {
-            let between = accepted.iter().filter(|it| (earlier.earliest..=until).contains(&it.1));
-            was_set_back(earlier.logged_ms, to_ms, between.map(|it| it.0))
+            let between =
+                accepted.iter().filter(|it| (earlier.earliest..=until).contains(&it.when));
+            was_set_back(earlier.logged_ms, to_ms, between.copied())
         };
         let mut passed = lows.iter().filter(|it| it.0 <= later.logged_ms && it.1 <= later.latest);
         let is_low_excused = |&(low_ms, when): &(u64, Duration)| is_excused(low_ms, when);
@@ -89,14 +88,14 @@ fn unexcused_step_back(
 }
 
 /// Whether these acceptances, one after the other, can have taken the time from one value to another.
-fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = ClockSkew>) -> bool {
+fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = Acceptance>) -> bool {
     let tolerance_ms = TOLERANCE.as_millis() as u64;
     let (mut lowest_ms, mut came_back) = (from_ms, false);
-    for skew in accepted {
+    for Acceptance { skew, may_be_outdated, .. } in accepted {
         // An earlier acceptance has set the time far back, and this one finds it there.
         let is_far_back =
             (lowest_ms..from_ms.saturating_sub(tolerance_ms)).contains(&skew.logged_ms);
-        if lowest_ms <= skew.logged_ms + tolerance_ms {
+        if may_be_outdated || lowest_ms <= skew.logged_ms + tolerance_ms {
             lowest_ms = lowest_ms.min(skew.wall_ms - tolerance_ms);
         }
         // Only clocks that are far off need accepting. So a small step back is excused only if the
@@ -109,7 +108,7 @@ fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = ClockSk
 
 #[cfg(test)]
 mod tests {
-    use tagline_log::{Published, ShardId, Stamp};
+    use tagline_log::{ClockSkew, Published, ShardId, Stamp};
 
     use super::*;
     use crate::ms;
@@ -125,9 +124,13 @@ mod tests {
         Logging::of(&Sent { home, slices, cause, sent, fate, settled }, logged_ms)
     }
 
+    fn accept(skew: ClockSkew, at_ms: u64) -> Acceptance {
+        Acceptance { skew, when: ms(at_ms), may_be_outdated: false }
+    }
+
     /// Whether it passes, if the time was set from `logged_ms` to `wall_ms` 500 ms into the run.
     fn passes(timeline: &[Logging], logged_ms: u64, wall_ms: u64) -> bool {
-        let accepted = [(ClockSkew { wall_ms, logged_ms }, ms(500))];
+        let accepted = [accept(ClockSkew { wall_ms, logged_ms }, 500)];
         unexcused_step_back(timeline.to_vec(), &accepted, &[]).is_none()
     }
 
@@ -152,11 +155,25 @@ mod tests {
     #[test]
     fn a_time_that_was_set_far_back_may_be_set_again_to_just_below_where_it_was() {
         let timeline = vec![record(0, STORED, NOW), record(600, STORED, NOW - 900)];
-        let back = (ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, ms(400));
-        let forth = (ClockSkew { logged_ms: NOW - HOUR, wall_ms: NOW - 1000 }, ms(500));
+        let back = accept(ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, 400);
+        let forth = accept(ClockSkew { logged_ms: NOW - HOUR, wall_ms: NOW - 1000 }, 500);
         assert!(unexcused_step_back(timeline.clone(), &[back, forth], &[]).is_none());
         assert!(unexcused_step_back(timeline.clone(), &[back], &[]).is_some());
         assert!(unexcused_step_back(timeline, &[forth], &[]).is_some());
+    }
+
+    #[test]
+    fn an_outdated_doubt_excuses_a_long_step_to_the_confirmed_time_and_no_short_one() {
+        let passes = |may_be_outdated, wall_ms, to_ms| {
+            let skew = ClockSkew { wall_ms, logged_ms: NOW - 2 * HOUR };
+            let accepted = [Acceptance { may_be_outdated, ..accept(skew, 500) }];
+            let timeline = vec![record(0, STORED, NOW), record(600, STORED, to_ms)];
+            unexcused_step_back(timeline, &accepted, &[]).is_none()
+        };
+        assert!(passes(true, NOW - HOUR, NOW - HOUR));
+        assert!(!passes(false, NOW - HOUR, NOW - HOUR));
+        assert!(!passes(true, NOW - HOUR, NOW - 2 * HOUR));
+        assert!(!passes(true, NOW - 1000, NOW - 900));
     }
 
     #[test]
@@ -170,7 +187,7 @@ mod tests {
     #[test]
     fn a_time_that_was_seen_to_be_set_far_back_may_come_forward_without_an_operator() {
         let timeline = [record(0, STORED, NOW), record(600, STORED, NOW - 900)];
-        let back = [(ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, ms(400))];
+        let back = [accept(ClockSkew { logged_ms: NOW, wall_ms: NOW - HOUR }, 400)];
         let passes = |accepted: &[_], low_ms, at_ms| {
             unexcused_step_back(timeline.to_vec(), accepted, &[(low_ms, ms(at_ms))]).is_none()
         };

@@ -3,24 +3,20 @@
 use std::time::Duration;
 
 use tagline_log::protocol::{Request, RequestId};
-use tagline_log::{ClockSkew, Command, Node, Role, ShardId};
+use tagline_log::{Command, Node, Role, ShardId};
 
 use super::hosts::CONSOLE;
-
-/// Later than any time that a shard can have reached.
-const UNKNOWN_LOGGED_MS: u64 = u64::MAX / 2;
+use crate::history::Acceptance;
 
 /// Does what `tagline clock accept` does, for the shards that `node` leads.
-pub(super) fn accept_clocks(node: &mut Node, now: Duration) -> Vec<(ShardId, ClockSkew, Duration)> {
-    let led = node.status().replicas.into_iter().filter(|replica| replica.role == Role::Leader);
-    let mut skews = Vec::from_iter(led.filter_map(|led| Some((led.shard, led.clock_skew?, now))));
-    for &mut (shard, ref mut skew, _) in &mut skews {
-        // A new leader shows an old doubt, but applies the command after the rest of its log.
-        if node.leading().all(|(it, _)| it != shard) {
-            skew.logged_ms = UNKNOWN_LOGGED_MS;
-        }
+pub(super) fn accept_clocks(node: &mut Node, now: Duration) -> Vec<(ShardId, Acceptance)> {
+    let mut accepted = Vec::new();
+    for led in node.status().replicas.into_iter().filter(|it| it.role == Role::Leader) {
+        let (shard, Some(skew)) = (led.shard, led.clock_skew) else { continue };
+        let may_be_outdated = node.leading().all(|(it, _)| it != shard);
+        accepted.push((shard, Acceptance { skew, when: now, may_be_outdated }));
         let call = Request::Call(RequestId(0), shard, Command::AcceptClocks(skew.wall_ms).into());
         node.handle_request(CONSOLE, call).expect("the command is well formed");
     }
-    skews
+    accepted
 }

@@ -10,13 +10,14 @@ use tagline_log::store::{
     Committed, Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig,
 };
 use tagline_log::{
-    ClientContact, ClockSkew, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output,
-    PeerProcesses, ProcessId, ReplicaStatus, ShardId, StartError,
+    ClientContact, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output, PeerProcesses,
+    ProcessId, ReplicaStatus, ShardId, StartError,
 };
 
 use super::clock_operator::accept_clocks;
 use super::twins::{both_machines, node_on};
 use super::{EPOCH, Event, Party, Visit, World};
+use crate::history::Acceptance;
 
 /// An operator's connection, on which nobody waits for the reply.
 pub(super) const CONSOLE: ConnectionId = ConnectionId(0);
@@ -221,7 +222,7 @@ impl World {
     }
 
     /// What that operator has accepted so far.
-    pub fn accepted_clocks(&self) -> Vec<(ShardId, ClockSkew, Duration)> {
+    pub fn accepted_clocks(&self) -> Vec<(ShardId, Acceptance)> {
         self.accepted_clocks.clone().unwrap_or_default()
     }
 

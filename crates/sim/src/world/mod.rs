@@ -19,7 +19,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{
-    Branch, ClockSkew, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
+    Branch, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
 };
 
 pub(crate) use census::Flows;
@@ -36,6 +36,7 @@ use twins::Sender;
 use wiretap::Wiretap;
 pub(crate) use wiretap::{Appends, Fences};
 
+use crate::history::Acceptance;
 use crate::sabotage::Saboteur;
 use crate::trace::Trace;
 use crate::{Bug, Coverage, Verbosity};
@@ -86,7 +87,7 @@ pub struct World {
     is_cramped: bool,
     tuning: Tuning,
     /// Set once an operator accepts all clocks that are doubted: those accepted so far.
-    accepted_clocks: Option<Vec<(ShardId, ClockSkew, Duration)>>,
+    accepted_clocks: Option<Vec<(ShardId, Acceptance)>>,
     /// The times to which a replica was seen to set its shard's time back, and when.
     pub(crate) lows: Vec<(ShardId, u64, Duration)>,
     now: Duration,
