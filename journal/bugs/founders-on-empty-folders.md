@@ -1,6 +1,6 @@
 # Founders whose disks are all unmounted create a new cluster, whose records are then stranded
 
-**Fix, for disks in `/etc/fstab`.** A node does not start on an empty folder if `/etc/fstab` lists a file system above that folder which is not mounted. It writes nothing, and names the mount point.
+**Fix, for disks in `/etc/fstab`.** A node does not start on an empty folder if `/etc/fstab` lists a file system above that folder which is not mounted. It writes nothing, and names the mount point. A tmpfs does not count, and a disk with `noauto` does.
 The unit tests of `crates/tagline/src/commands/mounts.rs` show it. The cost is that a disk which is gone for good must be taken out of that file before its node runs without it.
 
 **This is open** for founders without `--cluster-id` whose disks are mounted in another way, such as a container's volumes.

@@ -28,13 +28,15 @@ fn missing_mount(dir: &Path, wanted: &str, mounted: &str) -> Option<PathBuf> {
     let dir = resolve(dir);
     let innermost =
         |points: Vec<PathBuf>| points.into_iter().filter(|it| dir.starts_with(it)).max();
-    let wanted = innermost(mount_points(wanted).map(|point| resolve(&point)).collect())?;
-    let mounted = innermost(mount_points(mounted).collect()).unwrap_or_else(|| "/".into());
+    // A container's image may list a tmpfs that is never mounted, and no records can wait on one.
+    let disks = wanted.lines().filter(|row| row.split_whitespace().nth(2) != Some("tmpfs"));
+    let wanted = innermost(mount_points(disks).map(|point| resolve(&point)).collect())?;
+    let mounted = innermost(mount_points(mounted.lines()).collect()).unwrap_or_else(|| "/".into());
     (!mounted.starts_with(&wanted)).then_some(wanted)
 }
 
-fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
-    let rows = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+fn mount_points<'a>(table: impl Iterator<Item = &'a str>) -> impl Iterator<Item = PathBuf> {
+    let rows = table.filter(|line| !line.trim_start().starts_with('#'));
     let points = rows.filter_map(|row| row.split_whitespace().nth(1));
     points.filter(|point| point.starts_with('/')).map(|point| point.replace("\\040", " ").into())
 }
@@ -64,6 +66,7 @@ mod tests {
         UUID=1 / ext4 defaults 0 1\n\
         UUID=2 /disks/log/ xfs nofail 0 2\n\
         UUID=3 /disks/other\\040log xfs nofail 0 2\n\
+        tmpfs /scratch tmpfs defaults 0 0\n\
         /swapfile none swap sw 0 0\n";
 
     fn missing(dir: &str, mounted: &str) -> Option<PathBuf> {
@@ -82,6 +85,7 @@ mod tests {
     #[test]
     fn other_folders_are_not_refused_even_where_the_root_is_no_mount_point() {
         assert_eq!(missing("/disks/logbook", ""), None);
+        assert_eq!(missing("/scratch/tagline", ""), None);
         assert_eq!(missing("/disks/old/tagline", ""), None);
     }
 
