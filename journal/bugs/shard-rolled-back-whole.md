@@ -10,12 +10,17 @@ term, and every ten seconds while the shard is written to (`control/src/agent/mi
 A leader whose log lacks the milestone refuses all calls, and `status` says so. `tagline node vouch` accepts the loss. It refuses from the moment of its election, since a call that it queued before applying its log would be carried out. A restore of all nodes from one backup takes the
 catalog back too, so nothing stops.
 
-**Test.** `a_shard_whose_replicas_are_all_rolled_back_stops_until_an_operator_accepts_the_loss` in `crates/tagline/tests/control/restores.rs`, and
+If the control shard goes back too, so do the milestones. With seven nodes of which five were restored, 86 of 200 records were gone and `status` said nothing. So the first controller after a cold start asks
+every listed node for the catalog that it has, or found on its disk, and takes the milestones of one that follows the log's (`control/src/agent/later_catalogs.rs`). A restore of all nodes leaves none: a node that
+was added after the backup is not listed, and once the controller has begun its branch, the catalog on a disk of the undone history no longer follows the log's.
+
+**Test.** `a_shard_that_is_rolled_back_with_the_control_shard_stops_if_another_node_remembers` and `a_shard_whose_replicas_are_all_rolled_back_stops_until_an_operator_accepts_the_loss` in `crates/tagline/tests/control/restores.rs`, and
 `one_that_lacks_its_milestone_says_so_and_saves_nothing_until_an_operator_vouches` in `crates/sim/tests/simulator/histories.rs`.
 
 **Cost.** One change to the catalog for each election, and for each busy shard every ten seconds. After a mixed restore, a shard that is older than the catalog needs an operator.
+That includes a deliberate restore that leaves a listed node out. After a cold start with a silent node, the first controller begins a second later.
 
-**What remains.** The loss itself cannot be undone. It goes unnoticed if it is less than about ten seconds of one term, or if the control shard was rolled back as far
+**What remains.** The loss itself cannot be undone. It goes unnoticed if it is less than about ten seconds of one term, or if the control shard was rolled back as far and no node remembers more
 (`known_issue_a_shard_that_is_rolled_back_no_further_than_its_milestone_does_not_notice`).
 A shard does not wait for the catalog, so it serves until its leader's node has read it.
 
@@ -24,5 +29,5 @@ must serve in the first run. So only something outside the shard that has heard 
 
 - **The catalog** would have to hear of every record before it is acknowledged. Every write would then wait for the control shard, and stop with it. A shorter interval only narrows the gap, at the price of as many more changes to the catalog.
 - **The client** has heard of it, but it has also heard of all that a deliberate restore undoes, and workers must be able to run on through such a restore.
-- **Nodes that were not rolled back** remember a later catalog, if the control shard went back too. But so does a node that was added after a backup and returns after a deliberate restore, and that one must not stop
-  the cluster (`added-node-returns-after-restore`). Where the nodes that remember are a majority of the cluster, the two could be told apart by counting. That has not been built.
+- **Nodes that were not rolled back** are heeded only by the first controller, and for a minute. One that comes later looks like the disk of a history that was undone on purpose, which must not stop the cluster
+  (`old-disk-from-before-a-restore`). The catalog's own lost changes, such as new streams, are not brought back, and only the controller's log tells of them.

@@ -61,6 +61,14 @@ pub enum Request {
     /// For a node that the controller does not hear, and that may know none of the present nodes.
     /// Gives [`Reply::Noted`].
     Topology(Topology),
+    /// For any node. Gives [`Reply::Catalog`] with its present catalog or the one that it found on its
+    /// disk at its start, if either is later than this, or else [`Reply::Noted`].
+    CatalogBeyond {
+        /// The version that the asking controller has read from the log.
+        version: u64,
+        /// Its branch. A catalog that has this is one of its own making.
+        branch: u64,
+    },
 }
 
 /// A node's answer to a [`Request`].

@@ -2,6 +2,8 @@
 //! with what the node knows for itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +33,8 @@ const MAX_SIGHTINGS: usize = 20_000;
 pub(super) struct Catalogs {
     pub live: watch::Sender<Catalog>,
     pub saved: watch::Receiver<Catalog>,
+    /// What the file held when the node started.
+    pub at_start: Catalog,
     pub routing: watch::Receiver<Catalog>,
 }
 
@@ -39,6 +43,13 @@ impl Catalogs {
     fn for_clients(&self) -> Catalog {
         let live = self.live.borrow().clone();
         if live.version > 0 { live } else { self.routing.borrow().clone() }
+    }
+
+    /// See [`Request::CatalogBeyond`].
+    fn beyond(&self, version: u64, branch: u64) -> Option<Catalog> {
+        let live = self.live.borrow();
+        let later = [&*live, &self.at_start].into_iter().filter(|it| it.version > version);
+        later.filter(|it| !it.has_branch(branch)).max_by_key(|it| it.version).cloned()
     }
 }
 
@@ -49,6 +60,8 @@ pub(super) struct Desk {
     epoch: Instant,
     /// Drawn at random.
     process_id: u64,
+    /// Whether any controller has heard this process. If so, a takeover follows no cold start.
+    was_heard: Arc<AtomicBool>,
     office: Option<Office>,
     /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
@@ -67,13 +80,19 @@ pub(super) struct Desk {
 }
 
 impl Desk {
-    pub fn new(client: Client, cluster: &str, catalogs: Catalogs) -> Self {
+    pub fn new(
+        client: Client,
+        cluster: &str,
+        catalogs: Catalogs,
+        was_heard: Arc<AtomicBool>,
+    ) -> Self {
         Self {
             client,
             cluster: cluster.into(),
             catalogs,
             epoch: Instant::now(),
             process_id: rand::random(),
+            was_heard,
             office: None,
             open: BTreeMap::new(),
             parked: VecDeque::new(),
@@ -136,7 +155,9 @@ impl Desk {
             }
         }
         term.map_or(Fuse::terminated(), |term| {
-            Office::take(self.client.clone(), self.cluster.clone(), term, self.epoch).boxed().fuse()
+            let first_branch = (!self.was_heard.load(Ordering::Relaxed)).then_some(self.process_id);
+            let (client, cluster) = (self.client.clone(), self.cluster.clone());
+            Office::take(client, cluster, term, self.epoch, first_branch).boxed().fuse()
         })
     }
 
@@ -203,6 +224,9 @@ impl Desk {
             (Some(Request::SavedCatalog { known }), _) => {
                 let saved = self.catalogs.saved.borrow().clone();
                 return Some(if saved.version != known { show(saved) } else { Reply::Noted });
+            }
+            (Some(Request::CatalogBeyond { version, branch }), _) => {
+                return Some(self.catalogs.beyond(version, branch).map_or(Reply::Noted, show));
             }
             (Some(Request::Sizes(report)), _) => {
                 return Some(Reply::Budgets(self.sizes.handle_report(now, report)));

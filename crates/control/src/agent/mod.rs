@@ -6,6 +6,7 @@
 
 mod desk;
 mod following;
+mod later_catalogs;
 mod milestones;
 mod mover;
 mod new_shards;
@@ -17,6 +18,8 @@ mod saved_catalog;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, Server, ShardId};
@@ -51,10 +54,13 @@ impl Agent {
         let (publisher, catalog) = watch::channel(Catalog::default());
         let (client, leading) = (server.client(), server.leading());
         let file = saved_catalog::CatalogFile { dir, cluster: cluster.id };
-        let (saver, saved) = watch::channel(file.load().unwrap_or_default());
+        let at_start = file.load().unwrap_or_default();
+        let (saver, saved) = watch::channel(at_start.clone());
         let (router, routing) = watch::channel(Catalog::default());
-        let catalogs = desk::Catalogs { live: publisher.clone(), saved, routing: routing.clone() };
-        let desk = desk::Desk::new(client.clone(), &cluster.name, catalogs);
+        let catalogs =
+            desk::Catalogs { live: publisher.clone(), saved, at_start, routing: routing.clone() };
+        let was_heard = Arc::new(AtomicBool::new(false));
+        let desk = desk::Desk::new(client.clone(), &cluster.name, catalogs, was_heard.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
         tasks.spawn(saved_catalog::route(
@@ -70,7 +76,8 @@ impl Agent {
         tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter));
         tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
         tasks.spawn(following::follow_peers(client.clone(), server.id(), is_in_touch, publisher));
-        tasks.spawn(beat(Admin::new(client.clone()), server.id(), node, catalog.clone(), in_touch));
+        let admin = Admin::new(client.clone());
+        tasks.spawn(beat(admin, server.id(), node, catalog.clone(), in_touch, was_heard));
         tasks.spawn(milestones::tell_log(
             client.clone(),
             server.id(),
@@ -121,13 +128,14 @@ async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<
     }
 }
 
-/// Beats for ever, and tells whether the controller has answered the last beat.
+/// Beats for ever, and tells whether the controller has answered the last beat, and whether one ever has.
 async fn beat(
     admin: Admin,
     id: NodeId,
     node: Node,
     catalog: watch::Receiver<Catalog>,
     is_in_touch: watch::Sender<bool>,
+    was_heard: Arc<AtomicBool>,
 ) {
     let (mut controller, mut last, mut offers) = (None, None, milestones::Offers::default());
     loop {
@@ -139,6 +147,7 @@ async fn beat(
         let is_noted = delivered == Ok(Some(Reply::Noted));
         is_in_touch.send_replace(is_noted);
         if is_noted {
+            was_heard.store(true, Ordering::Relaxed);
             sleep(BEAT).await;
             continue;
         }

@@ -14,6 +14,7 @@ use tagline_log::{
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::later_catalogs::LaterCatalogs;
 use super::mover::Mover;
 use super::recall::Recall;
 use super::{RETRY_PAUSE, policies};
@@ -33,6 +34,7 @@ pub(super) struct Office {
     last_snapshot: Stamp,
     mover: Mover,
     recall: Recall,
+    later_catalogs: LaterCatalogs,
     /// The policies that shards have yet to answer.
     policies: JoinSet<(ShardId, Result<(), Failure>)>,
     epoch: Instant,
@@ -40,20 +42,31 @@ pub(super) struct Office {
 
 impl Office {
     /// Becomes the controller for this term of the control shard, trying for as long as it takes.
-    /// The controller's time counts from `epoch`.
-    pub async fn take(client: Client, cluster: String, term: u64, epoch: Instant) -> Self {
+    /// The controller's time counts from `epoch`. If it may be the first since a cold start, it is
+    /// given the id of the branch that it will begin.
+    pub async fn take(
+        client: Client,
+        cluster: String,
+        term: u64,
+        epoch: Instant,
+        first_branch: Option<u64>,
+    ) -> Self {
         let (id, home) = (WriterId::CONTROL, ShardId::CONTROL);
         let spec = WriterSpec { id, home, claim: term, reserved: true };
         loop {
             if let Ok(writer) = client.writer(spec).await
                 && let Some((catalog, run)) = inherit(&client, &cluster, &writer).await
             {
+                let ask = |branch| LaterCatalogs::ask(&client, &catalog, branch);
+                let mut later_catalogs = first_branch.map(ask).unwrap_or_default();
+                let later = later_catalogs.first().await;
                 tracing::info!(term, version = catalog.version, "this node is the controller");
                 let mut controller = match run {
                     Some(run) => Controller::resume(epoch.elapsed(), catalog, run.bytes),
                     None => Controller::new(epoch.elapsed(), catalog),
                 };
                 controller.offer_decoy_key(rand::random());
+                later.iter().for_each(|it| controller.adopt_milestones(it));
                 return Self {
                     controller,
                     client,
@@ -62,6 +75,7 @@ impl Office {
                     last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
                     recall: Recall::new(),
+                    later_catalogs,
                     policies: JoinSet::new(),
                     epoch,
                 };
@@ -97,6 +111,10 @@ impl Office {
             Some(answered) = self.policies.join_next() => {
                 let (shard, outcome) = answered.expect("a call does not panic");
                 self.controller.handle_enforced(shard, outcome);
+                return Ok(());
+            }
+            Some(later) = self.later_catalogs.next() => {
+                self.controller.adopt_milestones(&later);
                 return Ok(());
             }
             (number, is_made) = self.mover.next() => {

@@ -152,6 +152,15 @@ impl Controller {
         }
     }
 
+    /// Takes the milestones of a `later` catalog, which the control shard has lost.
+    pub fn adopt_milestones(&mut self, later: &Catalog) {
+        for (&shard, &milestone) in &later.milestones {
+            if self.scribe.ahead().shards.contains_key(&shard) {
+                self.scribe.stage([Change::Milestone(shard, milestone)]);
+            }
+        }
+    }
+
     /// The latest catalog that is known to be saved.
     pub fn catalog(&self) -> &Catalog {
         self.roll.saved()

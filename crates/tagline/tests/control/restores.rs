@@ -6,8 +6,9 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
+use tagline_control::Catalog;
 use tagline_control::status::Status;
-use tagline_log::ShardId;
+use tagline_log::{ClusterId, NodeId, ShardId};
 use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
 
 use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, status_when};
@@ -178,6 +179,47 @@ async fn a_shard_whose_replicas_are_all_rolled_back_stops_until_an_operator_acce
         }
     })
     .await;
+    let stop = format!("shard {shard} has stopped");
+    let says_so = |status: &Status| status.warnings.iter().any(|it| it.starts_with(&stop));
+    status_when(&admin, "the shard has stopped", says_so).await;
+    job.accept_losses().await;
+    job.click("after");
+}
+
+#[tokio::test]
+async fn a_shard_that_is_rolled_back_with_the_control_shard_stops_if_another_node_remembers() {
+    let mut job = Billing::start(4, "");
+    let status = job.cluster.cli().status().unwrap();
+    let control = status.shard(0).unwrap().replicas.clone();
+    let replicas = |shard: u16| status.shard(shard.into()).unwrap().replicas.clone();
+    let is_beside = |&shard: &u16| replicas(shard).iter().all(|node| control.contains(node));
+    let shard = (1..=4).find(is_beside).unwrap();
+    job.with_nodes_stopped(|node| copy(&node.dir, &backup_of(node, "early"))).await;
+    let admin = connect(&job.cluster).await;
+    let term = admin.status().await.shards[usize::from(shard)].term;
+    let witness = status.nodes_of(Role::Log).find(|it| !control.contains(&it.id)).unwrap();
+    eventually("the fourth node has saved the shard's new term", async || {
+        let bytes = std::fs::read(witness.dir.join("catalog")).ok()?;
+        let ((_, _, saved), _): ((u32, ClusterId, Catalog), _) =
+            postcard::take_from_bytes(&bytes).ok()?;
+        (saved.milestones.get(&ShardId(shard))?.end.term >= term).then_some(())
+    })
+    .await;
+
+    let (status, mut commands) = (job.cluster.cli().status().unwrap(), Vec::new());
+    for node in status.nodes_of(Role::Log) {
+        commands.push((node, kill(node.process()).await));
+    }
+    // The fourth node is up before the others, so that it cannot miss the controller's question.
+    commands.sort_by_key(|(node, _)| node.id != witness.id);
+    for (node, command) in commands {
+        if node.id != witness.id {
+            copy(&backup_of(node, "early"), &node.dir);
+        }
+        job.cluster.spawn(&command).unwrap();
+        let id = NodeId(node.id as u32);
+        eventually("the node answers", async || admin.client().status(id).await.ok()).await;
+    }
     let stop = format!("shard {shard} has stopped");
     let says_so = |status: &Status| status.warnings.iter().any(|it| it.starts_with(&stop));
     status_when(&admin, "the shard has stopped", says_so).await;
