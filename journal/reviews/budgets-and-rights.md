@@ -13,7 +13,7 @@
 
 ## What remains
 
-- The limits on groups are for each shard. One user can fill about 512 MiB on every shard, so a node that leads many shards needs that much for each. This was not run.
+- The limits on groups are for each shard. One user can fill about 512 MiB on every shard, so a node that leads many shards needs that much for each. This was [fixed](../bugs/groups-fill-every-shard.md) later.
 - A Kafka connection that is closed for a budget gets no error, since the protocol has none. The reason is in the node's log.
 - No honest client was run at a documented limit, beyond the project's own tests.
 

@@ -66,6 +66,12 @@ impl Coordinator {
         this
     }
 
+    /// Keeps to this shard's part of the limits, if so many shards hold groups.
+    pub fn among(mut self, shards: usize) -> Self {
+        self.room.shards = shards;
+        self
+    }
+
     pub fn join(&mut self, now: Duration, name: &str, join: Join) -> Pending<Admission> {
         let (reply, pending) = oneshot::channel();
         self.joins += 1;
@@ -179,6 +185,11 @@ impl Coordinator {
         &self.ledger
     }
 
+    /// Whether offsets take over half of their limit.
+    pub fn is_filling(&self) -> bool {
+        self.ledger.offset_bytes() > self.room.share_of(MAX_OFFSET_BYTES) / 2
+    }
+
     /// Forgets the offsets in streams that are gone.
     pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
         self.ledger.forget_spaces(is_dead);
@@ -233,7 +244,7 @@ impl Coordinator {
 
     /// Whether a change of about this size must wait until those before it are being saved.
     fn is_backed_up(&self, bytes: impl FnOnce() -> usize) -> bool {
-        self.unsaved_bytes > MAX_UNSAVED_BYTES && bytes() > SMALL_GROUP_BYTES
+        self.unsaved_bytes > self.room.share_of(MAX_UNSAVED_BYTES) && bytes() > SMALL_GROUP_BYTES
     }
 
     fn find(&mut self, name: &str) -> Result<&mut Group, ResponseError> {

@@ -2,6 +2,9 @@
 //!
 //! Whoever comes first may use up a limit. So that this shuts nobody else out, a user who holds
 //! little may go somewhat beyond it. A group counts for the user who founded it.
+//!
+//! One node may come to lead every shard, and cannot refuse the groups that it takes over. So the
+//! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
 
 use rustc_hash::FxHashMap;
 
@@ -14,6 +17,10 @@ pub const MAX_MEMBER_BYTES: usize = 256 << 20;
 const LITTLE: usize = 16;
 /// All such users together may exceed it by this fraction.
 const EXCESS: usize = 4;
+/// Up to so many shards each have the whole of these limits. More divide the sum among them.
+const WHOLE_SHARDS: usize = 4;
+/// Limits are divided no further than among so many, or a group of the largest size would not fit.
+const MAX_DIVISOR: usize = 64;
 
 /// What is limited.
 #[derive(Clone, Copy, Debug)]
@@ -28,15 +35,23 @@ pub type Amounts = [usize; 3];
 
 #[derive(Debug, Default)]
 pub struct Room {
+    /// How many shards hold groups.
+    pub shards: usize,
     total: Amounts,
     by_user: FxHashMap<u64, Amounts>,
     by_group: FxHashMap<String, (u64, Amounts)>,
 }
 
 impl Room {
+    /// What one of the limits comes to on this shard.
+    pub fn share_of(&self, limit: usize) -> usize {
+        limit * WHOLE_SHARDS / self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
+    }
+
     /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
     pub fn left(&self, user: u64, resource: Resource, reserved: usize) -> usize {
         let limit = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES][resource as usize];
+        let (limit, reserved) = (self.share_of(limit), self.share_of(reserved));
         let total = self.total[resource as usize];
         let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
         let excess = (limit + limit / EXCESS).saturating_sub(total);

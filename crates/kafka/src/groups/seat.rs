@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::coordinator::Pending;
 use super::journal::{Journal, JournalError};
-use super::room::MAX_OFFSET_BYTES;
 use super::{Coordinator, shard_of};
 use crate::Host;
 
@@ -113,7 +112,9 @@ impl Seats {
     async fn coordinate(&self, shard: ShardId, term: u64) -> Result<Infallible, JournalError> {
         let client = self.host.client.clone();
         let (mut journal, ledger) = Journal::take_over(client, shard, term).await?;
-        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger);
+        let shards = self.host.catalog.borrow().first_shards().len();
+        let mut coordinator =
+            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
         coordinator.handle_uptime(Duration::ZERO, journal.uptime().await?);
         let seat = Arc::new(Seat {
             desk: Mutex::new(Some(Desk { coordinator, waiters: Vec::new() })),
@@ -146,7 +147,7 @@ impl Seats {
                     coordinator.handle_uptime(now, uptime);
                     next_ageing = now + AGEING_INTERVAL;
                 }
-                let is_filling = coordinator.ledger().offset_bytes() > MAX_OFFSET_BYTES / 2;
+                let is_filling = coordinator.is_filling();
                 if journal.wants_snapshot() || is_filling && swept_version != seen.version {
                     let catalog = self.host.catalog.borrow().clone();
                     coordinator.forget_spaces(|space| catalog.is_dead_space(space));

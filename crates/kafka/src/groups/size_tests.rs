@@ -198,3 +198,45 @@ fn many_users_together_exceed_a_limit_by_a_quarter_at_most() {
     }
     assert!(coordinator.ledger().offset_bytes() <= MAX_OFFSET_BYTES / 4 * 5);
 }
+
+#[test]
+fn a_node_that_leads_many_shards_holds_no_more_for_groups_than_one_that_leads_four() {
+    let large = Bytes::from(vec![0; 1 << 19]);
+    for shards in [12, 64] {
+        let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(shards);
+        let (mut groups, mut member_bytes) = (0, 0);
+        loop {
+            let group = groups.to_string();
+            it.take_changes();
+            _ = join_as(ANN, &mut it, &group, &large);
+            _ = commit_as(ANN, &mut it, &group, if groups < 1000 { 100 } else { 0 }, 1);
+            if it.describe(&group).is_none() {
+                break;
+            }
+            (groups, member_bytes) = (groups + 1, member_bytes + it.member_bytes_of(&group));
+        }
+        let held = [groups, it.ledger().offset_bytes(), member_bytes].map(|it| it * shards);
+        let limits = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES].map(|it| it * 4);
+        let is_near = |(&held, limit)| (limit / 2..=limit).contains(&held);
+        assert!(held.iter().zip(limits).all(is_near), "{shards} shards hold {held:?}");
+        assert_eq!(commit_as(BOB, &mut it, "bob", 100, 1), Ok(()));
+    }
+}
+
+#[test]
+fn a_group_of_the_largest_size_fits_however_many_shards_there_are() {
+    let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(1000);
+    let metadata = Bytes::from(vec![0; 1400]);
+    let mut joins =
+        Vec::from_iter((0..MAX_MEMBERS).map(|_| join_as(ANN, &mut it, "all", &metadata).unwrap()));
+    it.handle_tick(GATHERING);
+    let joined = joins.iter_mut().map(|pending| match pending.try_recv() {
+        Ok(Ok(Admission::Joined(joined))) => joined,
+        _ => panic!("it has gathered"),
+    });
+    let joined = Vec::from_iter(joined);
+    let shares = joined.iter().map(|it| (it.member.clone(), metadata.clone())).collect();
+    let (member, generation) = (&joined[0].leader, joined[0].generation);
+    let who = Identity { member, instance: None, generation };
+    assert_eq!(it.sync(GATHERING, "all", who, shares).try_recv().unwrap(), Ok(metadata));
+}
