@@ -21,13 +21,15 @@ In `consumers-skip-after-a-snapshot` the same three meet a cut within the second
 library's name and version. A client with an unknown name, which may be franz-go, is refused once if it names an epoch. librdkafka 2.3 was tried in the case above, and the test is
 `a_consumer_that_knows_epochs_checks_whatever_its_name_and_its_version_of_fetch`.
 
+**A third fix.** A librdkafka with another name and version was refused at most once, and did not check if the leader's epoch was the one that it knew. A client with an unknown name is now treated
+as librdkafka is, unless it opens its connection as franz-go does, with the correlation id 0. franz-go is spared because it ignores metadata without epochs, and would be slow to find new leaders. The tests are
+`a_librdkafka_that_hides_what_it_is_checks_too` and the case `renamed-consumer-skips-after-restore`, in which librdkafka 2.6 skipped a record. It costs an unknown client that knows no epochs, numbers its requests from 1 and uses Fetch 9 or later
+ten seconds at each new connection on which it starts beyond offset 0.
+
 **What remains, and why no fix is possible.** A client that knows no epochs, such as kcat with librdkafka 2.0, sends only an offset. Take two runs in which a restore cuts the log at 100,
 and it then grows to 250. In one the consumer had read the undone log up to 200, and slept since. In the other it has read the restored log up to 200 from a node that then died.
 The new leader gets the same fetch at 200 in both. The first needs to go back, and the protocol's only means is `OFFSET_OUT_OF_RANGE`, at which the second would jump to the end and lose records.
 Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
-
-A librdkafka that has been given another name and version is refused at most once, and does not check if the leader's epoch is the one that it knew
-(`known_issue_a_librdkafka_that_hides_what_it_is_skips_after_a_restore`). To treat every unknown client as librdkafka would hold those without epochs up for ten seconds at each connection. That has not been tried.
 
 Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on. A client that names its old epoch
 and gets no metadata for two seconds is served unchecked.

@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
+use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse, RequestHeader};
 use tagline_batch::Batch;
 
 use super::{APIS, Call};
@@ -18,13 +18,16 @@ pub enum Library {
     Java,
     FranzGo,
     /// It has given a name that is not known here. Applications can rename franz-go and librdkafka.
-    Unknown,
+    Unknown {
+        /// It has opened the connection in a way that franz-go never does.
+        may_be_librdkafka: bool,
+    },
     Other,
 }
 
 impl Library {
     /// Confluent's bindings of librdkafka give their own names.
-    pub fn of(request: &ApiVersionsRequest) -> Self {
+    pub fn of(header: &RequestHeader, request: &ApiVersionsRequest) -> Self {
         let version = request.client_software_version.as_str();
         match request.client_software_name.as_str() {
             name if name.starts_with("confluent-kafka")
@@ -36,14 +39,14 @@ impl Library {
             "kgo" => Self::FranzGo,
             // These never count again, and their retries could fail the checks for those that do.
             "" | "sarama" | "kafka-python" => Self::Other,
-            _ => Self::Unknown,
+            _ => Self::Unknown { may_be_librdkafka: !is_like_franz_go(header) },
         }
     }
 
     /// Tells a renamed librdkafka by a batch. It writes a leader epoch of 0, and franz-go one of -1.
     pub fn having_sent(self, batch: Batch) -> Self {
         match (self, batch.leader_epoch()) {
-            (Self::Unknown, 0) => Self::Librdkafka { knows_epochs: false },
+            (Self::Unknown { .. }, 0) => Self::Librdkafka { knows_epochs: false },
             _ => self,
         }
     }
@@ -52,10 +55,25 @@ impl Library {
         matches!(self, Self::Librdkafka { .. })
     }
 
+    /// Whether it checks its position only on learning of another leader's epoch, and must be made to
+    /// forget the one that it knows.
+    pub fn must_forget_epochs(self) -> bool {
+        matches!(
+            self,
+            Self::Librdkafka { .. } | Self::Java | Self::Unknown { may_be_librdkafka: true }
+        )
+    }
+
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
     pub fn may_restart_numbering(self) -> bool {
-        matches!(self, Self::FranzGo | Self::Unknown)
+        matches!(self, Self::FranzGo | Self::Unknown { .. })
     }
+}
+
+/// franz-go numbers each connection's requests from 0, and asks again in version 4 if its first was too
+/// new. librdkafka numbers them from 1, and asks in version 3.
+fn is_like_franz_go(header: &RequestHeader) -> bool {
+    matches!((header.correlation_id, header.request_api_version), (0, _) | (1, 4))
 }
 
 /// A binding may put its own version first, as in `2.3.0-rdkafka-2.3.0`.
@@ -65,7 +83,7 @@ fn librdkafka_release(version: &str) -> Option<(u32, u32)> {
 }
 
 pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
-    *call.caller.library.lock() = Library::of(&request);
+    *call.caller.library.lock() = Library::of(&call.header, &request);
     listing()
 }
 
@@ -82,4 +100,21 @@ pub fn listing() -> ApiVersionsResponse {
             .with_max_version(*versions.end())
     });
     ApiVersionsResponse::default().with_api_keys(apis.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// franz-go ignores metadata without epochs, and would be slow to find a new leader.
+    #[test]
+    fn a_renamed_librdkafka_is_made_to_forget_its_epochs_and_a_renamed_franz_go_is_not() {
+        let hello = ApiVersionsRequest::default().with_client_software_name("exchange".into());
+        let must_forget = |(correlation_id, version)| {
+            let header = RequestHeader::default().with_correlation_id(correlation_id);
+            Library::of(&header.with_request_api_version(version), &hello).must_forget_epochs()
+        };
+        assert_eq!([(1, 3), (70, 3)].map(must_forget), [true; 2]);
+        assert_eq!([(0, 3), (0, 4), (1, 4)].map(must_forget), [false; 3]);
+    }
 }

@@ -26,7 +26,7 @@ use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, Topi
 use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
 
-use super::{Call, Caller, Complaint, Library, code_of, topics};
+use super::{Call, Caller, Complaint, code_of, topics};
 use crate::connection::Hangup;
 use crate::door::Found;
 use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch};
@@ -116,7 +116,7 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         let stream = stream.map_err(if_sure);
-        let has_epochs = !matches!(library, Library::Librdkafka { .. } | Library::Java)
+        let has_epochs = !library.must_forget_epochs()
             || stream.as_ref().is_ok_and(|stream| !caller.described.lock().insert(stream.space));
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {

@@ -64,7 +64,7 @@ async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u
     // Only librdkafka can be moved past the epoch that it names before it has the answer.
     // An unknown name may be one that an application has given it.
     let may_move =
-        matches!(*call.caller.library.lock(), Library::Librdkafka { .. } | Library::Unknown);
+        matches!(*call.caller.library.lock(), Library::Librdkafka { .. } | Library::Unknown { .. });
     let is_served = validations.lock().is_served(info.tag);
     let end = match may_move && is_served {
         // A restore would have broken the connection.

@@ -98,14 +98,14 @@ impl Validations {
         let can_check = match library {
             Library::Librdkafka { knows_epochs } => knows_epochs,
             Library::Java | Library::FranzGo => true,
-            Library::Unknown => has_epoch,
+            Library::Unknown { may_be_librdkafka } => has_epoch || may_be_librdkafka,
             Library::Other => false,
         };
         if !can_check || version < EPOCH_VERSION {
             return Ok(tag);
         }
         let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;
-        let may_be_franz_go = matches!(library, Library::FranzGo | Library::Unknown);
+        let may_be_franz_go = !library.must_forget_epochs();
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if want.offset == 0 => Progress::Admitted,
@@ -127,7 +127,7 @@ impl Validations {
 
 #[cfg(test)]
 mod tests {
-    use kafka_protocol::messages::ApiVersionsRequest;
+    use kafka_protocol::messages::{ApiVersionsRequest, RequestHeader};
     use tagline_log::ShardId;
 
     use super::super::Topic;
@@ -138,6 +138,7 @@ mod tests {
         let hello = ApiVersionsRequest::default()
             .with_client_software_name(software[0].into())
             .with_client_software_version(software[1].into());
+        let header = RequestHeader::default().with_request_api_version(3).with_correlation_id(1);
         let tag = Tag::local(ShardId(1), 100, 0);
         let want = Want {
             topic: Topic::Name(Default::default()),
@@ -151,7 +152,7 @@ mod tests {
             records: Default::default(),
             told_end: None,
         };
-        Validations::default().admit((Library::of(&hello), version), tag, &want).is_err()
+        Validations::default().admit((Library::of(&header, &hello), version), tag, &want).is_err()
     }
 
     #[test]
@@ -179,8 +180,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it reads on unchecked")]
-    fn known_issue_a_librdkafka_that_hides_what_it_is_skips_after_a_restore() {
+    fn a_librdkafka_that_hides_what_it_is_checks_too() {
         assert!(is_made_to_check(["exchange", "1.0"], 12, NO_EPOCH), "it reads on unchecked");
     }
 
