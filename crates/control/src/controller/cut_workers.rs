@@ -2,31 +2,58 @@
 //!
 //! Such a worker beats, and its threads turn, but its tasks wait for a leader that no election will
 //! replace. It is treated as if it were being drained, until it reaches the node again.
+//!
+//! If that leaves a job no worker, the node is shunned instead: other replicas are preferred as the
+//! leaders of its shards, until no worker has missed it for a while.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::WorkerId;
+use tagline_log::NodeId;
+
+use crate::{Catalog, WorkerId};
 
 /// Longer than a worker takes to notice that a node has come back.
 const CONFIRM_AFTER: Duration = Duration::from_secs(2);
+/// A node stays shunned for so long after it was last missed, lest leaders follow a flapping link.
+const SHUN_FOR: Duration = Duration::from_secs(60);
+
+struct Cut {
+    since: Duration,
+    is_avoided: bool,
+    nodes: BTreeSet<NodeId>,
+}
 
 #[derive(Default)]
 pub(crate) struct CutWorkers {
-    /// When each began to miss a living node, and whether it is avoided yet.
-    workers: BTreeMap<WorkerId, (Duration, bool)>,
+    workers: BTreeMap<WorkerId, Cut>,
+    /// When each shunned node was last missed.
+    shunned: BTreeMap<NodeId, Duration>,
 }
 
 impl CutWorkers {
-    /// Notes whether the worker misses a living node. Says whether tasks should be placed again.
-    pub fn handle_beat(&mut self, now: Duration, worker: WorkerId, is_cut: bool) -> bool {
-        if !is_cut {
+    /// Notes which living nodes the worker misses. Says whether tasks should be placed again.
+    pub fn handle_beat(
+        &mut self,
+        now: Duration,
+        catalog: &Catalog,
+        worker: WorkerId,
+        mut nodes: BTreeSet<NodeId>,
+    ) -> bool {
+        nodes.retain(|node| {
+            let Some(missed_at) = self.shunned.get_mut(node) else { return true };
+            *missed_at = now;
+            catalog.shards.values().any(|place| place.replicas[0] == *node)
+        });
+        if nodes.is_empty() {
             return self.forget(worker);
         }
-        let (since, is_avoided) = self.workers.entry(worker).or_insert((now, false));
-        let is_news = !*is_avoided && now >= *since + CONFIRM_AFTER;
+        let fresh = Cut { since: now, is_avoided: false, nodes: BTreeSet::new() };
+        let cut = self.workers.entry(worker).or_insert(fresh);
+        cut.nodes = nodes;
+        let is_news = !cut.is_avoided && now >= cut.since + CONFIRM_AFTER;
         if is_news {
-            *is_avoided = true;
+            cut.is_avoided = true;
             tracing::warn!(%worker, "a worker cannot reach a node that is alive; avoiding it");
         }
         is_news
@@ -34,13 +61,44 @@ impl CutWorkers {
 
     /// Says whether it was avoided.
     pub fn forget(&mut self, worker: WorkerId) -> bool {
-        self.workers.remove(&worker).is_some_and(|(_, is_avoided)| is_avoided)
+        self.workers.remove(&worker).is_some_and(|cut| cut.is_avoided)
     }
 
     /// The workers to avoid. There are none if that would leave none of the `living`.
     pub fn avoided(&self, mut living: impl Iterator<Item = WorkerId>) -> BTreeSet<WorkerId> {
         let has_refuge = living.any(|worker| !self.workers.contains_key(&worker));
-        let avoided = self.workers.iter().filter(|(_, (_, is_avoided))| *is_avoided && has_refuge);
+        let avoided = self.workers.iter().filter(|(_, cut)| cut.is_avoided && has_refuge);
         avoided.map(|(&worker, _)| worker).collect()
+    }
+
+    /// Shuns the node that most of a job's `able` workers miss, if none of them is left to run it.
+    /// The word of one worker counts only if it is the only one of the `living`.
+    pub fn shun_if_stranded(
+        &mut self,
+        now: Duration,
+        able: impl Iterator<Item = WorkerId>,
+        living: usize,
+    ) {
+        let (mut counts, mut witnesses) = (BTreeMap::<NodeId, usize>::new(), 0);
+        for worker in able {
+            let Some(cut) = self.workers.get(&worker).filter(|cut| cut.is_avoided) else { return };
+            let nodes = cut.nodes.iter().filter(|node| !self.shunned.contains_key(node));
+            if nodes.clone().next().is_none() {
+                return;
+            }
+            nodes.for_each(|&node| *counts.entry(node).or_default() += 1);
+            witnesses += 1;
+        }
+        let worst = counts.into_iter().max_by_key(|&(_, count)| count);
+        if let Some((node, _)) = worst.filter(|_| witnesses >= living.min(2)) {
+            tracing::warn!(%node, "workers cannot reach a node that is alive; moving its leaders");
+            self.shunned.insert(node, now);
+        }
+    }
+
+    /// The nodes that should lead nothing.
+    pub fn shunned(&mut self, now: Duration) -> BTreeSet<NodeId> {
+        self.shunned.retain(|_, missed_at| now < *missed_at + SHUN_FOR);
+        self.shunned.keys().copied().collect()
     }
 }

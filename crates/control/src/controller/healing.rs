@@ -73,13 +73,18 @@ impl Healer {
     }
 
     /// The next steps toward a healthy cluster, if it is time to look.
-    pub fn handle_tick(&mut self, now: Duration, catalog: &Catalog) -> Vec<Change> {
+    pub fn handle_tick(
+        &mut self,
+        now: Duration,
+        catalog: &Catalog,
+        shunned: BTreeSet<NodeId>,
+    ) -> Vec<Change> {
         if now < self.next_round {
             return Vec::new();
         }
         self.next_round = now + ROUND;
         catalog.nodes.keys().for_each(|&id| *self.silent.entry(id).or_default() += 1);
-        let inputs = (catalog.version, self.health(catalog));
+        let inputs = (catalog.version, self.health(catalog, shunned));
         if self.planned_for.as_ref() == Some(&inputs) {
             return Vec::new();
         }
@@ -98,7 +103,7 @@ impl Healer {
         steps.into_iter().map(change).collect()
     }
 
-    fn health(&self, catalog: &Catalog) -> NodeHealth {
+    fn health(&self, catalog: &Catalog, shunned: BTreeSet<NodeId>) -> NodeHealth {
         let silence = |id: &NodeId| ROUND * self.silent[id];
         let fresh_for = fresh_for(catalog);
         let dead_after = Duration::from_millis(catalog.settings.heal_after_ms).max(fresh_for);
@@ -107,6 +112,7 @@ impl Healer {
         NodeHealth {
             fresh: nodes().filter(is_fresh).collect(),
             dead: nodes().filter(|id| silence(id) > dead_after).collect(),
+            shunned,
         }
     }
 }

@@ -249,9 +249,11 @@ impl Controller {
             self.busy_at = now;
         }
         let interval = self.beat_interval(now);
-        let mut missed = beat.missed_nodes.iter();
-        let is_cut = missed.any(|&node| self.healer.is_alive(self.scribe.ahead(), node));
-        if self.liveness.heard(now, id, interval) | self.cut_workers.handle_beat(now, id, is_cut) {
+        let (catalog, mut missed) = (self.scribe.ahead(), beat.missed_nodes.clone());
+        missed.retain(|&node| self.healer.is_alive(catalog, node));
+        if self.liveness.heard(now, id, interval)
+            | self.cut_workers.handle_beat(now, catalog, id, missed)
+        {
             self.stir(now);
         }
         self.words.insert(id, Word::of(beat));
@@ -356,7 +358,8 @@ impl Controller {
             self.place(now, &hung);
         }
         self.scribe.stage(self.hangs.forgive(now));
-        let steps = self.healer.handle_tick(now, self.scribe.ahead());
+        let steps =
+            self.healer.handle_tick(now, self.scribe.ahead(), self.cut_workers.shunned(now));
         if !steps.is_empty() {
             self.scribe.stage(steps);
             self.place_at = Some(now);
@@ -440,6 +443,15 @@ impl Controller {
         let sick_hosts = self.sick_hosts.avoided(catalog);
         let cut_workers = self.cut_workers.avoided(words.keys().copied());
         let scene = Scene { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm };
+        for job in catalog.jobs.values().filter(|job| job.running) {
+            let is_able =
+                |&id: &WorkerId| scene.can_take(id, job) && !catalog.draining.contains(&id.0);
+            self.cut_workers.shun_if_stranded(
+                now,
+                words.keys().copied().filter(is_able),
+                words.len(),
+            );
+        }
         let mut changes = self.placer.place(&scene, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {

@@ -1,6 +1,6 @@
 //! Workers that reach the controller, and say that they cannot reach some log node.
 
-use tagline_log::NodeId;
+use tagline_log::{NodeId, ShardId};
 
 use crate::world::{World, millis};
 
@@ -33,4 +33,45 @@ fn nothing_moves_if_the_node_is_dead_or_every_worker_misses_it() {
         world.run(millis(20_000));
         assert_eq!(world.catalog.assignments, before);
     }
+}
+
+/// The preferred leader of each data shard.
+fn leaders(world: &World) -> Vec<NodeId> {
+    let data = world.catalog.shards.iter().filter(|(shard, _)| **shard != ShardId::CONTROL);
+    data.map(|(_, place)| place.replicas[0]).collect()
+}
+
+#[test]
+fn leaders_leave_a_node_only_when_every_worker_misses_it_and_do_not_follow_a_flapping_link() {
+    let mut world = World::with_job(2, 4, 1);
+    world.run(millis(5000));
+    let before = leaders(&world);
+    world.workers[0].missed_nodes.insert(before[0]);
+    world.run(millis(20_000));
+    assert_eq!(leaders(&world), before);
+
+    world.workers[1].missed_nodes.insert(before[0]);
+    world.run(millis(10_000));
+    let (after, version) = (leaders(&world), world.catalog.topology_version());
+    assert!(!after.contains(&before[0]), "{after:?}");
+    for is_cut in [false, true].repeat(5) {
+        for worker in &mut world.workers {
+            worker.missed_nodes = is_cut.then_some(before[0]).into_iter().collect();
+        }
+        world.run(millis(20_000));
+        assert_eq!((world.catalog.topology_version(), world.loads()), (version, vec![2, 2]));
+    }
+}
+
+#[test]
+fn if_each_worker_misses_another_leader_one_of_them_is_freed_and_given_the_tasks() {
+    let mut world = World::with_job(2, 4, 1);
+    world.run(millis(5000));
+    let before = leaders(&world);
+    for (worker, &node) in world.workers.iter_mut().zip(&before) {
+        worker.missed_nodes.insert(node);
+    }
+    world.run(millis(20_000));
+    let loads = before[..2].iter().map(|it| if leaders(&world).contains(it) { 0 } else { 4 });
+    assert_eq!(world.loads(), Vec::from_iter(loads));
 }

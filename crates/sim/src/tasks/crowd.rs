@@ -127,20 +127,32 @@ impl Crowd {
     /// the number of their tasks before that, and after each of 30 seconds. Fails if any output is wrong,
     /// or never comes.
     pub fn cut_links(self, workers: usize) -> Result<Vec<usize>, Breach> {
+        self.cut_from_leaders(workers, &[ShardId(1)])
+    }
+
+    /// The same for the leaders of these shards.
+    pub fn cut_from_leaders(
+        self,
+        workers: usize,
+        shards: &[ShardId],
+    ) -> Result<Vec<usize>, Breach> {
         let mut cluster = Cluster::gather(self)?;
         cluster.start_job()?;
         cluster.work_for(RUN_IN);
         let (workers, world) = (cluster.workers[..workers].to_vec(), &mut cluster.world);
-        let leader = world.leader(ShardId(1)).expect("the job runs");
-        assert_ne!(Some(leader), world.leader(ShardId::CONTROL));
-        for &worker in &workers {
-            world.cut(worker, leader);
-            world.cut(leader, worker);
+        assert_ne!(world.leader(ShardId(1)), world.leader(ShardId::CONTROL));
+        for &shard in shards {
+            let leader = world.leader(shard).expect("the job runs");
+            for &worker in &workers {
+                world.cut(worker, leader);
+                world.cut(leader, worker);
+            }
         }
         let mut counts = Vec::new();
         for _ in 0..=30 {
             counts.push(reports(&mut cluster.world, &workers).count());
             cluster.work_for(ms(1000));
+            cluster.announce_placements();
         }
         cluster.deployment.finish(&mut cluster.world).pop().map_or(Ok(counts), Err)
     }
@@ -262,6 +274,16 @@ impl Cluster {
             }
         }
         self.work();
+    }
+
+    /// Tells the nodes where the catalog wants the shards, as real agents do and simulated ones do not.
+    fn announce_placements(&mut self) {
+        let mut topology = self.world.topology().clone();
+        topology.shards.extend(self.world.client(self.agents[&NodeId(1)]).catalog().shards.clone());
+        if topology.shards != self.world.topology().shards {
+            self.world.announce(topology);
+            self.agents.keys().for_each(|&node| self.world.offer_topology(node));
+        }
     }
 
     /// The claim under which each task has been given to its worker.

@@ -46,9 +46,14 @@ fn a_worker_that_cannot_reach_one_leader_loses_its_tasks_and_is_not_given_them_a
 }
 
 #[test]
-#[should_panic(expected = "every payment to be accounted for")]
-fn known_issue_a_job_stalls_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach() {
+fn a_job_goes_on_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach() {
     Crowd { workers: 10, seed: 1 }.cut_links(10).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "every payment to be accounted for")]
+fn known_issue_a_job_stalls_if_every_worker_is_cut_off_from_the_controller_as_well() {
+    Crowd { workers: 10, seed: 1 }.cut_from_leaders(10, &[ShardId(1), ShardId::CONTROL]).unwrap();
 }
 
 #[test]
