@@ -1,6 +1,6 @@
 # One user's groups could take 512 MiB on every shard, all of it on one node
 
-**How it showed.** A review found it by reading. With a coordinator filled by one user, the test below counted 12 shards at three times what four may hold.
+**How it showed.** A review found it by reading. With a coordinator filled by one user, the test below counted 2.2 GiB of offsets, 3 GiB of members and 600,000 groups for 12 shards.
 
 **Cause.** The [limits on groups](committed-offsets-crash-each-leader.md) were for each shard, however many there were. A node must take over the groups of every shard that it comes to lead.
 
