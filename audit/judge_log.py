@@ -62,14 +62,8 @@ def _sends_are_stored_as_answered(history, sends, streams):
             yield "P2 durability", f"lost: {send}"
         elif send.outcome == "ok" and send.offset not in (None, copies[-1]):
             yield "P2 offset", f"{send} is at offset {copies}"
-        elif send.outcome == "failed" and copies and not (streams is OUTPUTS and _was_refused_elsewhere(sends, send)):
+        elif send.outcome == "failed" and copies:
             yield "refusal", f"refused, and yet stored: {send}"
-
-
-def _was_refused_elsewhere(sends, send):
-    """A refusal on one partition makes librdkafka send what is in doubt on the others again as new, and that may then be refused too."""
-    others = (s for s in sends if s.producer == send.producer and (s.stream, s.partition) != (send.stream, send.partition))
-    return any(other.outcome == "failed" and other.answered < send.answered for other in others)
 
 
 def _outputs_pass_to_the_job(history):

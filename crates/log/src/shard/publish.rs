@@ -60,10 +60,18 @@ impl ShardState {
             self.counters.repeats += 1;
             return first.ok_or(Refusal::AlreadyStored);
         }
-        self.check_item(item).inspect_err(|refusal| {
-            if let Refusal::AheadOfLog(skew) = *refusal {
-                self.clock.note_producer_ahead(skew);
+        self.check_item(item).map_err(|refusal| match refusal {
+            // These are final, and would tell the producer that the records are not stored.
+            Refusal::Forbidden | Refusal::Closed
+                if matches!(verdict, Err(Refusal::MayBeStored)) =>
+            {
+                Refusal::MayBeStored
             }
+            Refusal::AheadOfLog(skew) => {
+                self.clock.note_producer_ahead(skew);
+                refusal
+            }
+            _ => refusal,
         })?;
         self.counters.producers_refused += u64::from(matches!(verdict, Err(Refusal::NoRoom(_))));
         verdict.map(|_| self.store_item(item, effects))

@@ -136,6 +136,15 @@ fn publish(shard: &mut Shard, item: Item<&[u8]>) -> Fate {
     fates[0].map(|at| at.offset)
 }
 
+#[test]
+fn a_stored_batch_that_comes_again_under_a_new_epoch_is_not_refused_as_one_that_never_was() {
+    let mut shard = Shard::new(HERE);
+    assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
+    let as_question = |records| Item { is_repeat: true, ..item_of((1, 0), records) };
+    assert_eq!(publish(&mut shard, as_question(1..4)), Err(Refusal::MayBeStored));
+    assert_eq!(publish(&mut shard, as_question(4..6)), Err(Refusal::Forbidden));
+}
+
 /// Has a small shard summarise producer 0.
 fn summarise(shard: &mut Shard) {
     shard.now_ms += 1;
