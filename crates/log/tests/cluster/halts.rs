@@ -18,12 +18,12 @@ const THIRD: NodeId = NODES[2];
 const HOLDER: u64 = 0x1234_5678_9abc_def0;
 
 /// Flips the lowest bit of the first occurrence of `part`, and says whether there was one.
-fn flip(bytes: &mut [u8], part: &[u8]) -> bool {
+pub fn flip(bytes: &mut [u8], part: &[u8]) -> bool {
     let found = bytes.windows(part.len()).position(|window| window == part);
     found.inspect(|&at| bytes[at] ^= 1).is_some()
 }
 
-fn is_a(kind: &str, envelope: &Envelope) -> bool {
+pub fn is_a(kind: &str, envelope: &Envelope) -> bool {
     format!("{envelope:?}").contains(&format!("message: {kind}"))
 }
 
@@ -57,7 +57,7 @@ fn restart_all(trio: &mut Trio) {
 
 /// A shard that has stopped at an entry which is bad on every disk, and that entry's index.
 /// `then` are the kind and the data of the entries after it.
-fn stopped_shard(kind: u8, then: &[(u8, &'static str)]) -> (Trio, u64) {
+pub fn stopped_shard(kind: u8, then: &[(u8, &'static str)]) -> (Trio, u64) {
     let mut trio = Trio::new();
     trio.publish("before");
     trio.run(300);
@@ -297,6 +297,11 @@ fn with_harmed_checkpoint(victim: NodeId, harm: fn(&mut Vec<u8>)) -> Trio {
     trio.publish("before");
     trio.call(Command::Hold(vec![(HolderId(HOLDER), TAG, Stamp::ZERO)]));
     trio.run(300);
+    harm_checkpoint(&mut trio, victim, harm);
+    trio
+}
+
+pub fn harm_checkpoint(trio: &mut Trio, victim: NodeId, harm: fn(&mut Vec<u8>)) {
     trio.cut_power(victim);
     trio.edit_disk(victim, |store, found| {
         let Checkpoint { end, state } = found.checkpoint.unwrap();
@@ -306,7 +311,6 @@ fn with_harmed_checkpoint(victim: NodeId, harm: fn(&mut Vec<u8>)) -> Trio {
         store.reset(SHARD, Checkpoint { end, state: state.into() });
     });
     trio.start(victim);
-    trio
 }
 
 fn change_holder(state: &mut [u8]) {

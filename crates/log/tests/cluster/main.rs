@@ -12,3 +12,4 @@ mod reads_and_writes;
 mod rediscovery;
 mod trio;
 mod twins;
+mod wrong_state;

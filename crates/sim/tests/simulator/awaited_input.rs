@@ -220,3 +220,22 @@ fn no_batch_of_a_producer_is_stored_ahead_of_one_that_was_left_out() {
     assert_eq!(send(&mut stage, &[(ORDERS, 1)]), [Some(Refusal::OutOfOrder)]);
     assert_eq!(send(&mut stage, &[(ORDERS, 0), (ORDERS, 1)]), [None, None]);
 }
+
+#[test]
+#[should_panic(expected = "the input that the job waits for is refused")]
+fn known_issue_a_silent_partition_is_refused_again_once_it_has_spent_its_room() {
+    let ((mut stage, user), silent) = (full_of_unread_orders(), Tag::local(HOME, 101, 0));
+    let read = stage.read(ReadSpec::new([silent]));
+    let is_taken = |stage: &mut Stage| {
+        let record = stage.client(user).publish_as(true, &[((silent, 1, 1000), None)])[0];
+        stage.outcome(record) != Fate::Refused
+    };
+    assert!(is_taken(&mut stage));
+    for count in 1..100 {
+        stage.wait_for("the job to read it", |it| it.seen(read).len() == count);
+        let end = stage.seen(read)[count - 1].stamp;
+        stage.client(user).call(HOME, Command::Hold(vec![(HolderId(1), silent, end)]));
+        stage.run_for(ms(1000));
+        assert!(is_taken(&mut stage), "the input that the job waits for is refused");
+    }
+}

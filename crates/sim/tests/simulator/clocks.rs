@@ -197,3 +197,13 @@ fn a_leap_at_a_boot_is_noted_in_each_record_for_good() {
     stage.history.borrow_mut().clocks_were_wild = true;
     stage.finish();
 }
+
+#[test]
+#[should_panic(expected = "producers wait for an operator")]
+fn known_issue_producers_are_refused_after_an_outage_of_over_a_day() {
+    let mut stage = Stage::group(3);
+    stage.produce().unwrap();
+    stage.reboot_all(2 * DAY_MS);
+    stage.run_for(ms(13_000));
+    assert!(stage.produce().is_some(), "producers wait for an operator");
+}

@@ -10,6 +10,7 @@ mod histories;
 mod holes;
 mod lagging;
 mod lasting_faults;
+mod majorities;
 mod moves;
 mod overload;
 mod packets;

@@ -92,3 +92,13 @@ fn known_issue_a_new_count_loses_its_first_batch_if_that_is_the_same_and_the_con
     let send = || send_as(&cluster, "kgo", batch(&["1"], Some(producer))).0;
     assert!(send() != send(), "it was called stored");
 }
+
+#[test]
+#[should_panic(expected = "it was stored twice")]
+fn known_issue_other_libraries_batches_are_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    for epoch in [0, 1] {
+        _ = send_as(&cluster, "sarama", batch(&["1"], Some(Producer { epoch, ..producer })));
+    }
+    assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
+}

@@ -46,6 +46,25 @@ fn a_client_that_keeps_coming_to_a_follower_hears_once_that_its_partition_has_no
 }
 
 #[test]
+#[should_panic(expected = "it is never shaken loose")]
+fn known_issue_a_producer_that_wants_no_answers_stays_at_a_follower() {
+    let cluster = Cluster::start(&["--partitions", "2"]);
+    let follower = (cluster.leader_index() + 1) % 3;
+    let mut wire = as_librdkafka(cluster.connect(follower));
+    let is_shaken_loose = (0..20).any(|_| {
+        sleep(Duration::from_millis(100));
+        _ = wire.send(&produce([(0, batch(&["astray"], None))]).with_acks(0));
+        sleep(Duration::from_millis(50));
+        let told = leaders(&mut wire, true).or_else(|_| {
+            wire = as_librdkafka(cluster.connect(follower));
+            leaders(&mut wire, true)
+        });
+        matches!(told.as_deref(), Ok([NOBODY, 0..=i32::MAX]))
+    });
+    assert!(is_shaken_loose, "it is never shaken loose");
+}
+
+#[test]
 fn no_node_stands_in_for_a_leader_to_a_client_that_writes_or_reads() {
     let cluster = Cluster::start(&[]);
     let (processes, leader) = (cluster.processes(), cluster.leader_index());
