@@ -165,14 +165,13 @@ fn waits_after_a_change_to(voter_counts: &[usize]) {
     stage.stop(STOPPED, Stop::Kill);
     for &count in voter_counts {
         stage.step_until(|it| it.replica(WITNESS, HOME).unwrap().voters.len() == count);
-        if count == 4 {
-            // The witness proposes to end the move only if the newcomer has said that it is whole.
-            stage.run_for(ms(30));
-        }
     }
     stage.isolate(THIRD);
+    // The witness proposes to end the move only if the newcomer has said that it is whole.
+    stage.run_for(ms(30));
     stage.isolate(NODES[3]);
     stage.run_for(ms(200));
+    assert_eq!(Some(&stage.replica(WITNESS, HOME).unwrap().voters.len()), voter_counts.last());
     stage.start(STOPPED).unwrap();
     stage.run_for(ms(3000));
     assert_eq!(stage.role(STOPPED), Role::Returning);
