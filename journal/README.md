@@ -4,6 +4,7 @@ A file for each design decision: the problem, the options with their numbers, th
 of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
 
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has the attacks on their fixes.
+[admitted-limits.md](admitted-limits.md) says what has become of each limit that the documents admitted then.
 [unreleased-work.md](unreleased-work.md) says what was taken out before them.
 [what-the-fixes-cost.md](what-the-fixes-cost.md) compares speed and recovery before and after the fixes.
 

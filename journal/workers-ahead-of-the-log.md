@@ -34,8 +34,7 @@ None was measured. They were judged by what they miss, and by what they cost at 
 
 A wrong guess: the token seemed to be all that was needed. The trims were found only by asking what else a client retries.
 
-## What is left
+## Two exceptions that were fixed later
 
-- A worker whose clock stands still through the restore, and that had not yet fenced for a task, may [run its undone plan](bugs/worker-keeps-lost-plan.md)
-  until it hears from the controller.
-- A worker finds the restored cluster only through [a node that its last topology lists](bugs/workers-keep-shards-that-a-restore-undid.md).
+- A worker whose clock stood still through the restore could [run its undone plan](bugs/worker-keeps-lost-plan.md).
+- A worker found the restored cluster only through [a node that its last topology listed](bugs/workers-keep-shards-that-a-restore-undid.md).

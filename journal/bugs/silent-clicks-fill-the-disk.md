@@ -16,3 +16,6 @@ Earlier versions looked only at the leader's disk, so input could fill followers
 **Cost.** On a full disk, producers of a job's input may use most of the room that was kept for markers. Nodes tell each other of one more level of fullness, `Space::VeryLow`.
 
 **Limits.** The room is finite. Once markers are refused too, or a partition has spent its allowances before the watermark has moved far enough, an operator must make room. A new leader starts with fresh allowances.
+
+**A fix is left to try** for the spent allowances (`known_issue_a_silent_partition_is_refused_again_once_it_has_spent_its_room`). A producer that comes back with a backlog may need more room than was kept, before its
+watermark frees anything. A full node could delete input that every job has read, ahead of its retention. That would take it from other consumers, and has not been built. With finite disks and nothing deleted early, some backlog is always too long.

@@ -1,0 +1,10 @@
+# librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down
+
+**How it shows.** When it is told of two leaders within milliseconds, librdkafka can [settle on the wrong one](../stuck-clients.md#producers-and-readers-that-stuck).
+A node that has refused a connection for a second frees it. A producer with `acks=0` is hung up on at its first refusal, so that second never passes, and its records are dropped
+until the leader changes or it is restarted. None of them was acknowledged. A client whose wrong node is down waits until that is back. We have seen neither with a real client.
+
+**A fix is left to try.** For `acks=0`, refusals could be counted by the client's host and id, and not by connection. For a node that is down, the others could now and then tell
+librdkafka that a partition has no leader. Neither has been built.
+
+**Test.** `known_issue_a_producer_that_wants_no_answers_stays_at_a_follower` in `crates/tagline/tests/kafka/strays.rs`. The race is inside the library, so the other half has none.
