@@ -10,6 +10,7 @@
 
 **Cost.** Disks that fill at nearly the same moment can cause a few handovers before producers are refused.
 
-**What remains.** In a group of five, a leader that is cut off from two peers, and whose majority needs a third that is full, refuses appends and keeps its lead. The three sound nodes could go on without it.
-To that leader this looks the same as two dead peers, where a handover gains nothing and would be repeated for ever. A fix needs peers to say whom they reach, and was not tried.
-`known_issue_a_leader_whose_only_majority_has_a_full_disk_keeps_its_lead` shows it, and `simulate minority` leaves that pair of faults out.
+**When the full disk is a follower's.** In a group of five, a leader that was cut off from two peers, and whose majority needed a third that was full, took no appends and kept its lead. The three sound nodes could have gone on without it.
+To that leader this looks the same as two dead peers. So when no majority both has room and has answered for 1.5 s, it lets a follower with room try, and goes on probation (`log/src/replica/cut_off.rs`).
+The tests are `a_leader_whose_only_majority_has_a_full_disk_hands_over` and the two after it. If the peers really are dead, the shard has a needless election about every quarter of a minute.
+If the cut-off node is the preferred leader, appends pause for about two seconds each time that its probation ends, which comes to be every half minute.

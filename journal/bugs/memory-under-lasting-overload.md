@@ -8,4 +8,4 @@
 
 **Tests.** `many_connections_together_open_only_so_many_produce_requests` in `kafka/src/request_budget.rs`. The case depends on real time, so CI does not run it.
 
-**Cost, and what remains.** While the limit is reached, producers of sound shards also have fewer requests open. Each connection may still have one request of any size. Overload by the log's own protocol was not measured on processes.
+**Cost, and what remains.** While the limit is reached, producers of sound shards also have fewer requests open. Each connection may still have one request of any size. Overload by the log's own protocol has [a page of its own](native-queries-take-all-memory.md).

@@ -8,4 +8,5 @@
 
 **Test.** `a_read_leaves_a_follower_that_hears_its_leader_but_is_not_heard` in `sim/tests/simulator/lasting_faults.rs`, and `simulate minority`.
 
-**Cost, and what remains.** There is one more message, twice a second to a replica that lags. Such a replica's readers move to the others. `status` lists it as out of sync, but its own `/readyz` passes.
+**Cost.** There is one more message, twice a second to a replica that lags. Such a replica's readers move to the others. It reports itself as catching up, so its `/readyz` fails,
+as `a_follower_that_is_not_heard_does_not_take_itself_for_ready` shows.

@@ -17,8 +17,6 @@ use crate::{Breach, ClientId, Fate, ReadId, SharedHistory, Stop, User, Weather, 
 
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 const PROBE_SPACE: u32 = 97;
-const FULL_DISK: &str = "lasting fault: the disk is full";
-const CUT_LINKS: &str = "lasting fault: some links are cut";
 
 /// Is given its victim, and the other nodes.
 type Fault = fn(&mut World, NodeId, &[NodeId]);
@@ -27,7 +25,9 @@ const FAULTS: [(&str, Fault); 12] = [
     ("lasting fault: the disk hangs", |world, node, _| world.slow_disk(node, FOR_GOOD)),
     ("lasting fault: reads hang", |world, node, _| world.slow_reads(node, FOR_GOOD)),
     ("lasting fault: the disk is slow", |world, node, _| world.slow_disk(node, ms(300))),
-    (FULL_DISK, |world, node, _| world.disk(node).set_capacity(world.disk(node).used_bytes())),
+    ("lasting fault: the disk is full", |world, node, _| {
+        world.disk(node).set_capacity(world.disk(node).used_bytes())
+    }),
     ("lasting fault: frozen", |world, node, _| world.pause(node)),
     ("lasting fault: killed", |world, node, _| world.stop(node, Stop::Kill)),
     ("lasting fault: no power", |world, node, _| world.stop(node, Stop::PowerCut)),
@@ -42,7 +42,7 @@ const FAULTS: [(&str, Fault); 12] = [
         peers.iter().for_each(|&peer| world.cut(peer, node));
         peers.iter().for_each(|&peer| world.cut(node, peer));
     }),
-    (CUT_LINKS, |world, node, peers| {
+    ("lasting fault: some links are cut", |world, node, peers| {
         for &peer in peers {
             for (from, to) in [(node, peer), (peer, node)] {
                 if world.rng.random() {
@@ -70,13 +70,8 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
 
     let most = world.rng.random_range(1..=world.shape().replicas / 2);
     let victims = world.nodes().sample(&mut world.rng, most as usize);
-    let mut faults = Vec::from(FAULTS);
     for &victim in &victims {
-        let &(name, fault) = faults.choose(&mut world.rng).expect("there are faults");
-        // A full disk beside cut links is a known issue, which `lasting_faults.rs` shows.
-        if [FULL_DISK, CUT_LINKS].contains(&name) {
-            faults.retain(|it| it.0 == name || ![FULL_DISK, CUT_LINKS].contains(&it.0));
-        }
+        let &(name, fault) = FAULTS.choose(&mut world.rng).expect("there are faults");
         world.mark(victim, name, "");
         fault(world, victim, &Vec::from_iter(world.nodes().filter(|&it| it != victim)));
         run_up_to(world, ms(1000));

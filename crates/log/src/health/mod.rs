@@ -35,6 +35,7 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
+const CRAWLING_SYNC_MS: u16 = 100;
 /// A read that has been the oldest for so many periods is taken to hang.
 const HUNG_READ_PERIODS: u32 = 25;
 /// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
@@ -118,6 +119,11 @@ impl Health {
     /// Whether it is sick, and any replica that keeps up would make a better leader.
     pub fn is_hung(&self) -> bool {
         self.symptom == Some(Symptom::SlowDisk) && self.is_disk_hung()
+    }
+
+    /// Whether it is sick, with a disk so slow that a reader is far better served by a peer.
+    pub fn is_crawling(&self) -> bool {
+        self.symptom == Some(Symptom::SlowDisk) && self.vitals.sync_ms >= CRAWLING_SYNC_MS
     }
 
     fn is_disk_hung(&self) -> bool {

@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
 
+use super::lost_slices::Search;
 use super::message::{CopiedPage, Life, Message};
 use super::{Replica, tail};
 use crate::node::Context;
@@ -91,11 +92,12 @@ pub(super) struct Want {
     pub damaged_after: Option<Stamp>,
     /// The peers whose last answer was that they lack what comes next too, and how far.
     pub lacked_by: BTreeMap<NodeId, Stamp>,
+    pub search: Search,
 }
 
 impl Want {
     fn new(tags: Vec<(Tag, Stamp)>, through: Stamp, damaged_after: Option<Stamp>) -> Self {
-        Self { tags, through, damaged_after, lacked_by: BTreeMap::new() }
+        Self { tags, through, damaged_after, lacked_by: BTreeMap::new(), search: Search::Needless }
     }
 }
 

@@ -13,6 +13,7 @@ mod clock_reader;
 mod cold_start;
 mod comparison;
 mod copier;
+mod cut_off;
 mod election;
 mod entry;
 mod feed;
@@ -229,6 +230,7 @@ impl Replica {
         self.time_followers(cx);
         self.copier.handle_tick();
         self.skip_needless_repairs(cx);
+        self.search_damage(cx);
         self.shrink_tail(cx);
         self.remind_needed(cx);
         self.tick_relief(cx);
@@ -306,7 +308,7 @@ impl Replica {
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
             _ if self.standing.is_stranded() && self.leader().is_none() => Role::Stranded,
-            _ if self.is_caught_up() => Role::Follower,
+            _ if self.is_caught_up() && !self.is_behind() => Role::Follower,
             _ => Role::CatchingUp,
         };
         ReplicaStatus {

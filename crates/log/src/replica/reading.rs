@@ -8,7 +8,7 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
-use crate::{Answer, Leader, Mark, NodeId, Query, Refusal, Slice, Stamp, Tag};
+use crate::{Answer, Leader, Mark, NodeId, Query, Refusal, Slice, SliceRange, Stamp, Tag};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -16,6 +16,8 @@ pub(crate) enum Errand {
     Seek(Asker, Tag),
     Last(Asker),
     Copy(NodeId, u64),
+    /// A search for what is intact within a damaged range.
+    Salvage(SliceRange),
     /// A query whose asker has been sent elsewhere.
     Abandoned,
 }
@@ -57,7 +59,7 @@ impl Replica {
         self.leader().is_some()
             && !self.copier.is_catching_up()
             && !self.is_behind()
-            && (self.leadership.is_some() || !self.is_disk_hung(cx))
+            && (self.leadership.is_some() || !self.is_disk_hung(cx) && !cx.health.is_crawling())
     }
 
     pub(super) fn serve_readers(&mut self, cx: &mut Context) {
@@ -176,6 +178,9 @@ impl Replica {
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }
+            (Errand::Salvage(range), Event::Read { result, .. }) => {
+                self.handle_salvage(range, result.ok(), cx)
+            }
             (Errand::Last(asker), Event::Read { result: Ok(mut page), .. }) => {
                 cx.answer(asker, Ok(Answer::Last(page.slices.pop())));
             }
@@ -193,7 +198,9 @@ impl Replica {
                 cx.answer(asker, Err(Refusal::Busy.into()))
             }
             (Errand::Abandoned, _) => {}
-            (Errand::Page(_) | Errand::Copy(..), _) => unreachable!("a read ends as a read"),
+            (Errand::Page(_) | Errand::Copy(..) | Errand::Salvage(_), _) => {
+                unreachable!("a read ends as a read")
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use raft::{ProgressState, SnapshotStatus};
 
+use super::cut_off::Standstills;
 use super::{Replica, entry};
 use crate::NodeId;
 use crate::health::Fitness;
@@ -38,6 +39,7 @@ pub(super) struct Steering {
     /// When the heir takes over although proposals are in flight.
     drain_deadline: Option<u64>,
     sick_retry_tick: u64,
+    pub standstills: Standstills,
 }
 
 impl Replica {
@@ -57,8 +59,10 @@ impl Replica {
         }
         if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.heir.is_none() {
             self.take_stock(cx);
+            self.note_standstills();
             match self.choose_heir(cx).or_else(|| self.choose_successor(cx)) {
-                Some(heir) => self.begin_handover(heir, cx),
+                Some(heir) => self.begin_handover(heir, cx.health.is_sick(), cx),
+                None if self.leave_if_cut_off(cx) => {}
                 None => self.change_members(cx),
             }
         }
@@ -73,11 +77,11 @@ impl Replica {
         }
     }
 
-    fn steering(&mut self) -> &mut Steering {
+    pub(super) fn steering(&mut self) -> &mut Steering {
         &mut self.leadership.as_mut().expect("only leaders steer").steering
     }
 
-    fn streak(&self, node: NodeId) -> u32 {
+    pub(super) fn streak(&self, node: NodeId) -> u32 {
         self.leadership.as_ref().and_then(|it| it.steering.streaks.get(&node).copied()).unwrap_or(0)
     }
 
@@ -137,11 +141,12 @@ impl Replica {
         heir.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
     }
 
-    fn begin_handover(&mut self, heir: NodeId, cx: &Context) {
+    /// If commits may be stuck, it does not wait long for them.
+    pub(super) fn begin_handover(&mut self, heir: NodeId, may_be_stuck: bool, cx: &Context) {
         tracing::info!(shard = %self.shard, %heir, "handing over");
         self.steering().heir = Some(heir);
         let drain_ticks = if cx.health.is_stalled() { 0 } else { SICK_DRAIN_TICKS };
-        let drain_deadline = cx.health.is_sick().then_some(cx.ticks + drain_ticks);
+        let drain_deadline = may_be_stuck.then_some(cx.ticks + drain_ticks);
         self.steering().drain_deadline = drain_deadline;
         self.steering().handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;
     }

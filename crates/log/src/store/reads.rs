@@ -21,6 +21,7 @@ pub(super) enum Question {
         tags: Vec<(Tag, Stamp)>,
         through: Stamp,
         max_bytes: usize,
+        stops_at_gaps: bool,
     },
     Seek(Tag, Seek),
     /// Which of these the store lacks. It ends in their import, and in no event.
@@ -90,14 +91,14 @@ impl Question {
     /// Each tag with the stamp to start after, and the stamp to stop at.
     fn range(&self, shard: &Shard) -> Result<(Vec<(Tag, Stamp)>, Stamp), ReadFailure> {
         match *self {
-            Self::Read { ref tags, through, .. } => {
+            Self::Read { ref tags, through, stops_at_gaps, .. } => {
                 check_trims(shard, tags)?;
                 // What lies before a gap is served; a read that can get no further fails.
                 let first_gap = |&(tag, after): &(Tag, Stamp)| {
                     let gaps = shard.gaps.iter().filter(|gap| gap.tag == tag);
                     gaps.filter_map(|gap| Some(gap.within(after, through)?.after)).min()
                 };
-                match tags.iter().filter_map(first_gap).min() {
+                match tags.iter().filter_map(first_gap).min().filter(|_| stops_at_gaps) {
                     Some(stop) if tags.iter().all(|&(_, after)| after >= stop) => {
                         Err(ReadFailure::Damaged)
                     }
@@ -148,7 +149,20 @@ impl Store {
         through: Stamp,
         max_bytes: usize,
     ) -> Ticket {
-        self.ask(shard, Question::Read { tags, through, max_bytes })
+        self.ask(shard, Question::Read { tags, through, max_bytes, stops_at_gaps: true })
+    }
+
+    /// As [`Store::read`] for one tag, but gives what is intact within damaged ranges too. So any
+    /// slice may be missing from the page.
+    pub fn salvage(
+        &mut self,
+        shard: ShardId,
+        (tag, after): (Tag, Stamp),
+        through: Stamp,
+        max_bytes: usize,
+    ) -> Ticket {
+        let tags = vec![(tag, after)];
+        self.ask(shard, Question::Read { tags, through, max_bytes, stops_at_gaps: false })
     }
 
     /// Looks for a tag's first retained slice that meets a condition. Ends in [`Event::Found`].

@@ -2,7 +2,7 @@
 
 use tagline_log::*;
 
-use crate::trio::{NODES, TAG, Trio};
+use crate::trio::{NODES, SHARD, TAG, Trio};
 
 const RECORDS: u64 = 60;
 const LOST: u64 = 20;
@@ -97,5 +97,30 @@ fn a_replica_that_came_back_empty_answers_that_it_lacks_the_record_too() {
     trio.start(NODES[2]);
     trio.wait_for("the loss to be known", |it| reported(it) == [lost]);
     trio.call(Command::AcceptLoss(vec![lost]));
+    expect_everywhere(&mut trio, all_but_the_lost());
+}
+
+/// The loss of an index page puts a whole range in doubt, of which other tables may have most.
+#[test]
+fn records_that_some_replica_has_are_not_given_up_although_all_doubt_them() {
+    let (mut trio, _) = filled();
+    let last = trio.read_slices(NODES[0]).unwrap().pop().unwrap().mark.stamp;
+    for node in NODES {
+        trio.cut_power(node);
+        trio.edit_disk(node, |store, _| {
+            store.condemn(SHARD, TAG, Stamp::ZERO, last);
+            let cut = store.request_cut();
+            while !store.has_saved_cut(cut) {
+                store.handle_tick(TICK);
+                store.poll_job().into_iter().for_each(|job| store.handle_done(job.run()));
+            }
+        });
+        trio.damage(node, &middle_of(LOST).repeat(2));
+        trio.damage(node, &middle_of(u64::from(node.0) * 7).repeat(2));
+    }
+    NODES.into_iter().for_each(|node| trio.start(node));
+    trio.run(3000);
+    assert!(NODES.iter().all(|&node| trio.replica(node).damaged > 0));
+    trio.call(Command::AcceptLoss(reported(&trio)));
     expect_everywhere(&mut trio, all_but_the_lost());
 }

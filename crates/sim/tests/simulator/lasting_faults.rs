@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_log::{ClientContact, NodeId, Position, Query, ReadSpec, Source, Symptom};
+use tagline_log::{ClientContact, NodeId, Position, Query, ReadSpec, Role, Source, Symptom};
 use tagline_sim::{Fate, ReadId, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
@@ -162,15 +162,11 @@ fn a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_les
     assert!(later <= 8, "{later} handovers");
 }
 
-#[test]
-#[should_panic(expected = "three sound nodes reach each other, and yet nothing is saved")]
-fn known_issue_a_leader_whose_only_majority_has_a_full_disk_keeps_its_lead() {
+/// The first of five nodes leads, and the third fills up while `cut` parts the leader from the others.
+fn save_beside_a_full_disk_and(cut: fn(&mut Stage, NodeId)) {
     let mut stage = Stage::group(5);
     let writer = stage.writer(HOME);
-    for &peer in &NODES[3..] {
-        stage.cut(NODES[0], peer);
-        stage.cut(peer, NODES[0]);
-    }
+    NODES[3..].iter().for_each(|&peer| cut(&mut stage, peer));
     stage.disk(NODES[2]).set_capacity(400 << 10);
     for _ in 0..3000 {
         let (record, deadline) = (stage.append(writer, ORDERS), stage.now() + ms(20_000));
@@ -178,4 +174,59 @@ fn known_issue_a_leader_whose_only_majority_has_a_full_disk_keeps_its_lead() {
         let is_saved = matches!(stage.fate(record), Fate::Saved(_));
         assert!(is_saved, "three sound nodes reach each other, and yet nothing is saved");
     }
+}
+
+#[test]
+fn a_leader_whose_only_majority_has_a_full_disk_hands_over() {
+    save_beside_a_full_disk_and(|stage, peer| {
+        stage.cut(NODES[0], peer);
+        stage.cut(peer, NODES[0]);
+    });
+}
+
+#[test]
+fn a_leader_whose_only_majority_has_a_full_disk_hands_over_although_it_hears_the_others() {
+    save_beside_a_full_disk_and(|stage, peer| stage.cut(NODES[0], peer));
+}
+
+#[test]
+fn the_lead_is_seldom_passed_around_when_no_node_has_a_majority_with_room() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    NODES[3..].iter().for_each(|&node| stage.pause(node));
+    stage.disk(NODES[2]).set_capacity(stage.disk(NODES[2]).used_bytes() + (48 << 10));
+    stage.append(writer, ORDERS);
+    stage.run_for(ms(60_000));
+    let before = stage.coverage().count("handing over");
+    stage.run_for(ms(100_000));
+    let later = stage.coverage().count("handing over") - before;
+    assert!(later <= 8, "{later} handovers");
+}
+
+#[test]
+fn a_read_of_many_pages_leaves_a_follower_whose_disk_crawls() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    work_for(&mut stage, writer, ms(3000));
+    stage.slow_disk(NODES[2], ms(300));
+    let last = stage.save(writer, ORDERS);
+    stage.run_for(ms(1000));
+    let (reader, through) = (stage.user(), Some(last.stamp));
+    let spec = ReadSpec { through, source: Source::Follower, ..ReadSpec::new([ORDERS]) };
+    let spec = ReadSpec { window_bytes: 256, ..spec };
+    let reads = [(); 4].map(|()| stage.client(reader).read(spec.clone()));
+    await_reads(&mut stage, &reads, last);
+}
+
+/// A node's `/readyz` and `tagline_replica_in_sync` are worked out from its role.
+#[test]
+fn a_follower_that_is_not_heard_does_not_take_itself_for_ready() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let role = |stage: &Stage| stage.replica(NODES[2], HOME).unwrap().role;
+    stage.cut(NODES[2], NODES[0]);
+    work_for(&mut stage, writer, ms(8000));
+    assert_eq!(role(&stage), Role::CatchingUp);
+    stage.heal();
+    stage.wait_for("it to be ready", |it| role(it) == Role::Follower);
 }

@@ -1,0 +1,11 @@
+# Searches that came faster than the disk answered them took all of a node's memory
+
+**How it showed.** In `native-queries-take-all-memory`, one user asked where an offset was, again and again, while the node's disk answered no reads. After two million queries the node held 1 GiB, and was still growing.
+
+**Cause.** A leader limits the calls that wait for a commit. But a search goes on to the store after its commit, and nothing limited the store's queue.
+
+**Fix.** While 50,000 reads are under way, a node refuses further searches as busy, and clients ask again.
+
+**Test.** The case, which CI runs. With `CALLS=SYNCS` it hangs the syncs instead, where the limit on calls already held the node to 208 MiB over 75 million queries.
+
+**Cost.** During such a flood, other users' searches on that node are refused too. Subscriptions and appends are not.
