@@ -147,6 +147,19 @@ impl BatchBuilder {
     }
 }
 
+/// A batch without records, which moves a consumer past so many offsets, as after Kafka's compaction.
+pub fn empty_batch(offsets: u32) -> Vec<u8> {
+    let mut batch = vec![0; HEADER_BYTES];
+    set(&mut batch, at::LENGTH, ((HEADER_BYTES - at::LEADER_EPOCH) as u32).to_be_bytes());
+    set(&mut batch, at::MAGIC, [MAGIC]);
+    set(&mut batch, at::LAST_OFFSET_DELTA, (offsets - 1).to_be_bytes());
+    // It has no timestamps and no producer.
+    batch[at::BASE_TIMESTAMP..at::COUNT].fill(0xff);
+    let crc = crc_fast::crc32_iscsi(&batch[at::ATTRIBUTES..]);
+    set(&mut batch, at::CRC, crc.to_be_bytes());
+    batch
+}
+
 fn set<const N: usize>(batch: &mut [u8], start: usize, field: [u8; N]) {
     batch[start..start + N].copy_from_slice(&field);
 }

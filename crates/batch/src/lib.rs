@@ -30,7 +30,7 @@ mod record;
 mod unpacker;
 mod varint;
 
-pub use builder::BatchBuilder;
+pub use builder::{BatchBuilder, empty_batch};
 pub use compression::Compression;
 pub use error::BatchError;
 pub use header::{Batch, HEADER_BYTES, Producer, batches, set_base_offset, set_leader_epoch};

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
+use tagline_batch::{empty_batch, set_base_offset};
 use tagline_log::{
     Client, Cursor, Mark, Order, Position, ReadError, ReadSpec, Reader, Seek, ShardId, Slice,
     Stamp, Start, Tag, TagInfo,
@@ -21,12 +22,14 @@ pub async fn read_from(
     max_bytes: usize,
 ) -> Result<Vec<u8>, ResponseError> {
     let first = seek(client, tag, Seek::Offset(offset)).await?;
-    // If something older is kept, the offset was not trimmed: an operator has given its record up.
+    // Unless the offset was trimmed, an operator has given its record up.
     if first.is_none_or(|mark| mark.offset > offset) {
-        let oldest = seek(client, tag, Seek::Offset(0)).await?;
-        oldest.filter(|mark| mark.offset <= offset).ok_or(OffsetOutOfRange)?;
+        let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
+        if offset < first_offset(client, &infos[0]).await? {
+            return Err(OffsetOutOfRange);
+        }
     }
-    let Some(first) = first else { return Ok(Vec::new()) };
+    let Some(first) = first else { return Ok(lost_tail(offset, end)) };
     // Knowing where to stop keeps the log from reading a further window that nobody wants.
     let limit = first.bytes_before + max_bytes.max(1) as u64;
     let beyond = match limit < total_bytes {
@@ -48,6 +51,16 @@ pub async fn read_from(
         scanned?;
     }
     Ok(batches)
+}
+
+/// What takes a consumer to the end of a partition whose last records were given up.
+fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
+    if offset >= end {
+        return Vec::new();
+    }
+    let mut batch = empty_batch((end - offset).min(i32::MAX as u64) as u32);
+    set_base_offset(&mut batch, offset as i64);
+    batch
 }
 
 /// The oldest offset that is retained, or the end if none is.
