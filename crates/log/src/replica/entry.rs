@@ -63,7 +63,8 @@ pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u
     postcard::serialize_with_flavor(payload, Appender(&mut data)).expect("it can be serialized");
     let checksum = crc_fast::crc32_iscsi(&data);
     data.extend_from_slice(&checksum.to_le_bytes());
-    data
+    // The log's memory is limited by the length of its entries, and queries add nothing to that.
+    if data.capacity() > 2 * data.len() + 128 { data.to_vec() } else { data }
 }
 
 /// None if no leader wrote these bytes.
