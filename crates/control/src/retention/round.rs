@@ -180,7 +180,14 @@ impl<C: Cluster> Round<'_, C> {
             Some((policy, floor, ends)) if *policy == stream.retention => {
                 (Some(*floor), ends.clone())
             }
-            _ => (self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?, VecDeque::new()),
+            _ => {
+                let mut first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
+                // Slices before it may have been given up, which is no reason for a trim.
+                if let Some(first) = first.as_mut().filter(|_| info.trimmed == Stamp::ZERO) {
+                    first.offset = info.arrival_offset;
+                }
+                (first, VecDeque::new())
+            }
         };
         Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
     }
@@ -271,6 +278,8 @@ mod tests {
     /// Has one slice at each stamp of each partition. In the first, searches after `sound` fail.
     struct DamagedShard {
         sound: Option<Stamp>,
+        /// Earlier slices have been given up.
+        first: Stamp,
         trims: RefCell<Vec<(Tag, Stamp)>>,
     }
 
@@ -283,7 +292,7 @@ mod tests {
             match operation {
                 Operation::Query(Query::Seek(tag, Seek::Stamp(stamp))) => {
                     let is_sound = tag.index() > 0 || Some(stamp) <= self.sound;
-                    let found = Answer::Found(Some(mark(stamp.max(Stamp(1)))));
+                    let found = Answer::Found(Some(mark(stamp.max(self.first))));
                     is_sound.then_some(found).ok_or(Refusal::Busy.into())
                 }
                 Operation::Command(Command::Expire { trims, .. }) => {
@@ -303,8 +312,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
+    /// A stream of two partitions that were never trimmed.
+    fn orders() -> (Vec<TagInfo>, Catalog) {
         let stream = Stream {
             name: "orders".into(),
             space: 100,
@@ -327,8 +336,14 @@ mod tests {
         };
         let (tags, mut catalog) = (Vec::from_iter(stream.tags().map(info)), Catalog::default());
         catalog.apply(&Change::Stream(stream.into()));
+        (tags, catalog)
+    }
+
+    #[test]
+    fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
+        let (tags, catalog) = orders();
         for sound in [None, Some(Stamp(10))] {
-            let cluster = DamagedShard { sound, trims: RefCell::default() };
+            let cluster = DamagedShard { sound, first: Stamp(1), trims: RefCell::default() };
             let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
             let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
             let outcome =
@@ -336,5 +351,18 @@ mod tests {
             assert_eq!(outcome, Some(Err(Refusal::Busy.into())), "it must be tried again");
             assert_eq!(cluster.trims.take(), [0, 1].map(|at| (tags[at].tag, Stamp(50))));
         }
+    }
+
+    /// On a later home, a trim would end all that the earlier homes have.
+    #[test]
+    fn nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up() {
+        let (mut tags, catalog) = orders();
+        tags[1].arrival_offset = mark(Stamp(19)).offset;
+        let (sound, first) = (Some(Stamp::MAX), Stamp(20));
+        let cluster = DamagedShard { sound, first, trims: RefCell::default() };
+        let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp::ZERO)].into();
+        let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+        let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
+        assert_eq!((outcome, cluster.trims.take()), (Some(Ok(())), vec![]));
     }
 }
