@@ -5,8 +5,8 @@
 **Cause.** A leader limits the calls that wait for a commit. But a search goes on to the store after its commit, and nothing limited the store's queue.
 Also, an entry's buffer was sized for its queries too, which are not written to it, while the log's memory is limited by the length of its entries. That leaked 64 bytes for each query.
 
-**Fix.** While 50,000 reads are under way, a node refuses further searches as busy, and clients ask again. An entry that fills under half of its buffer is copied out. The node now holds 122 MiB after 34 million queries.
+**Fix.** While 4,096 reads are under way, a connection may have only 16 searches among them, and must ask again for others. An entry that fills under half of its buffer is copied out. The node's memory now levels off.
 
 **Test.** The case, which CI runs. With `CALLS=SYNCS` it hangs the syncs instead, where the limit on calls already held the node to 208 MiB over 75 million queries.
 
-**Cost.** During such a flood, other users' searches on that node are refused too. Subscriptions and appends are not.
+**Cost.** Entries that are mostly queries are copied once more.

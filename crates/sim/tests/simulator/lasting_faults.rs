@@ -142,6 +142,17 @@ fn a_leader_whose_disk_alone_is_full_hands_over_until_it_has_room() {
 }
 
 #[test]
+fn every_append_is_saved_while_the_leaders_disk_alone_fills() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.disk(NODES[0]).set_capacity(400 << 10);
+    for _ in 0..3000 {
+        stage.save(writer, ORDERS);
+    }
+    assert_ne!(stage.leader(HOME), Some(NODES[0]));
+}
+
+#[test]
 fn a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_less_often() {
     let mut stage = Stage::group(5);
     let writer = stage.writer(HOME);
