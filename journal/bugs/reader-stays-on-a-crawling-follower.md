@@ -4,7 +4,7 @@
 
 **Cause.** A follower sent its readers away only when its disk hung for two seconds or more.
 
-**Fix.** It also does so while it is [sick](../sick-nodes.md) with syncs of 100 ms or more.
+**Fix.** It also does so while it is [sick](../sick-nodes.md) with a slow disk, and its reads have waited a second and a half in all, in stretches of 100 ms or more.
 
 **Test.** `a_read_of_many_pages_leaves_a_follower_whose_disk_crawls` in `sim/tests/simulator/lasting_faults.rs`.
 

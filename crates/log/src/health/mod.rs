@@ -35,7 +35,8 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
-const CRAWLING_SYNC_MS: u16 = 100;
+/// Readers who have waited out so many whole periods would be far better served by a peer.
+const CRAWLING_PERIODS: u32 = 15;
 /// A read that has been the oldest for so many periods is taken to hang.
 const HUNG_READ_PERIODS: u32 = 25;
 /// A bad period adds to a symptom's score, and a good one takes one off. This much means sickness.
@@ -95,6 +96,8 @@ pub(crate) struct Health {
     last_sync_ms: u16,
     /// The oldest read that has not ended, and for how many periods it has been that.
     oldest_read: Option<(Ticket, u32)>,
+    /// Each period in which the oldest read does not end adds one, and each without reads takes one off.
+    waited_periods: u32,
     /// One for each kind of symptom.
     scores: [u8; 3],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
@@ -121,9 +124,9 @@ impl Health {
         self.symptom == Some(Symptom::SlowDisk) && self.is_disk_hung()
     }
 
-    /// Whether it is sick, with a disk so slow that a reader is far better served by a peer.
+    /// Whether it is sick, and its slow disk is keeping a reader waiting.
     pub fn is_crawling(&self) -> bool {
-        self.symptom == Some(Symptom::SlowDisk) && self.vitals.sync_ms >= CRAWLING_SYNC_MS
+        self.symptom == Some(Symptom::SlowDisk) && self.waited_periods == CRAWLING_PERIODS
     }
 
     fn is_disk_hung(&self) -> bool {
@@ -135,6 +138,10 @@ impl Health {
         let same = self.oldest_read.filter(|&(known, _)| Some(known) == ticket);
         let periods = same.map_or(0, |(_, periods)| periods.saturating_add(1));
         self.oldest_read = ticket.map(|ticket| (ticket, periods));
+        self.waited_periods = match ticket {
+            Some(_) => CRAWLING_PERIODS.min(self.waited_periods + u32::from(periods > 0)),
+            None => self.waited_periods.saturating_sub(1),
+        };
         self.vitals.has_hung_read = periods >= HUNG_READ_PERIODS;
     }
 
