@@ -55,7 +55,7 @@ impl Replica {
                 && answers(node)
                 && cx.fitness(node) == Fitness::Fit
         };
-        let heir = members.new_group().iter().copied().find(is_able);
-        heir.filter(|_| is_cut_off && !self.raft.raft.has_pending_conf())
+        // It does not wait for a pending change of members, since nothing may commit here.
+        members.new_group().iter().copied().find(is_able).filter(|_| is_cut_off)
     }
 }
