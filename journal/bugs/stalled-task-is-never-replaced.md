@@ -13,6 +13,6 @@ each successor that gets no further is given four times as long, up to about an 
 The rule goes by the task's own report. A task that has committed all that it was sent asks the log nothing, so a subscription that wrongly stayed silent on a live connection would show
 only in `tagline status`. No such fault is known.
 
-**Tests.** The last four in `control/tests/controller/hangs.rs`, and `a_turn_that_goes_round_a_queue_for_ever_stops_counting_as_progress` in `pulse.rs`.
+**Tests.** The four that follow those of hung threads in `control/tests/controller/hangs.rs`, and `a_turn_that_goes_round_a_queue_for_ever_stops_counting_as_progress` in `pulse.rs`.
 
 **Cost.** A task's report has one more field, so the format changed. While a full disk keeps markers from being saved, tasks are replaced in vain, and must read their state again.

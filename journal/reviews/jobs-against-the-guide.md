@@ -11,8 +11,8 @@
 | Large panes of sessions | A takeover at every step | Nothing. |
 | One task for a middle stage | Read | It costs speed only. No number of tasks that was accepted is refused. |
 | Billing | Its tests of hot ids and pacing; read | Nothing. None of its shuffles is sorted or carries stamps, and its panes keep their pace. |
-| The wait after a leap, stalled tasks, new outputs, the probe of types | Read | Nothing new. A task that is stuck while it restores its state is not replaced unless its thread hangs. |
-| A hot key in `interval_join` | Read | All pairs of one event are still one commit. |
+| The wait after a leap, stalled tasks, new outputs, the probe of types | Read | Nothing new. A task that is stuck while it restores its state was not replaced unless its thread hung. [Fixed](../bugs/task-stuck-in-restoring.md). |
+| A hot key in `interval_join` | Read | All pairs of one event are [still one commit](../bugs/one-step-makes-a-huge-commit.md). |
 
 ## Tests that changed
 

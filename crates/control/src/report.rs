@@ -98,6 +98,8 @@ pub struct TaskReport {
     pub doubted_claim: Option<u64>,
     /// The [nodes that its thread needs](tagline_log::Session::missed_nodes) and cannot reach.
     pub missed_nodes: BTreeSet<NodeId>,
+    /// How many slices of its changelog it has read. It is kept up only while it is restoring.
+    pub restored_slices: u64,
 }
 
 /// Says that a task is on a thread that has stopped turning.

@@ -28,20 +28,21 @@ struct Standstill {
     markers: u64,
     /// Left out while a marker is unsaved, since input that is never committed is no progress.
     records: Option<u64>,
+    /// Set only while the task is restoring.
+    restored_slices: Option<u64>,
 }
 
 impl Standstill {
-    /// There is none unless the task runs and has work. Input that pacing holds back is not work.
+    /// There is none unless the task restores, or runs and has input that pacing does not hold back or
+    /// a marker that is unsaved.
     fn of(claim: u64, report: &TaskReport) -> Option<Self> {
         let &TaskReport { phase, instance, markers, is_committing, records, .. } = report;
         let has_work = is_committing || report.lag > report.paced;
         let records = (!is_committing).then_some(records);
-        (phase == Phase::Running && report.hang.is_none() && has_work).then_some(Self {
-            claim,
-            instance,
-            markers,
-            records,
-        })
+        let restored_slices = (phase == Phase::Restoring).then_some(report.restored_slices);
+        let is_busy = restored_slices.is_some() || phase == Phase::Running && has_work;
+        let standstill = Self { claim, instance, markers, records, restored_slices };
+        (is_busy && report.hang.is_none()).then_some(standstill)
     }
 }
 

@@ -121,3 +121,25 @@ fn nor_is_one_replaced_that_may_be_waiting_for_a_shard() {
     assert!(replacements(&mut world, 50, report).is_empty());
     assert_eq!(replacements(&mut world, 30, report).len(), 1);
 }
+
+fn restoring_world() -> World {
+    let mut world = World::with_job(1, 1, 0);
+    world.workers[0].is_restoring = true;
+    world
+}
+
+#[test]
+fn a_task_that_gets_no_further_in_restoring_is_replaced_ever_less_often() {
+    let report = |_| TaskReport { restored_slices: 7, ..TaskReport::default() };
+    let seconds = replacements(&mut restoring_world(), 1500, report);
+    assert_eq!(Vec::from_iter(seconds.iter().map(|it| it / 60)), [1, 5, 21]);
+}
+
+#[test]
+fn a_task_that_restores_slowly_or_waits_for_a_shard_to_do_so_is_left_alone() {
+    let mut world = restoring_world();
+    let slow = |at| TaskReport { restored_slices: at / 50, ..TaskReport::default() };
+    assert!(replacements(&mut world, 1500, slow).is_empty());
+    world.live_nodes.clear();
+    assert!(replacements(&mut world, 300, |_| TaskReport::default()).is_empty());
+}

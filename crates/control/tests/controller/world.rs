@@ -34,6 +34,8 @@ pub struct Process {
     pub hangs: BTreeMap<TaskId, Hang>,
     /// A task of its own whose input piles up, while it commits nothing.
     pub stalled: Option<TaskId>,
+    /// Whether it says that the tasks which it should run are restoring.
+    pub is_restoring: bool,
     /// What it says of some tasks' progress.
     pub figures: BTreeMap<TaskId, TaskReport>,
     /// The nodes that it cannot reach.
@@ -257,7 +259,11 @@ impl World {
         let asker = self.asker();
         let process = &mut self.workers[at];
         let report = |(&task, duty): (&TaskId, &Duty)| {
-            let phase = if *duty == Duty::Standby { Phase::Following } else { Phase::Running };
+            let phase = match duty {
+                Duty::Standby => Phase::Following,
+                Duty::Run { .. } if process.is_restoring => Phase::Restoring,
+                Duty::Run { .. } => Phase::Running,
+            };
             let mut job = &process.duties.jobs[&task.job];
             if let Duty::Run { claim } = *duty {
                 job = process.started.entry((task, claim)).or_insert_with(|| job.clone());

@@ -95,6 +95,24 @@ fn a_successor_runs_before_it_has_fetched_any_entry() {
 }
 
 #[test]
+fn a_successor_reports_its_progress_while_it_restores() {
+    let mut scene = Scene::new(0.0);
+    scene.lose(true);
+    let (first, heir, mut counts) = (scene.job.tasks()[0], scene.worker, Vec::new());
+    loop {
+        let report = scene.job.report(&mut scene.world, heir, first).unwrap_or_default();
+        if report.phase == Phase::Running {
+            break;
+        }
+        counts.push(report.restored_slices);
+        scene.world.step();
+    }
+    counts.dedup();
+    assert!(counts.len() > 1 && counts.is_sorted(), "{counts:?}");
+    scene.finish();
+}
+
+#[test]
 fn a_successor_may_die_or_freeze_at_every_step_from_its_fence_to_its_first_commit() {
     for (steps, is_killed) in (0..).flat_map(|steps| [(steps, true), (steps, false)]) {
         let mut scene = Scene::new(0.0);

@@ -135,6 +135,8 @@ pub(crate) struct Task {
     meter: Meter,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
+    /// How many slices of its changelog it has replayed or fetched.
+    pub restored_slices: u64,
 }
 
 impl Task {
@@ -223,6 +225,7 @@ impl Task {
             probation: Probation::default(),
             meter: Meter::default(),
             suspect: None,
+            restored_slices: 0,
             wiring,
             lanes,
             inputs,
@@ -248,6 +251,7 @@ impl Task {
         if !self.markers.is_next(slice) {
             return Err(self.diverged(slice.tag, slice.shard));
         }
+        self.restored_slices += 1;
         Ok(self.markers.replay(slice, &mut self.changelog)?)
     }
 

@@ -56,6 +56,7 @@ impl Task {
     /// Hands it what was read, which is nothing if that has been trimmed. It may no longer need it.
     pub fn supply(&mut self, fetch: Fetch, slices: &[Slice]) -> Result<(), Fault> {
         self.lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
+        self.restored_slices += slices.len() as u64;
         let is_enough = self.changelog.supply(fetch, &commits_in(slices)?)?;
         is_enough.then_some(()).ok_or(Fault::Lost(self.changelog()))
     }

@@ -81,6 +81,25 @@ fn a_leap_that_lasts_or_is_accepted_counts_in_full_from_its_first_record() {
     }
 }
 
+#[test]
+fn a_takeover_at_any_step_of_the_wait_after_a_leap_changes_nothing() {
+    let believed = (NOW + LEAP - 1, NOW + LEAP + 1_000, [LEAP_S - 1; 2]);
+    let disproved = (NOW + 5_000, NOW + LEAP + 5_000, [LEAP_S - 2, 0]);
+    for (second, late) in [(believed, vec![believed.0]), (disproved, vec![])] {
+        for steps in 0..12 {
+            let mut job = rehearse(|job| late_events(job, Source::json("events")), 1, 1);
+            for (time, logged, lead) in [(NOW + LEAP, NOW + LEAP, [LEAP_S; 2]), second] {
+                job.set_log_time(logged);
+                job.set_clock_lead(lead[0], lead[1]);
+                job.send("events", "", &time);
+            }
+            (0..steps).for_each(|_| _ = job.step());
+            job.crash();
+            assert_eq!(job.take::<Time>("late"), late, "after {steps} steps");
+        }
+    }
+}
+
 /// Until the last record, the log is that of the test before, which needs the other answer.
 #[test]
 #[should_panic(expected = "an event by a right clock is late")]

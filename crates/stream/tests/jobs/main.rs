@@ -3,6 +3,7 @@
 mod clock_leaps;
 mod hidden_types;
 mod history;
+mod large_commits;
 mod operators;
 mod order;
 mod outages;

@@ -91,7 +91,7 @@ fn an_upgrade_can_begin_to_write_rejects_and_cannot_drop_an_output() {
 /// A job that was started can be resumed, whatever was accepted in between.
 mod resuming {
     use tagline_control::{
-        Access, Catalog, Change, Edit, Founder, Movable, Plan, Settings, TaskId, genesis,
+        Access, Catalog, Change, Edit, Founder, Movable, Plan, Settings, Stream, TaskId, genesis,
     };
     use tagline_log::NodeId;
     use tagline_stream::JobSpec;
@@ -108,6 +108,10 @@ mod resuming {
     const FIRST: Definition = Definition::new("counts", |job| counts(job, ["read", "count"]));
     const SECOND: Definition =
         Definition::new("counts", |job| counts(job, ["read", "sum"])).version(2);
+    const REJECTING: Definition = Definition::new("counts", |job| {
+        counts(job, ["read", "count"]);
+        job.rejects().write(Sink::json("bad"));
+    });
 
     fn cluster() -> Catalog {
         let founders: [Founder; 3] = [1, 2, 3].map(|id| format!("{id}=host:{id}").parse().unwrap());
@@ -144,10 +148,6 @@ mod resuming {
 
     #[test]
     fn a_new_output_goes_where_its_tasks_are_and_the_job_can_be_rolled_back_and_resumed() {
-        const REJECTING: Definition = Definition::new("counts", |job| {
-            counts(job, ["read", "count"]);
-            job.rejects().write(Sink::json("bad"));
-        });
         let catalog = &mut cluster();
         resume(catalog, FIRST).unwrap();
         make(catalog, Edit::StopJob("counts".into())).unwrap();
@@ -173,6 +173,44 @@ mod resuming {
         assert_eq!(resume(&mut catalog.clone(), REJECTING), Ok(()));
         make(catalog, Edit::RollBackJob { name, from: (id, 2) }).unwrap();
         assert_eq!(resume(catalog, FIRST), Ok(()));
+    }
+
+    #[test]
+    fn a_new_output_takes_a_stream_that_exists_only_if_it_is_unused_and_beside_its_tasks() {
+        let mut before = cluster();
+        resume(&mut before, FIRST).unwrap();
+        make(&mut before, Edit::StopJob("counts".into())).unwrap();
+        let (id, release) = (before.job("counts").unwrap().id, REJECTING.release(&Params::new()));
+        let upgrade =
+            Edit::UpgradeJob { name: "counts".into(), from: (id, 1), release: release.unwrap() };
+        let mut after = before.clone();
+        make(&mut after, upgrade.clone()).unwrap();
+        let free = Stream { owner: None, ..Stream::clone(after.stream("bad").unwrap()) };
+        let with = |stream: Stream| {
+            let mut catalog = before.clone();
+            catalog.apply(&stream.into());
+            catalog
+        };
+
+        let mut moving = with(free.clone());
+        let partition = Movable::Partition { stream: "bad".into(), partition: 0 };
+        make(&mut moving, Edit::Move(partition, free.homes[1])).unwrap();
+        let unsuited = [
+            moving,
+            with(Stream { former_owner: Some("gone".into()), ..free.clone() }),
+            with(Stream { homes: free.homes[1..].into(), ..free.clone() }),
+            with(Stream { homes: free.homes.iter().rev().copied().collect(), ..free.clone() }),
+        ];
+        for mut catalog in unsuited {
+            let verdict = make(&mut catalog, upgrade.clone());
+            assert!(verdict.as_ref().is_err_and(|it| it.contains("does not suit")), "{verdict:?}");
+        }
+
+        let catalog = &mut with(free.clone());
+        make(catalog, upgrade).unwrap();
+        assert_eq!(catalog.stream("bad").unwrap().owner, Some(id));
+        assert_eq!(catalog.job("counts").unwrap().tag("bad", 0), free.tag(0));
+        assert_eq!(resume(catalog, REJECTING), Ok(()));
     }
 
     #[test]

@@ -310,6 +310,9 @@ impl Runner {
                 None => self.fail(now, link, format!("panicked: {}", message(&*panic))),
             },
         }
+        if let (Phase::Restoring, Some(task)) = (self.report.phase, &self.task) {
+            self.report.restored_slices = task.restored_slices;
+        }
     }
 
     /// When it next needs a turn, unless the session has news for it first.

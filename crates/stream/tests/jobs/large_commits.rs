@@ -1,0 +1,167 @@
+//! Much that falls due at once must go into many commits, since a worker holds each in memory.
+
+use std::time::Duration;
+
+use tagline_stream::{
+    Budget, Job, Keyed, Memory, Out, Process, Rehearsal, Sink, Sizes, Source, Stream, Table, Time,
+    Timers,
+};
+
+use crate::rehearse;
+use crate::state::Pages;
+
+/// A key and a time.
+type Event = (u32, Time);
+
+/// Their rows come to 4 MB, where a commit should have about 256 KiB.
+const MANY: u32 = 4_000;
+const LATER: Time = 1_000_000;
+
+fn read(job: &mut Job, stream: &str) -> Keyed<u32, Event> {
+    let events = job.read(Source::json(stream).timed_by(|event: &Event| event.1));
+    events.key_by(|event| event.0).already_partitioned()
+}
+
+fn row<T>(_: T) -> String {
+    "x".repeat(1_000)
+}
+
+fn send(job: &mut Rehearsal, stream: &str, events: impl IntoIterator<Item = Event>) {
+    let values = Vec::from_iter(events.into_iter().map(|(key, time)| format!("[{key},{time}]")));
+    for batch in values.chunks(100) {
+        job.send_batch(stream, 0, batch.iter().map(|value| (None, Some(value.as_bytes()))));
+    }
+}
+
+/// Only one enormous step fills a slice.
+fn assert_rows_come_in_small_commits(mut job: Rehearsal) {
+    job.run();
+    let largest = job.stored().map(|slice| slice.data.len()).max().unwrap();
+    assert_eq!(job.take_records("out").len(), MANY as usize);
+    assert!(largest < 1 << 20, "one commit wrote a slice of {largest} bytes");
+}
+
+/// Remembers every key, and gives a row by a timer for each that is below [`MANY`].
+struct Alarms {
+    seen: Table<u32, String>,
+    timers: Timers<u32>,
+}
+
+impl Process for Alarms {
+    type Key = u32;
+    type In = Event;
+    type Out = u32;
+
+    fn on_event(&mut self, key: &u32, event: Event, _: &mut Out<'_, u32>) {
+        if self.seen.get(key).is_none() {
+            self.seen.insert(key, "seen ".repeat(20));
+        }
+        if *key < MANY {
+            self.timers.set(key, event.1 + 1_000);
+        }
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, u32>) {
+        out.emit(*key);
+    }
+
+    fn prefetch(&mut self, key: &u32, _: &Event) {
+        self.seen.prefetch(key);
+    }
+}
+
+fn alarms(job: &mut Job) {
+    let alarms = read(job, "events").process(|state| Alarms {
+        seen: state.table("seen").on_demand(),
+        timers: state.timers("alarms"),
+    });
+    alarms.map(row).write(Sink::json("out"));
+}
+
+fn send_keys_from(job: &mut Rehearsal, first: u32) {
+    for tens in 0..MANY / 10 {
+        send(job, "events", (0..10).map(|ones| (first + 10 * tens + ones, 0)));
+        job.run();
+    }
+}
+
+/// Has one event make something due for each of many keys, just after a takeover.
+fn check_all_due_at_once(mut job: Rehearsal) {
+    send_keys_from(&mut job, 0);
+    job.crash();
+    send(&mut job, "events", [(MANY + 500, LATER), (MANY + 1_000, LATER)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+#[test]
+fn timers_that_are_all_due_at_once_fire_in_small_commits() {
+    check_all_due_at_once(rehearse(alarms, 1, 1));
+}
+
+#[test]
+#[should_panic(expected = "one commit wrote a slice")]
+fn known_issue_timers_behind_an_event_that_waits_for_its_state_fire_in_one_commit() {
+    let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
+    let memory = Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7);
+    let mut job = rehearse(alarms, 1, 1).with_memory(memory);
+    // These are older than every timer, so a successor leaves them in the log.
+    send_keys_from(&mut job, MANY);
+    check_all_due_at_once(job);
+}
+
+#[test]
+fn windows_and_sessions_that_all_close_at_once_do_so_in_small_commits() {
+    const SPAN: Duration = Duration::from_secs(1);
+    let jobs: [fn(&mut Job); 2] = [
+        |job| read(job, "events").tumbling(SPAN).count("n").map(row).write(Sink::json("out")),
+        |job| read(job, "events").sessions(SPAN).count("n").map(row).write(Sink::json("out")),
+    ];
+    jobs.into_iter().for_each(|define| check_all_due_at_once(rehearse(define, 1, 1)));
+}
+
+fn pairs(job: &mut Job) -> Stream<(Event, Event)> {
+    let (left, right) = (read(job, "left"), read(job, "right"));
+    left.interval_join("pairs", right, 0..=1_000)
+}
+
+#[test]
+#[should_panic(expected = "one commit wrote a slice")]
+fn known_issue_all_pairs_of_one_event_of_an_interval_join_are_one_commit() {
+    let mut job = rehearse(|job| pairs(job).map(row).write(Sink::json("out")), 1, 1);
+    send(&mut job, "right", (0..MANY).map(|_| (7, 0)));
+    job.run();
+    send(&mut job, "left", [(7, 0)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+#[test]
+fn a_paced_interval_join_holds_less_and_makes_the_same_pairs() {
+    let paced = |job: &mut Job| {
+        pairs(job).write(Sink::json("out"));
+        job.pace(["left", "right"], Duration::from_secs(1), 1_000);
+    };
+    let events = |shift: Time| (0..3_000).map(move |n| (n % 5, 300 * Time::from(n) + shift));
+    for [first, second] in [[("left", 0), ("right", 100)], [("right", 100), ("left", 0)]] {
+        let outcome = |define: fn(&mut Job)| {
+            let mut job = rehearse(define, 1, 1);
+            send(&mut job, second.0, [(9, 0)]);
+            // State counts towards the limit once it has been committed.
+            send(&mut job, first.0, events(first.1).take(100));
+            job.run();
+            send(&mut job, first.0, events(first.1).skip(100));
+            job.run();
+            let held = job.state_bytes();
+            send(&mut job, second.0, events(second.1));
+            for _ in 0..5 {
+                (0..3).for_each(|_| _ = job.step());
+                job.crash();
+            }
+            let mut pairs = job.take::<(Event, Event)>("out");
+            pairs.sort_unstable();
+            (held, pairs)
+        };
+        let (plain, paced) = (outcome(|job| pairs(job).write(Sink::json("out"))), outcome(paced));
+        assert!(plain.1.len() == 3_000 && paced.1 == plain.1, "{} pairs", paced.1.len());
+        assert!(paced.0 < plain.0 / 2, "{} of {} bytes were held", paced.0, plain.0);
+    }
+}
