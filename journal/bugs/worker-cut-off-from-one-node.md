@@ -18,5 +18,6 @@ has missed it for a minute, so leaders do not follow a flapping link. The tests 
 With both workers of the case above cut off, 48 of 100 clicks were charged within a minute before this fix, and all after it.
 It costs an uneven spread of leaders meanwhile. A new controller does not know who was shunned, and may give leads back for the seconds that it takes to find out.
 
-**What remains.** Workers that are cut off from the controller's own node cannot tell it so, and no leader moves. Another replica of the control shard would have to pass their word on, which has not been tried. See
-`known_issue_a_job_stalls_if_every_worker_is_cut_off_from_the_controller_as_well` in `sim/tests/simulator/crowd.rs`.
+**A third fix.** Workers that are cut off from the controller's own node cannot tell it so. They do leave beats with the control shard's other replicas. So a controller that hears no worker while a job runs
+asks those once a second (`agent/desk.rs`). If workers have been looking for it there for four seconds, it shuns its own node, and another replica becomes the controller.
+The tests are the case `workers-cut-off-from-the-controller` and `a_controller_that_workers_look_for_gives_up_its_leads_only_if_it_hears_none_of_them`. The simulator cannot move a controller.

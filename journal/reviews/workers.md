@@ -7,7 +7,7 @@
 | A frozen worker with an undone plan, whose task is moved to a shard that was added after the restore | It [committed by that plan](../bugs/worker-keeps-lost-plan.md). Fixed. |
 | A fence that is retried across a restore, a lost answer to a fence, a move, a standby that doubts its claim | None found by reading. |
 | One node of an undone history that is left running | It [drew clients away during an outage, and kept them](../bugs/a-new-task-thread-finds-the-cluster.md). Fixed. |
-| Every worker cut off from a leader | The job [stalls](../bugs/worker-cut-off-from-one-node.md). Fixed since, unless they are cut off from the controller too. |
+| Every worker cut off from a leader | The job [stalls](../bugs/worker-cut-off-from-one-node.md). Fixed since. |
 | Tasks that bounce between workers | None found by reading. A worker goes on naming a missed node after it has lost its tasks. |
 | A slow worker that is displaced from a full catalog | None found by reading. Only one without duties is dropped, and its next beat admits it again. |
 | A user who sends a node a false topology | By reading, a secured node refuses the request. |

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse};
+use futures::future::{BoxFuture, Fuse, join_all};
 use tagline_log::{Client, ConnectionId, Failure, NodeId, Presence, Question, ShardId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use super::{Leading, offer, policies, recall};
 use crate::controller::{Asker, TICK};
 use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
 use crate::retention::Sizes;
-use crate::{Catalog, Reply, Request, WorkerBeat};
+use crate::{Admin, Catalog, Reply, Request, WorkerBeat};
 
 /// How long a beat shows that its worker is up.
 const SIGHTING: Duration = Duration::from_secs(1);
@@ -55,6 +55,7 @@ impl Catalogs {
 
 pub(super) struct Desk {
     client: Client,
+    id: NodeId,
     cluster: String,
     catalogs: Catalogs,
     epoch: Instant,
@@ -76,18 +77,23 @@ pub(super) struct Desk {
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerBeat)>,
+    /// Each says whether workers are looking for the controller at other nodes.
+    inquiries: JoinSet<bool>,
+    next_inquiry: Instant,
     sizes: Sizes,
 }
 
 impl Desk {
     pub fn new(
         client: Client,
+        id: NodeId,
         cluster: &str,
         catalogs: Catalogs,
         was_heard: Arc<AtomicBool>,
     ) -> Self {
         Self {
             client,
+            id,
             cluster: cluster.into(),
             catalogs,
             epoch: Instant::now(),
@@ -101,6 +107,8 @@ impl Desk {
             call_backs: JoinSet::new(),
             askers: 0,
             sightings: BTreeMap::new(),
+            inquiries: JoinSet::new(),
+            next_inquiry: Instant::now(),
             sizes: Sizes::default(),
         }
     }
@@ -128,6 +136,12 @@ impl Desk {
                     if let Some(beat) = called.expect("a call does not panic") {
                         self.reached.insert(beat.connection, beat.presence.clone());
                         self.handle(beat);
+                    }
+                }
+                Some(is_sought) = self.inquiries.join_next() => {
+                    let is_sought = is_sought.expect("a call does not panic");
+                    if let Some(office) = &mut self.office {
+                        office.controller.handle_sought(self.epoch.elapsed(), self.id, is_sought);
                     }
                 }
                 office = &mut takeover => self.take_office(office),
@@ -281,8 +295,32 @@ impl Desk {
         }
     }
 
+    /// A controller that hears no worker asks the control shard's other replicas whether they do.
+    fn inquire_after_workers(&mut self) {
+        let Some(office) = self.office.as_ref().filter(|_| Instant::now() >= self.next_inquiry)
+        else {
+            return;
+        };
+        self.next_inquiry = Instant::now() + SIGHTING;
+        let catalog = office.controller.catalog();
+        let hears_any = self.sightings.values().any(|(at, ..)| at.elapsed() < SIGHTING);
+        if hears_any || !catalog.jobs.values().any(|job| job.running) {
+            return;
+        }
+        let mut peers = catalog.shards[&ShardId::CONTROL].replicas.clone();
+        peers.retain(|&node| node != self.id);
+        let admin = Admin::new(self.client.with_patience(SIGHTING));
+        self.inquiries.spawn(async move {
+            let replies = join_all(peers.iter().map(|&node| admin.ask(node, &Request::Sightings))).await;
+            replies.iter().any(|reply| {
+                matches!(reply, Some(Reply::Sightings(seen)) if seen.workers.iter().any(|(beat, _)| beat.searching))
+            })
+        });
+    }
+
     fn tick(&mut self) {
         self.notice_hangups();
+        self.inquire_after_workers();
         if let Some(office) = &mut self.office {
             office.controller.handle_tick(self.epoch.elapsed());
         }

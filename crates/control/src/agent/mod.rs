@@ -60,7 +60,13 @@ impl Agent {
         let catalogs =
             desk::Catalogs { live: publisher.clone(), saved, at_start, routing: routing.clone() };
         let was_heard = Arc::new(AtomicBool::new(false));
-        let desk = desk::Desk::new(client.clone(), &cluster.name, catalogs, was_heard.clone());
+        let desk = desk::Desk::new(
+            client.clone(),
+            server.id(),
+            &cluster.name,
+            catalogs,
+            was_heard.clone(),
+        );
         let mut tasks = JoinSet::new();
         tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
         tasks.spawn(saved_catalog::route(

@@ -4,7 +4,8 @@
 //! replace. It is treated as if it were being drained, until it reaches the node again.
 //!
 //! If that leaves a job no worker, the node is shunned instead: other replicas are preferred as the
-//! leaders of its shards, until no worker has missed it for a while.
+//! leaders of its shards, until no worker has missed it for a while. So is the controller's own node,
+//! if no worker reaches it and they look for it elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub(crate) struct CutWorkers {
     workers: BTreeMap<WorkerId, Cut>,
     /// When each shunned node was last missed.
     shunned: BTreeMap<NodeId, Duration>,
+    /// Since when no worker has been heard here, while other nodes hear some.
+    sought_since: Option<Duration>,
 }
 
 impl CutWorkers {
@@ -40,6 +43,7 @@ impl CutWorkers {
         worker: WorkerId,
         mut nodes: BTreeSet<NodeId>,
     ) -> bool {
+        self.sought_since = None;
         nodes.retain(|node| {
             let Some(missed_at) = self.shunned.get_mut(node) else { return true };
             *missed_at = now;
@@ -93,6 +97,15 @@ impl CutWorkers {
         if let Some((node, _)) = worst.filter(|_| witnesses >= living.min(2)) {
             tracing::warn!(%node, "workers cannot reach a node that is alive; moving its leaders");
             self.shunned.insert(node, now);
+        }
+    }
+
+    /// See [`Controller::handle_sought`](super::Controller::handle_sought).
+    pub fn handle_sought(&mut self, now: Duration, own: NodeId, is_sought: bool) {
+        self.sought_since = is_sought.then(|| self.sought_since.unwrap_or(now));
+        let is_confirmed = self.sought_since.is_some_and(|since| now >= since + 2 * CONFIRM_AFTER);
+        if is_confirmed && self.shunned.insert(own, now).is_none() {
+            tracing::warn!("no worker can reach the controller's node; moving its leaders");
         }
     }
 

@@ -306,6 +306,11 @@ impl Controller {
         self.replies.push_back((asker, Reply::Noted));
     }
 
+    /// Notes whether workers look for the controller at other nodes, while none reaches its `own`.
+    pub fn handle_sought(&mut self, now: Duration, own: NodeId, is_sought: bool) {
+        self.cut_workers.handle_sought(now, own, is_sought);
+    }
+
     /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
     pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
         self.scribe.stage([Change::MoveEnded(number, is_made)]);

@@ -75,3 +75,18 @@ fn if_each_worker_misses_another_leader_one_of_them_is_freed_and_given_the_tasks
     let loads = before[..2].iter().map(|it| if leaders(&world).contains(it) { 0 } else { 4 });
     assert_eq!(world.loads(), Vec::from_iter(loads));
 }
+
+#[test]
+fn a_controller_that_workers_look_for_gives_up_its_leads_only_if_it_hears_none_of_them() {
+    let mut world = World::with_job(2, 4, 1);
+    let first = |world: &World| world.catalog.shards[&ShardId::CONTROL].replicas[0];
+    let own = first(&world);
+    for (at, stays) in [(0, true), (1, false)] {
+        world.kill(at);
+        for _ in 0..10 {
+            world.controller.handle_sought(world.now, own, true);
+            world.run(millis(1000));
+        }
+        assert_eq!((first(&world) == own, leaders(&world).contains(&own)), (stays, stays));
+    }
+}

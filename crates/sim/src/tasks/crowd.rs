@@ -127,26 +127,15 @@ impl Crowd {
     /// the number of their tasks before that, and after each of 30 seconds. Fails if any output is wrong,
     /// or never comes.
     pub fn cut_links(self, workers: usize) -> Result<Vec<usize>, Breach> {
-        self.cut_from_leaders(workers, &[ShardId(1)])
-    }
-
-    /// The same for the leaders of these shards.
-    pub fn cut_from_leaders(
-        self,
-        workers: usize,
-        shards: &[ShardId],
-    ) -> Result<Vec<usize>, Breach> {
         let mut cluster = Cluster::gather(self)?;
         cluster.start_job()?;
         cluster.work_for(RUN_IN);
         let (workers, world) = (cluster.workers[..workers].to_vec(), &mut cluster.world);
-        assert_ne!(world.leader(ShardId(1)), world.leader(ShardId::CONTROL));
-        for &shard in shards {
-            let leader = world.leader(shard).expect("the job runs");
-            for &worker in &workers {
-                world.cut(worker, leader);
-                world.cut(leader, worker);
-            }
+        let leader = world.leader(ShardId(1)).expect("the job runs");
+        assert_ne!(Some(leader), world.leader(ShardId::CONTROL));
+        for &worker in &workers {
+            world.cut(worker, leader);
+            world.cut(leader, worker);
         }
         let mut counts = Vec::new();
         for _ in 0..=30 {

@@ -51,12 +51,6 @@ fn a_job_goes_on_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach()
 }
 
 #[test]
-#[should_panic(expected = "every payment to be accounted for")]
-fn known_issue_a_job_stalls_if_every_worker_is_cut_off_from_the_controller_as_well() {
-    Crowd { workers: 10, seed: 1 }.cut_from_leaders(10, &[ShardId(1), ShardId::CONTROL]).unwrap();
-}
-
-#[test]
 fn a_task_that_hangs_everywhere_is_tried_a_few_times_and_then_disturbs_no_other() {
     let hung = Crowd { workers: 10, seed: 1 }.hang(true).unwrap();
     assert!((3..=4).contains(&hung.attempts) && hung.late_disturbances == 0, "{hung:?}");
