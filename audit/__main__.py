@@ -19,6 +19,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 from . import clocks, doctor, leaps, run
 from .ailments import AILMENTS
 from .ambushes import AMBUSHES, HASTES
+from .blackouts import BLACKOUTS, CONTROL_NODE_OFF
 from .changes import CHANGES
 from .clean_stops import CLEAN_STOPS
 from .clients import LOGIN, settings
@@ -36,13 +37,16 @@ from .sick import SICKNESSES
 from .sieges import LASTING, SIEGES
 from .starts import start_roughly, writing_outputs
 from .tenants import TENANTS
-from .twins import TWINS, UNMOUNTED
+from .twins import FROZEN_TWIN, TWINS, UNMOUNTED
+from .uneven import UNEVEN
 from .values import VALUE_FAULTS
 from .workers import WORKER_FAULTS
 
 FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
-              "values": VALUE_FAULTS, "sicknesses": SICKNESSES, "twins": TWINS, "leaps": LEAPS, "lasting": LASTING}
-BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *(fault for faults in FAULT_SETS.values() for fault in faults))
+              "values": VALUE_FAULTS, "sicknesses": SICKNESSES, "twins": TWINS, "leaps": LEAPS, "lasting": LASTING,
+              "blackouts": BLACKOUTS}
+BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *CONTROL_NODE_OFF, *FROZEN_TWIN, *UNEVEN,
+              *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 
 
@@ -80,6 +84,7 @@ def arguments():
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
     add("--restored", action="store_true", help="first back up all nodes, go on under load, and restore them while the workers run")
+    add("--read-through", action="store_true", help="with --restored, two consumers run through the restore, and one of them is paused")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
@@ -158,7 +163,7 @@ def audit_given(options):
 
 
 def audit_own(options, folder):
-    network = Network() if set(options.faults) & {*CUTS, "outlast_cut", "outlast_one_link", "outlast_workers_link"} else None
+    network = Network() if set(options.faults) & {*CUTS, *FROZEN_TWIN, "outlast_cut", "outlast_one_link", "outlast_workers_link"} else None
     shims = leaps if set(options.faults) & set(LEAPS) else clocks if set(options.faults) & set(CLOCK_FAULTS) else None
     environment = shims.environment(folder / "cluster", options.log_nodes) if shims else {}
     up = shlex.split(options.up) + ["--secure"] * options.secure

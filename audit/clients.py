@@ -97,12 +97,14 @@ class Writers:
 class Reader(threading.Thread):
     """A read_committed consumer of whole streams, from offset 0."""
 
+    OFFSET_RESET = "error"
+
     def __init__(self, address, history, streams, rows):
         super().__init__(daemon=True)
         self.history, self.streams, self.rows = history, streams, rows
         self.places, self.stopping = [], False
         own = {"group.id": "audit", "enable.auto.commit": False, "isolation.level": "read_committed", "check.crcs": True,
-               "auto.offset.reset": "error", "fetch.error.backoff.ms": 50, "fetch.queue.backoff.ms": 10}
+               "auto.offset.reset": self.OFFSET_RESET, "fetch.error.backoff.ms": 50, "fetch.queue.backoff.ms": 10}
         self.consumer = Consumer(settings(address) | own)
         self.asker = Consumer(settings(address) | own)  # a consumer serves one thread at a time
         self._take_new_partitions()
@@ -120,7 +122,7 @@ class Reader(threading.Thread):
 
     def run(self):
         while not self.stopping:
-            self._take_new_partitions()
+            self._before_poll()
             messages = self.consumer.consume(2000, 0.02)
             now = time.time()
             for message in messages:
@@ -128,7 +130,13 @@ class Reader(threading.Thread):
                     self.history.troubles.append(("consumers survive", f"{message.topic()}/{message.partition()}: {message.error()}"))
                     continue
                 send = int(message.headers()[0][1]) if message.headers() else None
-                self.rows[message.topic(), message.partition()].append(Row(message.offset(), message.key(), message.value(), send, now))
+                self._note(self.rows[message.topic(), message.partition()], Row(message.offset(), message.key(), message.value(), send, now))
+
+    def _before_poll(self):
+        self._take_new_partitions()
+
+    def _note(self, rows, row):
+        rows.append(row)
 
     def finish(self, seconds):
         """Reads up to the end that each partition has now, and stops."""

@@ -13,6 +13,7 @@ from confluent_kafka import KafkaException, Producer
 
 from .ailments import Ailments
 from .ambushes import Ambushes
+from .blackouts import Blackouts
 from .clean_stops import CleanStops
 from .clients import settings
 from .clocks import Clocks
@@ -22,6 +23,7 @@ from .restores import Restores
 from .sick import Sick
 from .sieges import Sieges
 from .twins import Twins
+from .uneven import Uneven
 from .values import Values
 from .workers import Workers
 
@@ -34,7 +36,7 @@ UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps, Blackouts, Uneven):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]

@@ -63,6 +63,7 @@ class History:
     job_started: float = float("inf")
     live: dict = field(default_factory=lambda: defaultdict(list))  # (stream, partition): rows as first read
     final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
+    through_restore: list = field(default_factory=list)  # the same, for each consumer that ran through a restore
     batches: dict = field(default_factory=dict)  # (input, partition): its batches, at the end
     ends: list = field(default_factory=list)  # (when it was asked, (stream, partition), first offset, end)
     exchanges: dict = field(default_factory=dict)  # stream: what each node said of its bounds, on the wire

@@ -11,6 +11,7 @@ def judge(history):
     """Yields (promise, what is wrong)."""
     yield from history.troubles
     yield from _reads_are_dense_and_permanent(history)
+    yield from _restores_hide_nothing(history)
     yield from _sends_are_stored_as_answered(history, history.sends, INPUTS)
     yield from _sends_are_stored_as_answered(history, history.early, OUTPUTS)
     yield from _outputs_pass_to_the_job(history)
@@ -37,6 +38,15 @@ def _reads_are_dense_and_permanent(history):
         for first, last in zip(rows, again):
             if (first.key, first.value) != (last.key, last.value):
                 yield "P3 permanence", f"{place}: {first} became {last}"
+
+
+def _restores_hide_nothing(history):
+    """A consumer that ran through a restore has, in the end, every row of the history that lasted, at its offset."""
+    for number, reading in enumerate(history.through_restore):
+        for place, rows in reading.items():
+            got = {(row.offset, row.key, row.value) for row in rows}
+            if missed := [row for row in history.final[place] if (row.offset, row.key, row.value) not in got]:
+                yield "restored reads", f"consumer {number} missed {len(missed)} rows of {place}, from {missed[0]} to offset {missed[-1].offset}"
 
 
 def _sends_are_stored_as_answered(history, sends, streams):

@@ -1,9 +1,10 @@
 //! A job that uses every kind of state and shuffle, written from `docs/writing-a-job.md` alone.
-//! `test_jobs.py` runs it under faults, and knows what each output must hold.
+//! `test_jobs.py` runs it under faults, and knows what each output must hold. `test_poison.py` does
+//! the same for a second job, which certain records break until `MEDLEY_MENDED` is set.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tagline_stream::{Definition, Job, Out, Process, Sink, Source, Stream, Table, Time, Timers};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,9 +84,60 @@ fn medley<const VERSION: u32>(job: &mut Job) {
         .write(Sink::json("pairs"));
 }
 
+fn is_mended() -> bool {
+    std::env::var_os("MEDLEY_MENDED").is_some()
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Dose {
+    id: u64,
+    key: u64,
+    poison: String,
+}
+
+/// An id of which one value is read back as another.
+#[derive(Clone, Default, Serialize)]
+struct LossyId(u64);
+
+impl<'de> Deserialize<'de> for LossyId {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        const MISREAD: u64 = 999_999_937;
+        let id = u64::deserialize(from)?;
+        Ok(Self(if id == MISREAD && !is_mended() { 0 } else { id }))
+    }
+}
+
+/// Gives each id with the one before it of the same key. It announces no key.
+struct Previous(Table<u64, LossyId>);
+
+impl Process for Previous {
+    type Key = u64;
+    type In = Dose;
+    type Out = (u64, u64, String);
+
+    fn on_event(&mut self, key: &u64, dose: Dose, out: &mut Out<Self::Out>) {
+        let before = self.0.get(key).map_or(0, |id| id.0);
+        self.0.insert(key, LossyId(dose.id));
+        let padding = if dose.poison == "size" && !is_mended() { 5 << 20 } else { 0 };
+        out.emit((dose.id, before, " ".repeat(padding)));
+        assert!(dose.poison != "panic" || is_mended(), "poisoned");
+    }
+}
+
+fn brittle(job: &mut Job) {
+    job.read(Source::json("doses"))
+        .key_by(|dose: &Dose| dose.key)
+        .already_partitioned()
+        .process(|state| Previous(state.table("previous").on_demand()))
+        .write(Sink::json("chains"));
+}
+
 fn main() -> std::process::ExitCode {
-    let versions =
-        [Definition::new("medley", medley::<1>), Definition::new("medley", medley::<2>).version(2)];
-    let newest = if std::env::var_os("MEDLEY_NEW").is_some() { 2 } else { 1 };
-    tagline_stream::main(&versions[..newest])
+    let jobs = [
+        Definition::new("brittle", brittle),
+        Definition::new("medley", medley::<1>),
+        Definition::new("medley", medley::<2>).version(2),
+    ];
+    let known = if std::env::var_os("MEDLEY_NEW").is_some() { 3 } else { 2 };
+    tagline_stream::main(&jobs[..known])
 }

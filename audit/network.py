@@ -43,6 +43,15 @@ class Network:
         """Silences for good, without closing them, the connections of these processes that have been idle so long. Returns how many."""
         return self._tell(pids, seconds)
 
+    @contextlib.contextmanager
+    def readdressed(self, node, port):
+        """New connections to the node's address go to this port, as if another machine had been given it."""
+        self._tell({node: port})
+        try:
+            yield
+        finally:
+            self._tell({})
+
     def _tell(self, *order):
         """A cut's answer is the processes that were recognised under the last."""
         self.pipe.send(order)
@@ -54,13 +63,18 @@ class _Proxies:
         self.pipe, self.links, self.pids, self.reset = pipe, set(), {}, False
         self.callers, self.healed, self.never = {}, asyncio.Event(), asyncio.Event()
         self.last_used, self.forgotten = {}, set()  # of connections, by their ports
+        self.stand_ins = {}  # node: the port of the process that has its address
 
     async def serve(self, port, first_port, nodes):
         for n in range(nodes):
             await asyncio.start_server(lambda *ends, n=n: self._connect(*ends, f"node-{n + 1}", first_port + n), "127.0.0.1", port + n)
         self.pipe.send(None)
         while True:
-            if len(order := await asyncio.to_thread(self.pipe.recv)) == 2:
+            if len(order := await asyncio.to_thread(self.pipe.recv)) == 1:
+                self.stand_ins = order[0]
+                self.pipe.send(None)
+                continue
+            if len(order) == 2:
                 self.pipe.send(self._forget_idle(*order))
                 continue
             self.links, self.pids, self.reset = order
@@ -84,7 +98,7 @@ class _Proxies:
     async def _connect(self, from_caller, to_caller, node, port):
         ports = to_caller.get_extra_info("peername")[1], to_caller.get_extra_info("sockname")[1]
         with contextlib.suppress(OSError), contextlib.closing(to_caller):
-            from_node, to_node = await asyncio.open_connection("127.0.0.1", port)
+            from_node, to_node = await asyncio.open_connection("127.0.0.1", self.stand_ins.get(node, port))
             await asyncio.gather(self._copy(from_caller, to_node, ports, lambda: (self._caller(ports), node)),
                                  self._copy(from_node, to_caller, ports, lambda: (node, self._caller(ports))))
         self.last_used.pop(ports, None)

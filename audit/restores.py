@@ -4,12 +4,40 @@ import shutil
 import signal
 import time
 
-from .clients import Writers
-from .history import History
+from .clients import Reader, Writers
+from .cluster import wait_for
+from .history import OUTPUTS, History
 from .probes import in_background
 from .workload import Workload
 
 UNDONE = ("undone_disk",)
+
+
+class Survivor(Reader):
+    """A consumer that runs through a restore. When it is sent back, it forgets the rows from there on."""
+
+    OFFSET_RESET = "earliest"
+
+    def __init__(self, address, history):
+        self.paused_until, self.is_paused = 0, False  # it is paused until the run has sent so many records
+        history.through_restore.append({})
+        super().__init__(address, history, (*OUTPUTS, "clicks"), history.through_restore[-1])
+
+    def _before_poll(self):
+        if self.is_paused != (len(self.history.sends) < self.paused_until):
+            self.is_paused = not self.is_paused
+            (self.consumer.pause if self.is_paused else self.consumer.resume)(self.consumer.assignment())
+
+    def _note(self, rows, row):
+        if row.offset < len(rows):
+            self.history.met["rewinds"] = self.history.met.get("rewinds", 0) + 1
+        rows[row.offset :] = [row]
+
+    def finish(self, seconds):
+        """Rows that were undone can make it look as if it had reached an end, so it is first given time."""
+        self.paused_until = 0
+        time.sleep(10)
+        super().finish(seconds)
 
 
 class Restores:
@@ -29,10 +57,12 @@ class Restores:
         shutil.copytree(self._backup(label, node), self.cluster.folder / node)
 
     def live_twice(self, writers, workload, options):
-        """Comes before anything is read. The run's own producers write, all nodes are backed up, others write, and the backup is restored.
+        """Comes before the run's own reader starts. The run's own producers write, all nodes are backed up, others write, and the backup is restored.
 
         The others use the same ids for other events. So the judges see it if one of their records returns, or a worker remembers one.
+        Returns the consumers that run through it. One is paused until the new history is longer than the one that it has read.
         """
+        survivors = [Survivor(self.cluster.address, self.history) for _ in range(2 * options.read_through)]
         _send(writers, workload, options.rate, lambda: time.sleep(5))
         writers.flush(120)
         self._back_up("kept")
@@ -52,10 +82,14 @@ class Restores:
         _send(others, Workload(options.seed + 1, undone, options.speed, options.seconds), options.rate, wander_off)
         others.flush(120)
         self.history.troubles += undone.troubles
+        for survivor in survivors[1:]:
+            survivor.paused_until = len(self.history.sends) + len(undone.sends) * 5 // 4
+            wait_for("a consumer to pause", lambda: survivor.is_paused)
         with self.cluster.dead(*self.nodes):
             for node in self.nodes:
                 self._restore("kept", node)
         print(f"restored, which undid {sum(send.outcome == 'ok' for send in undone.sends)} acknowledged records", flush=True)
+        return survivors
 
     def undone_disk(self):
         """Needs `--restored`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it refuses that, it gets an empty one."""

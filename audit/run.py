@@ -26,8 +26,7 @@ def record(cluster, history, options, start_job, make_faults, prelude=None):
     """Fills the history. Traffic lasts `options.seconds`, and for as long as faults or changes are being made."""
     writers = Writers(cluster.address, history, options.crowd, options.bids_apart)
     workload = (Lulls if options.lulls else Workload)(options.seed, history, options.speed, options.seconds, options.heavy)
-    if prelude:
-        prelude(writers, workload, options)
+    survivors = prelude(writers, workload, options) if prelude else []
     reader, before = Reader(cluster.address, history, OUTPUTS + ("clicks", "budgets"), history.live), len(history.sends)
     probes, neighbours, began = Probes(cluster, history), Neighbours(cluster, history, options), time.time()
 
@@ -58,7 +57,8 @@ def record(cluster, history, options, start_job, make_faults, prelude=None):
             writers.send(*item)
         writers.flush(PATIENCE_S)
     _settle(cluster, history)
-    reader.finish(PATIENCE_S)
+    for consumer in (reader, *survivors):
+        consumer.finish(PATIENCE_S)
 
 
 def reread(cluster, history):

@@ -6,9 +6,10 @@ import signal
 import subprocess
 import time
 
-from .cluster import free_ports
+from .cluster import Hang, free_ports, wait_for
 
 TWINS = ("replaced_node_returns", "backup_tried_elsewhere")
+FROZEN_TWIN = ("frozen_twin_wakes",)  # this needs a network of proxies
 UNMOUNTED = ("unmounted_shard",)
 
 
@@ -16,11 +17,11 @@ class Twins:
     """A part of `Faults`. A twin may refuse to start, or exit."""
 
     @contextlib.contextmanager
-    def _twin(self, node, folder):
-        """Runs the node's own command line on another folder and port. The folder is deleted afterwards."""
+    def _twin(self, node, folder, port=None):
+        """Runs the node's own command line on another folder and port. The folder is deleted afterwards, if it is still there."""
         words = (self.cluster.folder / f"{node}.args").read_text().splitlines()
         words[words.index("--dir") + 1] = str(folder)
-        words[words.index("--listen") + 1] = f"127.0.0.1:{free_ports()}"
+        words[words.index("--listen") + 1] = f"127.0.0.1:{port or free_ports()}"
         with (self.cluster.folder / f"twin-of-{node}.log").open("a") as log:
             with subprocess.Popen([self.cluster.program, *words], stdout=log, stderr=log) as twin:
                 try:
@@ -28,7 +29,7 @@ class Twins:
                 finally:
                     print(f"  the twin of {node}", "ran to the end" if twin.poll() is None else f"exited with {twin.returncode}", flush=True)
                     twin.kill()
-        shutil.rmtree(folder)
+        shutil.rmtree(folder, ignore_errors=True)
 
     def replaced_node_returns(self):
         """An empty node takes a dead one's place. The old machine is switched on, and is alone with one node, and then apart with it."""
@@ -45,6 +46,39 @@ class Twins:
                 twin.send_signal(signal.SIGSTOP)
             time.sleep(4)
             twin.send_signal(signal.SIGCONT)
+
+    def frozen_twin_wakes(self):
+        """A leader freezes, and an empty node takes its id and address. It wakes with its connections open, and is alone with one node."""
+        frozen, port, folder = self.leader(), free_ports(), self.cluster.folder.with_name("new")
+        partner, *others = self.random.sample([node for node in self.nodes if node != frozen], len(self.nodes) - 1)
+
+        def is_replaced():
+            status = self.cluster.status()
+            return any(node["pid"] == new.pid for node in status["nodes"]) and all(set(s["in_sync"]) == set(s["replicas"]) for s in status["shards"])
+
+        with self.cluster.dead(), self.cluster.network.readdressed(frozen, port):
+            self.cluster.signal([frozen], signal.SIGSTOP)
+            with self._twin(frozen, folder, port) as new:
+                wait_for("the new node to catch up", is_replaced)
+                if self.random.random() < 0.5:
+                    self.cluster.signal([frozen], signal.SIGCONT)
+                    self._linger(3)
+                new.send_signal(signal.SIGSTOP)
+                with contextlib.ExitStack() as apart:
+                    with self.cluster.paused(*others):
+                        with self._outage("a majority of which one had been replaced while it was frozen"):
+                            self.cluster.signal([frozen], signal.SIGCONT)
+                            time.sleep(9)
+                        apart.enter_context(self.cluster.paused(partner))
+                        self.cluster.signal([frozen], signal.SIGKILL)
+                    new.send_signal(signal.SIGCONT)
+                    time.sleep(5)
+                self._outlast(f"the twin of {frozen}")
+                if new.poll() is not None:
+                    raise Hang(f"the new {frozen} to outlive the old one")
+                new.kill()
+                new.wait()
+                self._replace(frozen, folder)
 
     def backup_tried_elsewhere(self):
         """Copies of all folders are started beside the cluster, which meanwhile loses a leader."""

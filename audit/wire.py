@@ -80,10 +80,14 @@ def record(number, value, key=None, time_delta=0, headers=()):
     return field(b"\0" + varint(time_delta) + varint(number) + field(key) + field(value) + varint(len(headers)) + named)
 
 
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc = crc >> 8 ^ _CRC_TABLE[(crc ^ byte) & 255]
+    return crc ^ 0xFFFFFFFF
+
+
 def batch(payload, count, attributes=0, producer=-1, epoch=-1, sequence=-1, time=0, offset=0):
     """The payload is its records, compressed as the attributes say."""
     checked = struct.pack(">hiqqqhii", attributes, count - 1, time, time, producer, epoch, sequence, count) + payload
-    crc = 0xFFFFFFFF
-    for byte in checked:
-        crc = crc >> 8 ^ _CRC_TABLE[(crc ^ byte) & 255]
-    return struct.pack(">qiibI", offset, 9 + len(checked), -1, 2, crc ^ 0xFFFFFFFF) + checked
+    return struct.pack(">qiibI", offset, 9 + len(checked), -1, 2, crc32c(checked)) + checked
