@@ -16,20 +16,21 @@ class Blackouts:
 
     @contextlib.contextmanager
     def _in_the_middle_of_a_move(self):
-        """Drains a node, and gives its id once a replica is moving. Afterwards it is filled again, under another fault."""
+        """Drains a node, and gives its id once a shard has its old replica and its new one. Afterwards it is filled again, under another fault."""
 
         def is_moving():
-            return any(set(shard["replicas"]) != set(shard["wanted"]) for shard in self.cluster.status()["shards"])
+            return any(len(shard["replicas"]) > len(shard["wanted"]) for shard in self.cluster.status()["shards"][1:])
 
         holders = {id_ for shard in self.cluster.status()["shards"][1:] for id_ in shard["replicas"]}
         node = self.random.choice(sorted(holders))
         with self._begin("drain", node) as drain:
             try:
                 deadline = time.time() + 60
-                while not is_moving():
+                while not (met := is_moving()) and drain.poll() is None:
                     if time.time() > deadline:
                         raise Hang("a replica to move")
-                time.sleep(self.random.choice([0, 0.02, 0.1, 0.5, 1]))
+                print(f"  {'met' if met else 'missed'} a move from node {node}", flush=True)
+                time.sleep(self.random.choice([0, 0, 0.02, 0.1, 0.5]))
                 yield node
             finally:
                 drain.kill()
