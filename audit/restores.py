@@ -92,7 +92,7 @@ class Restores:
         return survivors
 
     def undone_disk(self):
-        """Needs `--restored`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it refuses that, it gets an empty one."""
+        """Needs `--restored`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it exits or is kept out, it gets an empty one."""
         node, peer = self.random.sample(self.nodes, 2)
         with self.cluster.dead(node), self.cluster.by_hand() as start:
             self._restore("undone", node)
@@ -100,8 +100,11 @@ class Restores:
                 process = start(node)
                 time.sleep(4)
             time.sleep(8)
-            if process.poll() is not None:
+            is_kept_out = any(it.startswith(f"{node.replace('-', ' ')} takes no part") for it in self.cluster.status()["warnings"])
+            if is_kept_out or process.poll() is not None:
                 print(f"  {node} refused its disk", flush=True)
+                process.kill()
+                process.wait()
                 self._replace(node)
             process.send_signal(signal.SIGKILL)
 
