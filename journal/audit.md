@@ -799,3 +799,39 @@ Twelve were right. In 804 and 810 the long-lived producer of the remade topic go
 Those two were then right three times each, and one of these runs stored 87 records again under a new epoch, as in E.
 
 At `c5186b5`, after the last fix, all fourteen were right, with about 1,110,000 acknowledged records. Two of them stored 117 records again under a new epoch, as in E.
+
+## The tenth round
+
+By an auditor who wrote none of the product, on release builds of `e0ea3be`, `ffc7228`, `b0abf89` and `bb67fd6`, with folders in memory, on a machine whose load was 110 to 190 on 32 cores.
+[PROMISES.md](../audit/PROMISES.md) has the result for each promise. No acknowledged record was lost or stored twice, and no row of billing was wrong. One consumer skipped records.
+
+Runs 801 to 813, 503, 505 and 652 were right at `e0ea3be`, so the ninth round's findings B to E did not show. So were 33 other old runs and `test_jobs` at `ffc7228`.
+Of the cases that the list names, and eight more, 52 were run at `b0abf89`, and all held. The three that build a job of their own were not run.
+Of 34 runs at `b0abf89`, three were wrong: 908, 810 and 503, as A, C and E below. Of 19 at `bb67fd6`, `test_mixed_restore` was, as F. Six more tries at A were right there.
+
+### New runs
+
+| run | what it adds | on an older build |
+| --- | --- | --- |
+| 901, 902, 910 | Quotas of unequal size fill, while nodes die and pause | 902 stored records twice at `76aff74`, but none met a locked cluster |
+| 903, 904, 909, 911 | A rack or all power is lost while replicas move | 904 lost a shard at `1a1d56d` |
+| 905 | A power cut, after which a node of the control shard stays off | wrong at `3fce4b2` |
+| 906, 912 | A frozen node is replaced at its address, and wakes | 906 was wrong at `76aff74` |
+| 907, 908, 913 | Two consumers run through a restore, and one of them is paused | 907 was wrong at `76aff74` |
+
+`test_refusals`, `test_mixed_restore`, `test_poison` and `test_forgeries` check ten promises that the ninth round left out, and 909 checks B9 with little state.
+O11 was tried by hand with `1a1d56d`, which has format 16. L10 needs a forged entry on a disk, and was not checked. A power cut here is a kill, so it drops nothing that was not synced.
+
+### Findings
+
+- **A. A running librdkafka consumer skips records after a restore, if an outage follows at once. Open.** In run 908 at `b0abf89` it missed 344 acknowledged clicks, with no error.
+  The cluster had lost its majority a second after the restore, for four seconds. The consumer was then sent back to where two partitions ended at that moment, 551 and 215, and not to where
+  they had been cut, 302 and 120. The same happened at `c808a4d` with no other fault than that outage, in one of six tries at repeating it, and run 913 has that fault.
+  The likely cause, which no trace has confirmed, is that `api/fetch/validation.rs` serves a connection unchecked after two seconds, and OffsetForLeaderEpoch gives a served connection the partition's end.
+- **B. The first draft of 909 was wrong.** It waited for charges in each of 100 partitions, and one of them has no advertiser. Charges never paused for over 0.6 s. It now has 24 partitions.
+- **C. Run 810 was wrong once, and the system was not.** A node on a disk of the undone history kept running and took no part, and `status` said to empty it, as [the guide](../docs/operations.md#backups) allows.
+  The audit gave an empty disk only to a node that exited, so the cluster never healed, and that run was not judged. It now also follows that advice.
+- **D. The first draft of the test of unannounced keys had too little state** to start from an index, and failed for that with all its answers right. It now has a million keys in one task.
+- **E. Run 503 was wrong once, at `b0abf89`, with every answer right.** After a restart, `tagline wait` said for two minutes that a shard was not led by its preferred node. That node lost its lead three times
+  while no fault was being made, and was given it back later each time. We suspect the machine's load, which was 180, but have not shown that.
+- **F. `test_mixed_restore` expected the task to stop.** Since `c808a4d` the shard that went back stops first, and says why. The test now takes either, and then demands that nothing is charged or acknowledged.
