@@ -182,7 +182,7 @@ impl Shelf {
 
     /// Tables that are mostly dead, or that keep mostly dead segments. On a nearly full disk, an
     /// eighth will do: waste must not get producers refused, and whoever has just deleted something
-    /// to make room must get it.
+    /// to make room must get it. There, those that free most for what they cost come first.
     fn wasteful(&self, situation: &Situation) -> Vec<&Shelved> {
         let mut live_in = BTreeMap::<u32, u64>::new();
         for Shelved { table, live, .. } in self.shelved.values() {
@@ -191,11 +191,14 @@ impl Shelf {
                     weight * live.in_place / table.weights.in_place;
             }
         }
-        let is_wasteful = |it: &&Shelved| {
+        let bytes_of = |it: &Shelved| {
             let segments = || it.table.segments.keys();
             let kept: u64 = segments().map(|&segment| (situation.segment_bytes)(segment)).sum();
             let needed: u64 = segments().map(|segment| live_in[segment]).sum();
-            let own_waste = it.table.weights.moved.saturating_sub(it.live.moved);
+            (kept, needed, it.table.weights.moved.saturating_sub(it.live.moved))
+        };
+        let is_wasteful = |it: &&Shelved| {
+            let (kept, needed, own_waste) = bytes_of(it);
             if situation.is_nearly_full {
                 return 8 * needed < 7 * kept || 7 * own_waste > it.live.total();
             }
@@ -203,7 +206,15 @@ impl Shelf {
             let is_old = it.age(situation.now) >= 40 * situation.config.settle_time;
             2 * needed < kept || own_waste > if is_old { 1 } else { 3 } * it.live.total()
         };
-        self.settled(situation).filter(is_wasteful).collect()
+        let mut tables = Vec::from_iter(self.settled(situation).filter(is_wasteful));
+        if situation.is_nearly_full {
+            // Coarse shares keep neighbours together, which hold the same segments.
+            tables.sort_by_cached_key(|it| {
+                let (kept, needed, own_waste) = bytes_of(it);
+                8 * (needed + it.live.moved) / (kept + it.live.moved + own_waste).max(1)
+            });
+        }
+        tables
     }
 
     /// Enough small tables of one order of size, so that each slice is merged only a few times.

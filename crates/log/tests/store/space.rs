@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::Stamp;
 use tagline_log::store::*;
+use tagline_log::{Stamp, Tag};
 
 use crate::rig::{Rig, SHARD, entry, slice, tag};
 
@@ -220,6 +220,40 @@ fn waste_is_freed_before_space_goes_low() {
             rig.wait(Duration::from_millis(10));
         }
     }
+}
+
+/// Writes 100 KB every half second, of which `kept` bytes stay, and says whether space went low.
+fn goes_low(rig: &mut Rig, writes: usize, kept: usize, dying: Tag) -> bool {
+    (0..writes).any(|_| {
+        rig.write(&[(tag(0), kept), (dying, 100_000 - kept)]);
+        if dying == tag(1) {
+            rig.store.trim(SHARD, dying, Stamp(rig.applied));
+        }
+        (0..50).for_each(|_| rig.wait(Duration::from_millis(10)));
+        rig.store.space() > Space::Plenty
+    })
+}
+
+#[test]
+fn a_nearly_full_store_first_rewrites_what_frees_most() {
+    let (max_disk_bytes, rewrite_bytes_per_second) = (Some(32 << 20), 40_000);
+    let config = StoreConfig { max_disk_bytes, rewrite_bytes_per_second, ..brisk() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    // Old tables of which a sixth dies, and then new ones of which nearly all does.
+    assert!(!goes_low(&mut rig, 150, 84_000, tag(2)));
+    rig.store.trim(SHARD, tag(2), Stamp(rig.applied));
+    assert!(!goes_low(&mut rig, 400, 5_000, tag(1)), "{:?}", rig.store.usage());
+}
+
+#[test]
+#[should_panic(expected = "space is low although the live data fits")]
+fn known_issue_waste_of_under_an_eighth_gets_producers_refused() {
+    let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..brisk() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    assert!(!goes_low(&mut rig, 200, 90_000, tag(2)));
+    rig.store.trim(SHARD, tag(2), Stamp(rig.applied));
+    // What stays is under 24 MB, and space is low above 25 MB.
+    assert!(!goes_low(&mut rig, 55, 99_000, tag(3)), "space is low although the live data fits");
 }
 
 #[test]
