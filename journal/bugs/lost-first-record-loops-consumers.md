@@ -10,4 +10,4 @@ Worse, retention took a first slice that was not the shard's first for a sign th
 
 **Tests.** The case, which CI runs, and `nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up` in `control/src/retention/round.rs`.
 
-**Cost, and what remains.** A fetch that is out of range asks the log one more question. If the lost records directly follow trimmed ones, the earliest offset moves past them, as if they had expired.
+**Cost, and what remains.** A fetch that is out of range asks the log one more question. Lost records that directly follow trimmed ones [needed more](job-starts-after-lost-records.md).

@@ -14,5 +14,5 @@ We did not trim the partition through the lost record. That would have kept offs
 
 **Cost, and what remains.** There is a new message between replicas, a new command, and a list in each shard's state. A stream's offsets can now have a gap. Damage to an index loses all that it pointed to, although some of those bytes may be intact.
 A job's state, the catalog and committed offsets are never given up, since going on would give wrong answers. For the same reason a job stops at a gap in its input.
-It sees a gap only between two records that it reads. So it takes the loss of the first that it would have read as it takes their expiry before it started, and notices the loss of the last when the next arrives.
+It does so also [at the first record](job-starts-after-lost-records.md) that it reads, but notices the loss of the last only when the next arrives.
 While a search fails, a round of retention takes three to six seconds longer on that node, and the damaged partition may exceed its limit on size.

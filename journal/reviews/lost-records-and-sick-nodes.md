@@ -6,9 +6,9 @@
 | --- | --- |
 | All replicas doubt a wide range, of which each has most | **Broken, and [fixed](../bugs/vouch-gives-up-intact-records.md).** A vouch gave up sixty records for one. |
 | The lost record is a partition's first or last, or the first on a later home | **Broken, and [fixed](../bugs/lost-first-record-loops-consumers.md).** Retention trimmed sound records, and consumers were out of range or never came to the end. |
-| A job has read nothing of a partition whose first records are given up | By reading, it starts after them without a word, as if they had expired. The manual said that it stops, and now says this. |
+| A job has read nothing of a partition whose first records are given up | **Broken, and [fixed](../bugs/job-starts-after-lost-records.md).** It started after them without a word, as if they had expired. |
 | A learner, a joint voter, a leaving node or a silent one has the only copy | By reading, safe. Each must answer, and one that is behind or still copying never says that it lacks what it has. |
-| A search by time, or for a tag's last slice, meets a gap | By reading, the first goes on to the next record. The second finds nothing if the last slice was given up. |
+| A search by time, or for a tag's last slice, meets a gap | By reading, the first goes on to the next record. The second finds nothing if the last slice was given up, which [misleads nobody](../bugs/job-starts-after-lost-records.md). |
 | A flood of searches in the log's own protocol | **Broken, and [fixed](../bugs/native-queries-take-all-memory.md).** A flood of appends in that protocol was not run. |
 | A leader is cut off from two of five, and a third is full | [Fixed](../bugs/full-leader-keeps-its-lead.md), also for links that are cut one way. `simulate minority` has that pair of faults again. |
 | A follower's disk is slow but does not hang | **Broken, and [fixed](../bugs/reader-stays-on-a-crawling-follower.md).** |

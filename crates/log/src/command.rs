@@ -324,7 +324,7 @@ pub enum Answer {
     Tags(Vec<TagInfo>),
     /// The first retained slice that met the condition.
     Found(Option<Mark>),
-    /// The tag's last slice on this shard, unless it has none or that one was trimmed.
+    /// The tag's last slice on this shard, unless it has none or that one was trimmed or given up.
     Last(Option<Slice>),
     /// The shard's wall clock, as in [`Mark::logged_ms`]. No one replica's bad clock can move it.
     Time(u64),
@@ -394,12 +394,19 @@ pub struct TagInfo {
     pub arrival_offset: u64,
     /// Where it has gone from here.
     pub moved_to: Option<ShardId>,
+    /// The lowest stamp above `trimmed` that an operator has [given up](Command::AcceptLoss).
+    pub first_lost: Option<Stamp>,
 }
 
 impl TagInfo {
     /// The offset that the next slice will get.
     pub fn end_offset(&self) -> u64 {
         self.last.map_or(0, |mark| mark.end_offset())
+    }
+
+    /// The `first_lost` of this home and all earlier ones, given that of the earlier ones.
+    pub fn first_lost_since(&self, earlier: Option<Stamp>) -> Option<Stamp> {
+        earlier.filter(|&stamp| stamp > self.trimmed).or(self.first_lost)
     }
 }
 

@@ -183,7 +183,7 @@ impl<C: Cluster> Round<'_, C> {
             _ => {
                 let mut first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
                 // Slices before it may have been given up, which is no reason for a trim.
-                if let Some(first) = first.as_mut().filter(|_| info.trimmed == Stamp::ZERO) {
+                if let Some(first) = &mut first {
                     first.offset = info.arrival_offset;
                 }
                 (first, VecDeque::new())
@@ -239,6 +239,7 @@ impl<C: Cluster> Round<'_, C> {
         let cap = if self.is_resident(info) { cap } else { u64::MAX };
         let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
         *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
+        let is_too_large = !Seek::BytesBefore(surplus).is_met_by(floor);
         let by_age = aged.is_none().then_some(Seek::Stamp(expired.plus(1)));
         for limit in by_age.into_iter().chain([Seek::BytesBefore(surplus)]) {
             if !limit.is_met_by(floor)
@@ -251,6 +252,9 @@ impl<C: Cluster> Round<'_, C> {
         // A trim to just before the first slice here would end what earlier homes have.
         let end =
             if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
+        // Searches pass over records that were given up. Trimmed early, they would pass for expired.
+        let lost = info.first_lost.filter(|_| !is_too_large);
+        let end = lost.map_or(end, |lost| end.min(lost.previous().max(expired)));
         Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
     }
 
@@ -324,6 +328,7 @@ mod tests {
             former_owner: None,
         };
         let info = |tag| TagInfo {
+            first_lost: None,
             tag,
             last: Some(mark(Stamp(100))),
             total_bytes: 0,
@@ -364,5 +369,32 @@ mod tests {
         let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
         let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
         assert_eq!((outcome, cluster.trims.take()), (Some(Ok(())), vec![]));
+    }
+
+    /// How far a round trims a partition that is trimmed through 10, and has lost 11 to 19.
+    fn trim_at_loss(is_listed: bool, has_floor: bool, expired: u64) -> Option<u64> {
+        let (mut tags, catalog) = orders();
+        (tags[0].trimmed, tags[0].first_lost) = (Stamp(10), is_listed.then_some(Stamp(11)));
+        let floor = (tags[0].tag, (Retention::DEFAULT, mark(Stamp(10)), VecDeque::new()));
+        let mut floors = Floors::from_iter(has_floor.then_some(floor));
+        let (sound, first) = (Some(Stamp::MAX), Stamp(20));
+        let cluster = DamagedShard { sound, first, trims: RefCell::default() };
+        let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(expired))].into();
+        let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+        let outcome = round.run(&tags[..1], &mut floors, &mut Usage::default()).now_or_never();
+        assert_eq!(outcome, Some(Ok(())));
+        cluster.trims.take().first().map(|it| it.1.0)
+    }
+
+    #[test]
+    fn records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire() {
+        assert_eq!([10, 15].map(|expired| trim_at_loss(true, true, expired)), [None, Some(15)]);
+        assert_eq!(trim_at_loss(false, false, 10), None, "it was accepted after the listing");
+    }
+
+    #[test]
+    #[should_panic(expected = "trimmed before it expired")]
+    fn known_issue_a_loss_that_is_accepted_during_a_search_by_age_is_trimmed_early() {
+        assert_eq!(trim_at_loss(false, true, 15), Some(15), "trimmed before it expired");
     }
 }

@@ -25,7 +25,12 @@ pub async fn read_from(
     // Unless the offset was trimmed, an operator has given its record up.
     if first.is_none_or(|mark| mark.offset > offset) {
         let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
-        if offset < first_offset(client, &infos[0]).await? {
+        let oldest = first_offset(client, &infos[0]).await?;
+        // Nothing says at which offset a trim ends and a loss just after it begins. A consumer that
+        // is out of range may reset to the end, and so skip sound records.
+        let follows_loss =
+            infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
+        if offset < oldest && !follows_loss {
             return Err(OffsetOutOfRange);
         }
     }

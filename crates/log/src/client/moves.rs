@@ -53,6 +53,7 @@ impl Client {
             last: later.last.or(earlier.last),
             total_bytes: later.total_bytes.max(earlier.total_bytes),
             trimmed: later.trimmed.max(earlier.trimmed),
+            first_lost: later.first_lost_since(earlier.first_lost),
             ..later
         };
         let whole = |trail: Vec<(ShardId, TagInfo)>| trail.into_iter().map(|it| it.1).reduce(join);

@@ -80,14 +80,14 @@ impl Replica {
         }
         let answer = match query {
             Query::Describe(wanted) => match tags.describe_all(&wanted) {
-                Ok(infos) => Answer::Tags(infos),
+                Ok(infos) => Answer::Tags(self.state.losses.annotate(infos)),
                 Err(refusal) => return cx.answer(asker, Err(refusal.into())),
             },
             Query::Leader => Answer::Leader(Leader { node: cx.me, term: self.applied.term }),
             Query::Time => Answer::Time(self.state.clock.logged_ms()),
             Query::Uptime => Answer::Uptime(self.state.clock.uptime_ms()),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
-            Query::List => Answer::Tags(tags.list()),
+            Query::List => Answer::Tags(self.state.losses.annotate(tags.list())),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
             Query::Seek(..) | Query::Last(_) if !cx.has_room_for_query(asker) => {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Tags;
-use crate::{Stamp, Tag};
+use crate::{Stamp, Tag, TagInfo};
 
 /// Some of a tag's slices on one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +40,15 @@ impl Losses {
     /// Whether any stamp above `after`, and at or below `through`, was given up.
     pub fn overlaps(&self, tag: Tag, after: Stamp, through: Stamp) -> bool {
         self.of(tag).any(|it| it.after.max(after) < it.through.min(through))
+    }
+
+    /// Fills in [`TagInfo::first_lost`].
+    pub fn annotate(&self, mut infos: Vec<TagInfo>) -> Vec<TagInfo> {
+        for info in &mut infos {
+            let first = self.of(info.tag).find(|it| it.through > info.trimmed);
+            info.first_lost = first.map(|it| it.after.max(info.trimmed).plus(1));
+        }
+        infos
     }
 
     /// Moves a reader's stamp past what was given up just above it.

@@ -141,6 +141,7 @@ impl Tags {
         let unwritten = TagState::default();
         let state = self.states.get(&tag).unwrap_or(&unwritten);
         TagInfo {
+            first_lost: None,
             tag,
             last: (state.last.count > 0).then_some(state.last),
             total_bytes: state.total_bytes,

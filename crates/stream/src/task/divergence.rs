@@ -66,6 +66,18 @@ impl Task {
         Overlap(records)
     }
 
+    /// The partitions that these slices would have it start after offset 0, with their first stamps.
+    pub fn late_starts(&mut self, slices: &[Slice]) -> Vec<(Tag, Stamp)> {
+        let mut firsts = BTreeMap::new();
+        for slice in slices.iter().filter(|it| !it.tag.is_shared()) {
+            if self.inputs.reached.get(&(slice.tag, slice.shard)).is_none() {
+                firsts.entry(slice.tag).or_insert(slice.mark);
+            }
+        }
+        firsts.retain(|&tag, mark| mark.offset > 0 && self.inputs.furthest(tag).is_none());
+        firsts.into_iter().map(|(tag, mark)| (tag, mark.stamp)).collect()
+    }
+
     /// The stamp of the last slice that it has read of each input, on each shard.
     pub fn last_read(&self) -> BTreeMap<(Tag, ShardId), Stamp> {
         let mut stamps = BTreeMap::new();

@@ -79,6 +79,12 @@ pub(crate) enum Fault {
          go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
     )]
     Diverged { name: String, shard: ShardId },
+    #[error(
+        "records of {0} were lost and given up before the task had read them. To go on would skip \
+         events, so the task has stopped. To do without them, remove the job, and start it with \
+         --reprocess once that part of the stream has been trimmed"
+    )]
+    GivenUp(String),
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),
     #[error(transparent)]
@@ -400,7 +406,7 @@ impl Task {
         Some((origin, name))
     }
 
-    fn name_of(&self, tag: Tag) -> String {
+    pub fn name_of(&self, tag: Tag) -> String {
         match self.inputs.roles[&tag].1 {
             Input::Source { lane, inlet } => {
                 format!("{} partition {}", self.lanes[lane].graph.inlets[inlet].stream, tag.index())

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use tagline_batch::Unpacker;
-use tagline_log::{AppendError, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey};
+use tagline_log::{
+    Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Start,
+    WriterKey,
+};
 
+use super::late_start::LateStart;
 use super::link::Link;
 use crate::flow::Feed;
 use crate::task::{Fault, Overlap, Task};
@@ -25,6 +29,14 @@ struct Reading {
     overlap: Overlap,
     /// Whether the session may have something for it.
     is_readable: bool,
+    /// Slices that have been taken, and wait for the log to say what came before them.
+    late_start: Option<LateStart>,
+}
+
+impl Reading {
+    fn is_ready(&self) -> bool {
+        self.late_start.as_ref().map_or(self.is_readable, LateStart::is_answered)
+    }
 }
 
 pub(super) struct Live {
@@ -48,9 +60,19 @@ impl Live {
         self.readings.iter_mut().filter(|it| it.read == read).for_each(|it| it.is_readable = true);
     }
 
+    pub fn handle_answer(
+        &mut self,
+        link: &mut Link<'_>,
+        call: CallId,
+        result: &Result<Answer, Failure>,
+    ) {
+        let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
+        starts.for_each(|start| start.handle_answer(link, call, result));
+    }
+
     /// When the task next needs a turn, unless the session has news for it first.
     pub fn due(&self, task: &Task) -> Option<Duration> {
-        let can_take = self.readings.iter().any(|it| it.is_readable && task.wants(it.feed));
+        let can_take = self.readings.iter().any(|it| it.is_ready() && task.wants(it.feed));
         if can_take { Some(Duration::ZERO) } else { task.due() }
     }
 
@@ -85,14 +107,22 @@ impl Live {
 
     fn refill(&mut self, link: &mut Link<'_>, task: &mut Task) -> Result<(), Fault> {
         for reading in &mut self.readings {
-            if !reading.is_readable || !task.wants(reading.feed) {
+            if !reading.is_ready() || !task.wants(reading.feed) {
+                continue;
+            } else if let Some(start) = reading.late_start.take() {
+                task.offer(reading.feed, start.finish(task)?);
                 continue;
             }
             match link.session.take(reading.read) {
                 Ok(None) => reading.is_readable = false,
                 Ok(Some(batch)) => {
                     reading.overlap.confirm(&batch.slices, task)?;
-                    task.offer(reading.feed, batch.slices);
+                    let firsts = task.late_starts(&batch.slices);
+                    if firsts.is_empty() {
+                        task.offer(reading.feed, batch.slices);
+                    } else {
+                        reading.late_start = Some(LateStart::ask(link, firsts, batch.slices));
+                    }
                 }
                 // One cursor covers many tags, and some may have been trimmed before the job
                 // started. The task skips what it has had, and notices a real gap by its offsets.
@@ -107,7 +137,10 @@ impl Live {
     }
 
     pub fn close(self, link: &mut Link<'_>) {
-        self.readings.into_iter().for_each(|reading| link.close_read(reading.read));
+        for reading in self.readings {
+            link.close_read(reading.read);
+            reading.late_start.into_iter().for_each(|start| start.close(link));
+        }
     }
 }
 
@@ -119,7 +152,14 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let spec =
         ReadSpec { from, order, window_bytes: WINDOW_BYTES, push_interval, ..ReadSpec::new(tags) };
     let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
-    Reading { feed, read: link.read(spec), is_resumed, overlap, is_readable: false }
+    Reading {
+        feed,
+        read: link.read(spec),
+        is_resumed,
+        overlap,
+        is_readable: false,
+        late_start: None,
+    }
 }
 
 /// Gives each node that can shuffle to the task an equal share of the packets.

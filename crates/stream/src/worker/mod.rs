@@ -7,6 +7,7 @@
 mod cpu;
 mod fetcher;
 mod janitor;
+mod late_start;
 mod link;
 mod live;
 mod pulse;
