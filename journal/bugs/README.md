@@ -1,113 +1,163 @@
 # Bugs
 
 A page for each bug that has been worked on since `76aff74`: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-A page also says what remains of its bug. The README's [known issues](../../README.md#known-issues) list all that is open, including bugs that have only a [case](../../tests/cases) so far.
+A page also says what remains of its bug. The README's [known issues](../../README.md#known-issues) list all that is open.
 
 - [Setting limits on streams could make the catalog too large for a record, which crashed every controller](a-catalog-cannot-be-made-to-outgrow-its-record.md)
 - [A drain that could not end waited in silence, even after it was undone](a-drain-that-cannot-end-says-so.md)
+- [A shard never started if one of its founders died while it was being added](a-new-shard-outlives-a-node.md)
+- [A task thread that knew only dead addresses never ran its tasks, while its worker counted as up](a-new-task-thread-finds-the-cluster.md)
 - [The tests' probe for free ports could keep the port from its user](a-probe-kept-its-port.md)
 - [In chaos runs, a restarted process's first connections could escape a partition](a-restarted-process-escaped-its-cut.md)
 - [A shard that had never started waited for ever for a dead node that it was once to move to](a-shard-that-never-started-waited-for-a-dead-heir.md)
 - [A stopped job could be refused its restart for good](a-stopped-job-resumes.md)
 - [`job upgrade --wait 500000000000y` panicked](a-very-long-wait-panics.md)
 - [`clock accept` took clocks that had gone back since the operator saw them](accept-takes-clocks-that-went-back.md)
+- [The simulator took a step of time that its operator had accepted for a broken promise](acceptance-at-a-new-leader.md)
+- [An administrator who had logged in could vouch for a node, but not give up its lost records](administrator-cannot-give-up-lost-records.md)
+- [An idle worker lost its cluster when all the nodes were replaced](an-idle-worker-follows-the-cluster.md)
 - [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
 - [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
 - [A bad sector in one copy of the manifest kept the node from ever starting](bad-sector-in-one-manifest.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
-- [Nothing warns before certificates expire (open)](certificates-expire-without-warning.md)
+- [Nothing warned before certificates expired](certificates-expire-without-warning.md)
 - [A user could undo the change that was to lock that user out](changed-user-undoes-the-change.md)
+- [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
 - [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
 - [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
 - [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
 - [Commands printed other bytes than were stored](commands-print-other-bytes-than-were-stored.md)
 - [Committed offsets could take all the memory of each coordinator in turn](committed-offsets-crash-each-leader.md)
-- [A key's events from one partition changed order when they took different ways through a job](connect-reorders-one-partitions-events.md)
+- [A key's events from one partition changed order when they took different ways through a job.](connect-reorders-one-partitions-events.md)
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
+- [A copy of the control shard filled a disk to the brim if that shard held more than the catalog](control-shard-copy-fills-the-disk.md)
+- [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
+- [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
 - [`deploy/cluster start` never finished when it replaced a lost machine](deploy-cannot-replace-a-dead-machine.md)
 - [`deploy/cluster` could install half a program](deploy-installs-half-a-program.md)
 - [`deploy/cluster` kept a misspelt founder after the list was put right](deploy-keeps-a-misspelt-founder.md)
 - [`deploy/cluster` overwrote the options that an operator had added](deploy-overwrites-an-operators-options.md)
 - [`deploy/cluster`, run without its state folder, broke the cluster](deploy-without-its-state-breaks-the-cluster.md)
+- [A replica whose state has diverged serves wrong answers until digests are compared](diverged-replica-serves.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
 - [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
-- [Another cluster's folder was adopted if its manifests were damaged, and is written to if it starts first](foreign-folder.md)
+- [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
+- [Another cluster's folder was adopted if its manifests were damaged, and was written to if it started first](foreign-folder.md)
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
+- [A follower that had filled to the brim could not free the room of deleted streams](full-follower-cannot-make-room.md)
+- [A shard stopped if it lost a node while another of its replicas was too full to catch up](full-follower-is-needed.md)
+- [Two full followers kept even a deletion from committing](full-followers-lock-the-cluster.md)
+- [A leader whose disk alone was full refused appends for ever](full-leader-keeps-its-lead.md)
+- [After a power cut, one missing replica of the control shard stopped every stream](full-stop-without-one-control-node.md)
 - [Once one producer with timestamps in the future was forgotten, older producers of its user were refused for good](future-timestamps-shut-producers-out.md)
 - [A node never started the group coordinator of a shard that its catalog did not have yet](groups-cannot-be-listed-after-a-restart.md)
+- [One user's groups could take 512 MiB on every shard, all of it on one node](groups-fill-every-shard.md)
 - [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
+- [Healing after the loss of a rack filled the survivors' disks, and then not even a deletion worked](healing-fills-every-disk.md)
 - [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
+- [A leader whose disk hung kept its lead if another node was sick](hung-leader-beside-an-unvisited-node.md)
 - [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
+- [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
+- [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
+- [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
-- [A virtual machine that is restored with its memory is not noticed](machine-restored-with-its-memory.md)
+- [Consumers could not pass a partition's first or last record after it was given up](lost-first-record-loops-consumers.md)
+- [A record that every replica had lost stopped its shard's retention, with no warning and no way out](lost-record-stops-retention-in-silence.md)
+- [A virtual machine that was restored with its memory was not noticed](machine-restored-with-its-memory.md)
+- [A record is lost with the majority of disks that had it](majority-of-disks-destroyed.md)
 - [The last of many tasks on one thread were never shown as running](many-tasks-on-a-thread-are-seen-to-run.md)
 - [A worker that ran through a restore committed charges for clicks that the restore had undone](marker-outlives-restore.md)
-- [A member can push a tag's offsets past 2^60, and then no replica loads its checkpoint (open)](member-pushes-offsets-too-far.md)
+- [A member could push a tag's offsets past 2^60, and then no replica loaded its checkpoint](member-pushes-offsets-too-far.md)
+- [Under lasting overload, a node's memory grew with the number of its producers](memory-under-lasting-overload.md)
 - [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
+- [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
+- [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
 - [A node with a new disk waited for ever beside two whole peers](new-disk-beside-drained-nodes.md)
+- [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
-- [A node that was off while all its peers were replaced runs on alone (open)](node-outlives-all-its-peers.md)
+- [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
+- [The waiting clicks of one impression id were all released in one commit, which killed each worker in turn.](one-hot-impression-id-kills-every-worker.md)
 - [A jump of one node's monotonic clock deleted fresh records and groups' offsets](one-monotonic-clock-jumps.md)
 - [One reader could take all of a node's memory, by subscriptions or by slow fetches](one-reader-takes-all-memory.md)
+- [A group of three stops if one replica is gone and another crashes](one-replica-gone-and-another-crashed.md)
 - [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
+- [Two kinds of step make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
-- [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results](outage-changes-what-timers-do.md)
-- [A window's partial aggregate of over 4 MiB stops its job for good (open)](oversized-pane-stops-a-job-for-good.md)
-- [A panic after a shuffle does not name the input record (open)](panic-after-a-shuffle-names-no-record.md)
+- [A library other than librdkafka and franz-go can have a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
+- [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md)
+- [After an outage of over a day, producers are refused until an operator accepts the clocks](outage-of-over-a-day.md)
+- [A window's partial aggregate of over 4 MiB stopped its job for good.](oversized-pane-stops-a-job-for-good.md)
+- [A panic after a shuffle did not name the input record.](panic-after-a-shuffle-names-no-record.md)
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [After franz-go had purged a topic, its next records were acknowledged and not stored](purged-topic-drops-records.md)
+- [A query waited for ever on a former leader whose disk hung on reads](query-waits-for-a-hung-read.md)
+- [A shard lost its majority with one rack, while a replica moved within that rack](rack-lost-while-a-replica-moves.md)
 - [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
+- [A reader stayed with a follower whose disk took 300 ms for every page](reader-stays-on-a-crawling-follower.md)
 - [Nodes refused producers before they freed their waste, and logged nothing](refuses-producers-before-it-reclaims.md)
 - [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
-- [A removed node that is switched on enrols itself again (open)](removed-node-enrols-again.md)
+- [A removed node that was switched on enrolled itself again](removed-node-enrols-again.md)
+- [A librdkafka producer with a software name of its own got a fatal error for an ordinary retry](renamed-librdkafka-dies-at-a-retry.md)
 - [Any broken connection made a failing task forget its failure, which is all that halts a rollout](renewed-claim-lifts-a-halt.md)
-- [Repairs after failed reads fill a node's disk, and producers are then refused (open)](repairs-fill-the-disk.md)
+- [A stored batch that came again under a new epoch was called refused, if its topic had closed meanwhile](renumbered-retry-is-called-refused.md)
+- [Repairs after failed reads filled a node's disk, and producers were then refused](repairs-fill-the-disk.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
-- [After an undone disk has come back, replicas can stay "catching up" for good (open)](replicas-stay-catching-up.md)
+- [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
+- [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
+- [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
-- [Whether a reused impression id was billed depended on pacing, and so on memory](reused-impression-id-depends-on-pacing.md)
+- [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
-- [After a takeover, `split_late` behind another operator took late events to be on time](split-late-forgets-its-watermark.md)
+- [After a takeover, `split_late` behind another operator took late events to be on time.](split-late-forgets-its-watermark.md)
+- [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
-- [A task that turns without committing is never replaced (open)](stalled-task-is-never-replaced.md)
+- [A task that turned without committing was never replaced.](stalled-task-is-never-replaced.md)
 - [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
 - [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
 - [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)
+- [On a full disk, a session could report a batch as refused although it was stored](stored-batch-is-called-refused.md)
 - [A batch was stored that Java and franz-go could never get past](stored-batch-stops-consumers.md)
 - [A limit on a whole stream deleted records while the stream was far below it](stream-limit-deletes-far-below-it.md)
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
+- [A takeover waited for ever on a follower whose disk hung](takeover-reads-from-a-hung-disk.md)
+- [A task that was stuck while it restored its state was never replaced.](task-stuck-in-restoring.md)
+- [Ten thousand dead workers kept new ones out of the catalog for good](ten-thousand-dead-workers-keep-new-ones-out.md)
 - [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
 - [The simulator's time checker missed that time had been set far back between two records](the-time-checker-missed-a-low-between-two-records.md)
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
+- [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
+- [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
 - [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
-- [The upgrade that adds `Job::rejects` is refused (open)](upgrade-cannot-add-rejects.md)
+- [The upgrade that adds `Job::rejects` was refused.](upgrade-cannot-add-rejects.md)
 - [A user was told that a stalled job was well](user-is-told-a-stalled-job-is-well.md)
 - [A user with no rights could push a shard's stamps an hour ahead](user-without-rights-pushes-stamps.md)
 - [A value log could give a missing segment's number to a new segment, whose bytes were then served as the lost ones](value-log-reuses-a-segment-number.md)
 - [A replica that had never received its shard elected itself on an operator's word](vouch-during-a-drain-empties-a-shard.md)
-- [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it](watermark-never-comes-after-a-shuffle.md)
+- [A vouch could give up records that replicas still had](vouch-gives-up-intact-records.md)
+- [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
+- [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
 - [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)
 - [Workers that ran through a restore waited for ever for a shard that the restore had undone](workers-keep-shards-that-a-restore-undid.md)
