@@ -32,4 +32,5 @@ The new leader gets the same fetch at 200 in both. The first needs to go back, a
 Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
 
 Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on. A client that names its old epoch
-and gets no metadata for two seconds is served unchecked.
+and gets no metadata for ten seconds while its leader is up is served unchecked, or after two if the restored leader has that same epoch.
+Two later bugs have pages of their own: [an outage after the restore](consumer-skips-after-restore-and-outage.md), and [a restore within one second](restore-within-a-second.md).

@@ -11,7 +11,7 @@ consumer's last batch. And if retention had deleted that batch, the race was as 
 
 **Fix.** Java and franz-go have no such race, and are told the true end. So is librdkafka, but only when no fetch can move it any more (`api/offset_for_leader_epoch.rs`).
 
-- If the connection on which it asks already serves it that partition, no restore has come since, and the answer is the end of the partition.
+- If the connection on which it asks has already carried records of that partition, no restore has come since, and the answer is the end of the partition.
 - Otherwise, an answer below the end of the partition is put off with `REQUEST_TIMED_OUT`. librdkafka fetches nothing, and asks again in half a second, with the epoch that it has by then.
   It is answered once it has named the same batch's epoch and the same leader's epoch for 250 ms. By then it has handed the partition to the new leader's thread, and drops what the old leader sends.
 

@@ -44,6 +44,11 @@ pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
     i32::try_from(epoch).unwrap_or(i32::MAX).saturating_add(BATCH_EPOCHS.end)
 }
 
+/// Whether a leader can have this epoch.
+pub fn is_a_leaders(epoch: i32) -> bool {
+    epoch >= BATCH_EPOCHS.end
+}
+
 /// The epoch of the batch with this stamp.
 pub fn batch_epoch(stamp: Stamp) -> i32 {
     let second = i32::try_from((stamp.0 / SECOND_NS).saturating_sub(ORIGIN_S)).unwrap_or(i32::MAX);

@@ -67,7 +67,7 @@ async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u
         matches!(*call.caller.library.lock(), Library::Librdkafka { .. } | Library::Unknown { .. });
     let is_served = validations.lock().is_served(info.tag);
     let end = match may_move && is_served {
-        // A restore would have broken the connection.
+        // Its position comes from this connection's records, which no restore has undone.
         true => info.end_offset(),
         false => end_of_epoch(&call.door.host.client, info, question.batch_epoch).await?,
     };

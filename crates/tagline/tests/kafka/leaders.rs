@@ -221,6 +221,26 @@ fn a_consumer_that_is_being_served_is_not_sent_back_because_its_epoch_has_expire
     assert!(told >= end, "it would be told of a truncation");
 }
 
+/// Its position is beyond the end, as after a restore, and the log has grown since the cut.
+#[test]
+fn librdkafka_whose_fetch_gave_it_nothing_is_sent_back_to_the_cut_and_not_to_the_end() {
+    let cluster = Cluster::start(&[]);
+    let (first, end) = with_two_epochs(&cluster);
+    let told = cluster.with_leader(|wire| {
+        let hello = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+        call_in(wire, 3, &hello)?;
+        let refusal = fetched(call_in(wire, 12, &fetch([(0, end + 100)], PATIENCE))?).remove(0);
+        assert!(refusal.is_err());
+        loop {
+            match ask_end_of_epoch(wire, first) {
+                Err(RequestTimedOut) => std::thread::sleep(Duration::from_millis(100)),
+                told => return told,
+            }
+        }
+    });
+    assert_eq!(told, end - 1, "it would skip what was written since the cut");
+}
+
 /// What librdkafka is first told through a new connection, and what once it has kept asking.
 fn ask_as_librdkafka(cluster: &Cluster, epoch: i32) -> (Outcome<i64>, i64) {
     ask_as(cluster, "librdkafka", epoch)

@@ -70,6 +70,8 @@ pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     drop(request);
     wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
     gather::records(call.door, &mut session, max_bytes).await;
+    let served = session.wants.iter().filter(|want| !want.records.is_empty());
+    call.caller.validations.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
     let mut last_topic = None;

@@ -9,11 +9,13 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use std::collections::HashMap;
+use std::time::Instant;
 use uuid::Uuid;
 
 use super::{TOPIC_ID_VERSION, Topic, Want};
 use crate::api::Caller;
 use crate::door::{Found, tag_of};
+use crate::leader_epoch::{Reign, leader_epoch};
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
@@ -84,13 +86,18 @@ impl Session {
         }
         // A partition that was refused stays in its session without being named again.
         if caller.door.host.catalog.borrow().may_have_been_restored() {
+            let (catalog, now) = (caller.door.catalog(), Instant::now());
             let (client, mut validations) =
                 ((*caller.library.lock(), version), caller.validations.lock());
+            let own_epoch = |tag| {
+                let term = *caller.door.host.leading.borrow().get(&catalog.home(tag))?;
+                Some(leader_epoch(&catalog, tag, Reign::During(term)))
+            };
             for want in &mut session.wants {
-                want.tag = want.tag.and_then(|tag| validations.admit(client, tag, want));
+                let admit = |tag| validations.admit(client, tag, want, || own_epoch(tag), now);
+                want.tag = want.tag.and_then(admit);
             }
         }
-        caller.validations.lock().note_served(session.wants.iter().filter_map(|it| it.tag.ok()));
         Ok(session)
     }
 

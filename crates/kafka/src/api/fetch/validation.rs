@@ -8,26 +8,29 @@
 //! learn of a leader's epoch. A new connection's first metadata has [none](crate::api::metadata), so
 //! they are refused until they name one. One that they name at once may be from before the restore,
 //! so then they are refused until they have checked, or have had time to ask for metadata.
+//! In an outage there is no metadata to be had, so that time counts only while this node leads.
 //!
 //! librdkafka asks while a fetch may be in flight, and compares the answer with where that fetch has
 //! taken it meanwhile. So it is told where an epoch ends only once it has stood still.
 
 use std::time::{Duration, Instant};
 
-use kafka_protocol::ResponseError::{self, FencedLeaderEpoch};
+use kafka_protocol::ResponseError::{self, FencedLeaderEpoch, NotLeaderOrFollower};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tagline_log::Tag;
 
 use super::Want;
 use crate::api::Library;
-use crate::leader_epoch::NO_EPOCH;
+use crate::leader_epoch::is_a_leaders;
 
 /// Clients that use earlier versions of Fetch know no epochs.
 const EPOCH_VERSION: i16 = 9;
-/// A client that has named no epoch after being refused for so long never will.
+/// A client that has not named its leader's epoch after being refused by it for so long never will.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For so long after a connection's first fetch, the epochs that it names are in doubt.
 const METADATA_TIME: Duration = Duration::from_secs(2);
+/// What librdkafka names when it has no epoch. Only a version that can check does so.
+const FORGOTTEN: i32 = 0;
 /// Ample for librdkafka to hand a partition to its new leader's thread, after which it drops what the
 /// old leader sends. It asks again after twice this time.
 const HANDOVER_TIME: Duration = Duration::from_millis(250);
@@ -55,6 +58,8 @@ enum Progress {
     Refused,
     /// It has named no epoch since this time, so the next that it names is news to it.
     Forgotten(Instant),
+    /// It named an epoch that this node did not lead in, so it had heard no news by this time.
+    Outdated(Instant),
     /// It was told that its position holds up to this offset. Java drops that answer if metadata
     /// without an epoch has come meanwhile.
     Checked(u64),
@@ -62,12 +67,12 @@ enum Progress {
 }
 
 impl Validations {
-    /// Notes that fetches of these partitions have been let through.
+    /// Notes that records of these partitions are being sent.
     pub(super) fn note_served(&mut self, tags: impl Iterator<Item = Tag>) {
         self.served.extend(tags);
     }
 
-    /// Whether the partition is served through this connection. No restore has come since that began.
+    /// Whether this connection has carried records of the partition. No restore has come since.
     pub fn is_served(&self, tag: Tag) -> bool {
         self.served.contains(&tag)
     }
@@ -88,13 +93,16 @@ impl Validations {
         }
     }
 
+    /// `own_epoch` gives the epoch in which this node leads the partition, if it does.
     pub(super) fn admit(
         &mut self,
         (library, version): (Library, i16),
         tag: Tag,
         want: &Want,
+        own_epoch: impl Fn() -> Option<i32>,
+        now: Instant,
     ) -> Result<Tag, ResponseError> {
-        let has_epoch = want.leader_epoch != NO_EPOCH;
+        let has_epoch = is_a_leaders(want.leader_epoch);
         let can_check = match library {
             Library::Librdkafka { knows_epochs } => knows_epochs,
             Library::Java | Library::FranzGo => true,
@@ -104,24 +112,39 @@ impl Validations {
         if !can_check || version < EPOCH_VERSION {
             return Ok(tag);
         }
-        let is_new = self.first_fetch.get_or_insert_with(Instant::now).elapsed() < METADATA_TIME;
+        let is_new = now - *self.first_fetch.get_or_insert(now) < METADATA_TIME;
+        let is_current = || own_epoch() == Some(want.leader_epoch);
         let may_be_franz_go = !library.must_forget_epochs();
+        let will_check =
+            matches!(library, Library::Librdkafka { .. }) && want.leader_epoch == FORGOTTEN;
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if want.offset == 0 => Progress::Admitted,
             Some(Progress::Checked(end)) if want.offset <= end => Progress::Admitted,
             None if may_be_franz_go => Progress::Refused,
             _ if may_be_franz_go => Progress::Admitted,
-            Some(Progress::Forgotten(at)) if has_epoch || at.elapsed() > PATIENCE => {
-                Progress::Admitted
+            Some(Progress::Forgotten(_)) if has_epoch => Progress::Admitted,
+            Some(Progress::Forgotten(at)) if !will_check && own_epoch().is_some() => {
+                if now - at > PATIENCE { Progress::Admitted } else { Progress::Forgotten(at) }
             }
-            Some(forgotten @ Progress::Forgotten(_)) => forgotten,
-            _ if !has_epoch => Progress::Forgotten(Instant::now()),
+            _ if !has_epoch => Progress::Forgotten(now),
+            Some(Progress::Outdated(at)) if own_epoch().is_some() => {
+                let wait = if is_current() { METADATA_TIME } else { PATIENCE };
+                if now - at > wait { Progress::Admitted } else { Progress::Outdated(at) }
+            }
+            _ if !is_current() => Progress::Outdated(now),
             _ if is_new => Progress::Refused,
             _ => Progress::Admitted,
         };
         self.partitions.insert(tag, progress);
-        if matches!(progress, Progress::Admitted) { Ok(tag) } else { Err(FencedLeaderEpoch) }
+        match progress {
+            Progress::Admitted => Ok(tag),
+            // This may last, so the client must be shown the way to the leader.
+            Progress::Forgotten(_) | Progress::Outdated(_) if own_epoch().is_none() => {
+                Err(NotLeaderOrFollower)
+            }
+            _ => Err(FencedLeaderEpoch),
+        }
     }
 }
 
@@ -132,15 +155,28 @@ mod tests {
 
     use super::super::Topic;
     use super::*;
+    use crate::leader_epoch::NO_EPOCH;
+
+    const EPOCH: i32 = (1 << 30) + 8;
 
     /// Whether a new connection's first fetch from the middle of a partition is refused.
     fn is_made_to_check(software: [&'static str; 2], version: i16, leader_epoch: i32) -> bool {
+        first_admitted(software, version, &[(0, leader_epoch, Some(leader_epoch))]).is_none()
+    }
+
+    /// The second of the first fetch that is let through. Each has its second, the epoch that it
+    /// names, and the one in which the node leads.
+    fn first_admitted(
+        software: [&'static str; 2],
+        version: i16,
+        fetches: &[(u64, i32, Option<i32>)],
+    ) -> Option<u64> {
         let hello = ApiVersionsRequest::default()
             .with_client_software_name(software[0].into())
             .with_client_software_version(software[1].into());
         let header = RequestHeader::default().with_request_api_version(3).with_correlation_id(1);
         let tag = Tag::local(ShardId(1), 100, 0);
-        let want = Want {
+        let want = |leader_epoch| Want {
             topic: Topic::Name(Default::default()),
             partition: 0,
             offset: 200,
@@ -152,7 +188,47 @@ mod tests {
             records: Default::default(),
             told_end: None,
         };
-        Validations::default().admit((Library::of(&header, &hello), version), tag, &want).is_err()
+        let (mut validations, start) = (Validations::default(), Instant::now());
+        let client = (Library::of(&header, &hello), version);
+        let admitted = fetches.iter().find(|&&(second, named, own)| {
+            let now = start + Duration::from_secs(second);
+            validations.admit(client, tag, &want(named), || own, now).is_ok()
+        });
+        admitted.map(|fetch| fetch.0)
+    }
+
+    fn librdkafka_is_admitted_at(fetches: &[(u64, i32, Option<i32>)]) -> Option<u64> {
+        first_admitted(["librdkafka", "2.16.1"], 16, fetches)
+    }
+
+    #[test]
+    fn an_outage_does_not_count_as_time_to_ask_for_metadata() {
+        for named in [EPOCH, FORGOTTEN, NO_EPOCH] {
+            let fetches = [(0, named, None), (30, named, None), (31, named, Some(EPOCH))];
+            assert_eq!(librdkafka_is_admitted_at(&fetches), None, "{named}");
+        }
+    }
+
+    #[test]
+    fn a_consumer_that_has_not_heard_of_its_leader_is_refused_for_long_but_not_for_ever() {
+        for named in [EPOCH - 2, EPOCH + 2, NO_EPOCH] {
+            let fetches = [0, 3, 9, 11].map(|second| (second, named, Some(EPOCH)));
+            assert_eq!(librdkafka_is_admitted_at(&fetches), Some(11), "{named}");
+        }
+    }
+
+    #[test]
+    fn librdkafka_that_has_forgotten_its_epoch_is_refused_until_it_has_learnt_one() {
+        let fetches = [0, 3, 11, 600].map(|second| (second, FORGOTTEN, Some(EPOCH)));
+        assert_eq!(librdkafka_is_admitted_at(&fetches), None);
+    }
+
+    #[test]
+    fn a_consumer_that_has_only_reconnected_is_soon_served() {
+        let fetches = [0, 1, 3].map(|second| (second, EPOCH, Some(EPOCH)));
+        assert_eq!(librdkafka_is_admitted_at(&fetches), Some(3));
+        let fetches = [(0, FORGOTTEN, Some(EPOCH)), (1, EPOCH, Some(EPOCH))];
+        assert_eq!(librdkafka_is_admitted_at(&fetches), Some(1));
     }
 
     #[test]
