@@ -4,6 +4,7 @@ mod arguments;
 mod certs;
 mod clock;
 mod drain;
+mod fresh_copy;
 mod job;
 mod log;
 mod mounts;

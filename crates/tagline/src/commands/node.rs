@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
@@ -24,6 +25,7 @@ use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
+use super::fresh_copy::time_to_wait;
 use super::mounts::check_mounted;
 use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
@@ -168,6 +170,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     if is_empty(&args.dir) {
         check_mounted(&args.dir)?;
     }
+    tokio::time::sleep(time_to_wait(&args.dir, SystemTime::now())).await;
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
