@@ -824,10 +824,10 @@ O11 was tried by hand with `1a1d56d`, which has format 16. L10 needs a forged en
 
 ### Findings
 
-- **A. A running librdkafka consumer skips records after a restore, if an outage follows at once. Open.** In run 908 at `b0abf89` it missed 344 acknowledged clicks, with no error.
+- **A. A running librdkafka consumer skips records after a restore, if an outage follows at once. [Fixed since](bugs/consumer-skips-after-restore-and-outage.md).** In run 908 at `b0abf89` it missed 344 acknowledged clicks, with no error.
   The cluster had lost its majority a second after the restore, for four seconds. The consumer was then sent back to where two partitions ended at that moment, 551 and 215, and not to where
   they had been cut, 302 and 120. The same happened at `c808a4d` with no other fault than that outage, in one of six tries at repeating it, and run 913 has that fault.
-  The likely cause, which no trace has confirmed, is that `api/fetch/validation.rs` serves a connection unchecked after two seconds, and OffsetForLeaderEpoch gives a served connection the partition's end.
+  The likely cause, which a trace later confirmed, was that `api/fetch/validation.rs` serves a connection unchecked after two seconds, and OffsetForLeaderEpoch gives a served connection the partition's end.
 - **B. The first draft of 909 was wrong.** It waited for charges in each of 100 partitions, and one of them has no advertiser. Charges never paused for over 0.6 s. It now has 24 partitions.
 - **C. Run 810 was wrong once, and the system was not.** A node on a disk of the undone history kept running and took no part, and `status` said to empty it, as [the guide](../docs/operations.md#backups) allows.
   The audit gave an empty disk only to a node that exited, so the cluster never healed, and that run was not judged. It now also follows that advice.

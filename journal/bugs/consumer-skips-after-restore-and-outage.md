@@ -23,6 +23,7 @@ The first two are enough without an outage, if metadata is slow and the log has 
 `a_consumer_that_has_not_heard_of_its_leader_is_refused_for_long_but_not_for_ever`. Each failed under the old rules.
 
 **Cost.** On a new connection, librdkafka reads nothing beyond offset 0 until it has had metadata with an epoch. A client of an unknown name that always names the epoch 0 waits ten seconds, where it waited two.
+So does librdkafka 2.6, on each new connection, while it knows a higher epoch from before a restore.
 An idle librdkafka may wait half a second more for a check at the same leader. None of this was measured.
 
-**What remains.** A client is still [served unchecked](consumer-skips-after-restore.md) if it gets no metadata from any node for that long while its leader is up.
+**What remains.** A client is still [served unchecked](consumer-skips-after-restore.md) if it gets no metadata from any node for that long while its leader is up, or never forgets its epoch.

@@ -33,4 +33,7 @@ Only a gap in the offsets after every restore would tell them apart, and offsets
 
 Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on. A client that names its old epoch
 and gets no metadata for ten seconds while its leader is up is served unchecked, or after two if the restored leader has that same epoch.
+librdkafka 2.6.1 is in that position even with metadata: its trace shows that it ignores metadata without epochs, so it checks only if the restored leader's epoch is higher than the one that it knew.
+`renamed-consumer-skips-after-restore` therefore fails about every other time. Other versions before 2.16 were not traced. See `known_issue_a_consumer_that_never_forgets_skips_if_the_restored_leader_has_its_old_epoch`.
+No fix was tried; one would have to make leaders' epochs rise across a restore.
 Two later bugs have pages of their own: [an outage after the restore](consumer-skips-after-restore-and-outage.md), and [a restore within one second](restore-within-a-second.md).

@@ -223,10 +223,10 @@ mod tests {
         assert_eq!(librdkafka_is_admitted_at(&fetches), None);
     }
 
-    /// It sends the same fetches as one that has only reconnected.
+    /// librdkafka 2.6 ignores metadata without epochs, and fetches as if it had only reconnected.
     #[test]
     #[should_panic(expected = "it reads on unchecked")]
-    fn known_issue_a_consumer_without_metadata_skips_if_the_restored_leader_has_its_old_epoch() {
+    fn known_issue_a_consumer_that_never_forgets_skips_if_the_restored_leader_has_its_old_epoch() {
         let fetches = [0, 3].map(|second| (second, EPOCH, Some(EPOCH)));
         assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
     }
