@@ -39,10 +39,6 @@ pub(crate) fn findings<T: Data>() -> Findings {
     notes.findings
 }
 
-pub(crate) fn anatomy<T: Data>() -> Anatomy {
-    findings::<T>().anatomy
-}
-
 /// Values of the type, among which are each variant, and both empty and filled values of each part.
 pub(super) fn samples<T: Data>() -> Vec<T> {
     let mut samples = Vec::new();
@@ -435,6 +431,10 @@ mod tests {
 
     use super::*;
     use crate::Either;
+
+    fn anatomy<T: Data>() -> Anatomy {
+        findings::<T>().anatomy
+    }
 
     #[derive(Serialize, Deserialize)]
     enum Tree {

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use super::anatomy::{Anatomy, findings};
 
 /// What probing one type has shown.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Findings {
     pub anatomy: Anatomy,
     /// For the name of each type in it, a path at which that was probed.
