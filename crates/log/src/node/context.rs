@@ -48,6 +48,8 @@ pub(crate) struct Context {
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
     pub copy_pacer: CopyPacer,
+    /// The entries that followers have taken since the last flush, of which the store knows nothing.
+    pub unflushed_entry_bytes: u64,
     pub(super) now: Now,
     pub(super) running_time: Duration,
     pub(super) outputs: VecDeque<Output>,

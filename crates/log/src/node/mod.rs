@@ -146,6 +146,7 @@ impl Node {
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
             copy_pacer: Default::default(),
+            unflushed_entry_bytes: 0,
             now,
             running_time: Duration::ZERO,
             outputs: Default::default(),
@@ -300,6 +301,7 @@ impl Node {
             }
         }
         let cx = &mut self.context;
+        cx.unflushed_entry_bytes = 0;
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
         if !cx.store.is_read_only() {
             cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());

@@ -100,12 +100,15 @@ impl Replica {
     }
 
     /// A leader hears late that a follower is full, and may have sent it a whole backlog by then.
-    pub(super) fn drop_backlog_if_full(&self, message: &mut eraftpb::Message, cx: &Context) {
+    /// The backlogs of all its shards can arrive together, before any of them reaches the store.
+    pub(super) fn drop_backlog_if_full(&self, message: &mut eraftpb::Message, cx: &mut Context) {
         let is_backlog = message.entries.first().is_some_and(|it| it.index <= message.commit);
-        if is_backlog && cx.store.space() >= Space::Critical {
+        if is_backlog && cx.store.space_after(cx.unflushed_entry_bytes) >= Space::Critical {
             let committed = message.commit;
             self.drop_records(message, committed);
         }
+        cx.unflushed_entry_bytes +=
+            message.entries.iter().map(|it| it.data.len() as u64).sum::<u64>();
     }
 
     /// Cuts an append short at its first entry with records up to index `through`, if it has one.

@@ -280,10 +280,15 @@ impl Store {
 
     /// How much room there is. Refusing writes in good time is up to the owner.
     pub fn space(&self) -> Space {
+        self.space_after(0)
+    }
+
+    /// How much room there will be once so many more bytes have been written.
+    pub fn space_after(&self, bytes: u64) -> Space {
         if self.is_stuck() {
             return Space::Critical;
         }
-        self.folder.space(self.unwritten_bytes(), &self.config)
+        self.folder.space(self.unwritten_bytes() + bytes, &self.config)
     }
 
     /// Whether a copy of another shard may grow, and still leave some room for producers.

@@ -215,3 +215,28 @@ fn a_move_off_two_full_replicas_ends_although_producers_keep_trying() {
     stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(0)));
     stage.finish();
 }
+
+#[test]
+fn a_follower_that_takes_the_backlogs_of_many_shards_at_once_does_not_fill_its_disk() {
+    let shards = 16;
+    let mut stage = Stage::new(Shape { nodes: 3, shards, replicas: 3 }, None);
+    let (user, small, tags) = (stage.user(), NODES[2], Vec::from_iter((0..shards).map(bulk)));
+    stage.isolate(small);
+    stage.run_for(ms(2000));
+    pour(&mut stage, user, &tags, 6);
+    stage.disk(small).set_capacity(stage.disk(small).used_bytes() + (100 << 10));
+    stage.run_for(ms(100));
+    stage.heal();
+    // A busy node takes many messages in one turn.
+    for _ in 0..100 {
+        stage.pause(small);
+        stage.run_for(ms(20));
+        stage.resume(small);
+        for _ in 0..200 {
+            stage.step();
+            assert!(stage.disk(small).free_bytes().unwrap() > 0, "it has used its whole reserve");
+        }
+    }
+    stage.disk(small).set_capacity(100 * SMALL_BYTES);
+    stage.finish();
+}
