@@ -12,6 +12,7 @@
 | [Restoring tasks](../bugs/task-stuck-in-restoring.md), a renumbered retry to a closed topic, and the order of rewrites | Nothing was found by reading. A rewrite sorts its pieces by stamp, so the order of its tables does not matter. |
 | [Records that were given up](../bugs/job-starts-after-lost-records.md) | Nothing was found by reading, beyond what that page admits. |
 | 1,000 fresh seeds of `simulate room` | One failed. [Fixed](../bugs/backlogs-of-many-shards-fill-a-follower.md). |
+| The seeds of `simulate room` that CI runs | Seed 125 failed, through [a fault of the test](../bugs/room-run-ends-before-its-last-trim.md). |
 
 ## Tests that were changed
 

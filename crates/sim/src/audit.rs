@@ -33,13 +33,7 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     let mut names = Vec::from_iter(written(&history.borrow()));
     let tags = describe(world, history, user, &names)?;
     // A replica that has yet to apply a trim would start a read that it cannot finish.
-    expect(world, "every replica to apply what its leader has", |world| {
-        world.topology().shards.iter().all(|(&shard, placement)| {
-            let applied = |&node| world.replica(node, shard).map(|replica| replica.applied);
-            let all: BTreeSet<_> = placement.replicas.iter().map(applied).collect();
-            all.len() == 1
-        })
-    })?;
+    expect(world, "every replica to apply what its leader has", |world| is_level(world))?;
     // Checksums catch all that the simulator does to disks and messages, so only a state machine
     // that is not deterministic could make a replica halt, or differ from another.
     expect(world, "no replica to have diverged", |world| {
@@ -79,6 +73,15 @@ pub(crate) fn expect(
         story.extend(status.replicas.iter().map(|it| format!("\nnode {}: {it:?}", status.id)));
     }
     Err(Breach { promise: Promise::Progress, story })
+}
+
+/// Whether all replicas of each shard have applied the same entries.
+pub(crate) fn is_level(world: &World) -> bool {
+    world.topology().shards.iter().all(|(&shard, placement)| {
+        let applied = |&node| world.replica(node, shard).map(|replica| replica.applied);
+        let all: BTreeSet<_> = placement.replicas.iter().map(applied).collect();
+        all.len() == 1
+    })
 }
 
 fn describe(

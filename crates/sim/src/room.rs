@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::{Command, ShardId, Stamp, Tag};
 
-use crate::audit::expect;
+use crate::audit::{expect, is_level};
 use crate::nemesis::Nemesis;
 use crate::{Breach, ClientId, Fate, RecordId, SharedHistory, Stop, User, World, audit, ms};
 
@@ -66,6 +66,13 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
         flood.expect_room(world)?;
         nemesis.calm_down_with(world, |_, world| flood.keep_trimming(world))?;
     }
+    // What was written since the last trim may be more than the smallest disk holds.
+    expect(world, "every replica to catch up after the trims", |world| {
+        is_level(world) || {
+            flood.keep_trimming(world);
+            false
+        }
+    })?;
     expect(world, "every call to be answered", |world| world.client(user).is_settled())?;
     audit(world, history)
 }
