@@ -18,6 +18,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [An idle worker lost its cluster when all the nodes were replaced](an-idle-worker-follows-the-cluster.md)
 - [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
 - [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
+- [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A bad sector in one copy of the manifest kept the node from ever starting](bad-sector-in-one-manifest.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
@@ -118,6 +119,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
+- [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
