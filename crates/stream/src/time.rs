@@ -59,6 +59,8 @@ struct Dial {
     is_followed_alone: Cell<bool>,
     /// See [`Clock::foresee`].
     foreseen: Cell<Time>,
+    /// See [`Clock::expect`].
+    expected: Cell<Time>,
     parents: Vec<Clock>,
 }
 
@@ -75,6 +77,7 @@ impl Dial {
             owner: Owner::Other,
             is_followed_alone: Cell::new(false),
             foreseen: Cell::new(Time::MIN),
+            expected: Cell::new(Time::MIN),
             parents,
         }
     }
@@ -124,6 +127,19 @@ impl Clock {
             Some(time) => time.get().max(self.0.foreseen.get()),
             None => self.0.parents.iter().map(Self::foreseen).min().unwrap_or(Time::MAX),
         }
+    }
+
+    /// Notes that deferred work will raise it, or let it foresee, this far.
+    pub fn expect(&self, to: Time) {
+        self.0.expected.set(self.0.expected.get().max(to));
+    }
+
+    /// No timer or window that follows it and is later than this falls due in the work that is deferred.
+    pub fn ceiling(&self) -> Time {
+        let Dial { time, foreseen, expected, parents, .. } = &*self.0;
+        let inherited = parents.iter().map(Self::ceiling).min();
+        let Some(time) = time else { return inherited.unwrap_or(Time::MAX) };
+        time.get().max(foreseen.get()).max(expected.get()).max(inherited.unwrap_or(Time::MIN))
     }
 
     /// Asks to be told whenever the watermark passes a multiple of `grain`, since results wait for that.

@@ -3,6 +3,9 @@
 //! From that event on, whatever would touch state, output or a watermark is put on one list instead,
 //! and done in that order once the state has come. So nothing overtakes the event, by any branch. Only
 //! steps without state run ahead, which is how later events can ask for their own state meanwhile.
+//!
+//! No commit can come in the middle of that list. So a lane adds no event to it once much may fall due
+//! before that event: it leaves the event unread, as it does when its turn is over.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -12,16 +15,26 @@ use crate::Time;
 use crate::task::Origin;
 use crate::time::Clock;
 
+/// The most entries of one store of timers or windows that may fall due before a deferred event.
+pub(super) const MAX_DEFERRED_DUE: usize = 256;
+/// How far timers may advance before one. A timer can set the next, so their number alone is no limit.
+pub(super) const MAX_DEFERRED_SPAN_MS: Time = 1_000;
+
 /// Something that was put off, with what the [`Step`] showed at the time.
 pub(crate) struct Deferred {
     pub lane: usize,
     pub time: Time,
     pub origin: Option<Origin>,
-    /// `None` to do all that event time has made due in the lane.
-    pub action: Option<Action>,
+    pub action: Action,
 }
 
-type Action = Box<dyn FnOnce(&mut Step)>;
+pub(crate) enum Action {
+    Call(Box<dyn FnOnce(&mut Step)>),
+    /// Do all that event time has made due in the lane.
+    Settle,
+    /// Do only what is [overdue](super::Due::is_overdue). No event of the lane was admitted after it.
+    FireOverdue,
+}
 
 impl Step {
     #[inline]
@@ -30,7 +43,7 @@ impl Step {
     }
 
     #[cold]
-    pub fn defer(&mut self, action: Option<Action>) {
+    pub fn defer(&mut self, action: Action) {
         let Self { lane, time, origin, .. } = *self;
         self.deferred.push_back(Deferred { lane, time, origin, action });
     }
@@ -38,7 +51,7 @@ impl Step {
     /// Does something now, or behind any events that wait.
     pub fn in_order(&mut self, action: impl FnOnce(&mut Self) + 'static) {
         match self.is_deferring() {
-            true => self.defer(Some(Box::new(action))),
+            true => self.defer(Action::Call(Box::new(action))),
             false => action(self),
         }
     }
@@ -49,8 +62,9 @@ impl Step {
         if !self.is_deferring() {
             clock.raise(to);
         } else if to > clock.get() {
+            clock.expect(to);
             let clock = clock.clone();
-            self.defer(Some(Box::new(move |_| clock.raise(to))));
+            self.defer(Action::Call(Box::new(move |_| clock.raise(to))));
         }
     }
 }
@@ -64,7 +78,7 @@ impl<T: 'static> Outlet<T> {
                 return consumer.borrow_mut()(step, event);
             }
             let consumer = consumer.clone();
-            step.defer(Some(Box::new(move |step| consumer.borrow_mut()(step, event))));
+            step.defer(Action::Call(Box::new(move |step| consumer.borrow_mut()(step, event))));
         });
     }
 }

@@ -119,6 +119,12 @@ pub(crate) trait Operator {
     /// Does the one thing that [`Operator::poll`] has just named.
     fn fire(&mut self, _step: &mut Step) {}
 
+    /// Whether too much may fall due in the work that is [deferred](Step::deferred) to put it all in one
+    /// commit. The answer affects only when things happen.
+    fn may_have_much_due(&self, _: &Step) -> bool {
+        false
+    }
+
     /// Does one of its [chores](crate::Chores), if it has any and the turn allows. Says whether it did.
     fn do_chore(&mut self, _step: &mut Step) -> bool {
         false

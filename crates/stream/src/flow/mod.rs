@@ -24,7 +24,7 @@ mod stream;
 mod window;
 
 pub use chores::Chores;
-pub(crate) use deferred::Deferred;
+pub(crate) use deferred::{Action, Deferred};
 pub use definition::{Definition, Params};
 pub(crate) use graph::{Due, Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
 pub use job::Job;

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use super::chores::Chores;
+use super::deferred::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use super::graph::{Due, Graph, Operator, Outlet, Step};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::time::Clock;
@@ -244,7 +245,7 @@ impl<P: Process> Running<P> {
             return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
         }
         let this = this.clone();
-        step.defer(Some(Box::new(move |step| Self::push(&this, step, key, event))));
+        step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
     }
 
     /// Whether the event's state is here. What is not is asked for.
@@ -289,6 +290,14 @@ impl<P: Process> Operator for Running<P> {
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
         self.firing.set(None);
+    }
+
+    fn may_have_much_due(&self, _: &Step) -> bool {
+        self.timers.iter().any(|Timers { agenda, clock, .. }| {
+            let (agenda, ceiling, reached) = (agenda.borrow(), clock.ceiling(), clock.foreseen());
+            ceiling.saturating_sub(agenda.due_by(reached).unwrap_or(reached)) > MAX_DEFERRED_SPAN_MS
+                || agenda.has_more_due_than(MAX_DEFERRED_DUE, ceiling)
+        })
     }
 
     fn do_chore(&mut self, step: &mut Step) -> bool {

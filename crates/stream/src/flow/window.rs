@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::deferred::MAX_DEFERRED_DUE;
 use super::graph::{Due, Operator, Outlet, Step};
 use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
@@ -259,13 +260,19 @@ struct Closer<K, A> {
     outlet: Outlet<(K, A)>,
 }
 
+impl<K, A> Closer<K, A> {
+    /// One lane makes no wall, and a pace would let timing decide the order of panes.
+    fn is_paced(&self, step: &Step) -> bool {
+        self.pace.is_some() && step.stage_lanes != 1 && !self.output.needs_order()
+    }
+}
+
 impl<K: Data, A: Data + Default> Operator for Closer<K, A> {
     fn poll(&mut self, step: &mut Step) -> Option<Due> {
-        // One lane makes no wall, and a pace would let timing decide the order of panes.
-        self.pace.take_if(|_| step.stage_lanes == 1 || self.output.needs_order());
-        if self.pace.is_some() {
+        if self.is_paced(step) {
             return None;
         }
+        self.pace = None;
         Due::holding_back(self.agenda.borrow().due_by(self.input.get()), &self.input, &self.output)
     }
 
@@ -273,6 +280,11 @@ impl<K: Data, A: Data + Default> Operator for Closer<K, A> {
         let mut agenda = self.agenda.borrow_mut();
         let end = agenda.due_by(Time::MAX).expect("an entry is due");
         self.outlet.push_at(step, end.saturating_sub(1), agenda.pop());
+    }
+
+    fn may_have_much_due(&self, step: &Step) -> bool {
+        !self.is_paced(step)
+            && self.agenda.borrow().has_more_due_than(MAX_DEFERRED_DUE, self.input.ceiling())
     }
 
     fn advance(&mut self, step: &mut Step) {

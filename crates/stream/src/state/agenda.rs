@@ -94,6 +94,15 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
         self.due.keys().next().copied().filter(|&due| due <= watermark)
     }
 
+    /// Whether `watermark` reaches more than `most` entries.
+    pub fn has_more_due_than(&self, most: usize, watermark: Time) -> bool {
+        let mut count = 0;
+        self.due.range(..=watermark).any(|(_, slots)| {
+            count += slots.len();
+            count > most
+        })
+    }
+
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");

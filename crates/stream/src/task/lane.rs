@@ -11,7 +11,7 @@ use tagline_control::Access;
 use super::sorter::Sorter;
 use super::{Fault, Origin, Task};
 use crate::encoding::Misfit;
-use crate::flow::{Deferred, Due, Graph, Link, Step};
+use crate::flow::{Action, Deferred, Due, Graph, Link, Step};
 use crate::plan::Wiring;
 use crate::time::Clock;
 use crate::{Definition, Pulse, Time};
@@ -177,11 +177,28 @@ fn senders(wiring: &Wiring, stage: usize) -> usize {
 /// Does all that event time has made due, or defers that. Says no if the turn was over first.
 #[inline]
 pub(super) fn settle(graph: &Graph, step: &mut Step) -> bool {
-    settle_while(graph, step, |step| step.spend(DUE_FUEL))
+    settle_while(graph, step, |step| step.spend(DUE_FUEL)).unwrap_or_else(|| defer_due(graph, step))
 }
 
+/// Defers what will be due. If that may be much, the turn is over instead, just as if the fuel had run out.
+#[cold]
+fn defer_due(graph: &Graph, step: &mut Step) -> bool {
+    let is_much = graph.operators.iter().any(|(_, it)| it.borrow().may_have_much_due(step));
+    if is_much {
+        step.fuel = 0;
+        step.wake_at(step.now);
+    }
+    step.defer(if is_much { Action::FireOverdue } else { Action::Settle });
+    !is_much
+}
+
+/// Says whether it did all that is due, unless it had to stop because an event waits for its state.
 #[inline]
-fn settle_while(graph: &Graph, step: &mut Step, may_go_on: impl Fn(&mut Step) -> bool) -> bool {
+fn settle_while(
+    graph: &Graph,
+    step: &mut Step,
+    may_go_on: impl Fn(&mut Step) -> bool,
+) -> Option<bool> {
     step.origin = None;
     while !step.is_deferring() {
         let mut first: Option<(Due, _)> = None;
@@ -193,15 +210,14 @@ fn settle_while(graph: &Graph, step: &mut Step, may_go_on: impl Fn(&mut Step) ->
                 first = Some((due, operator));
             }
         }
-        let Some((due, operator)) = first else { return true };
+        let Some((due, operator)) = first else { return Some(true) };
         if !(due.is_overdue || may_go_on(step)) {
-            return false;
+            return Some(false);
         }
         Pulse::beat();
         operator.borrow_mut().fire(step);
     }
-    step.defer(None);
-    true
+    None
 }
 
 impl Task {
@@ -216,11 +232,16 @@ impl Task {
             lane.enter(index, step);
             (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
             match action {
-                Some(action) => action(step),
+                Action::Call(call) => call(step),
                 // The end of the turn sees to it, within its limits.
-                None if rest.is_empty() => {}
+                Action::Settle if rest.is_empty() => {}
                 // There can be no commit before the rest, so a full marker is no reason to stop.
-                None => _ = settle_while(&lane.graph, step, |_| true),
+                Action::Settle | Action::FireOverdue => {
+                    let is_whole = matches!(action, Action::Settle);
+                    if settle_while(&lane.graph, step, |_| is_whole).is_none() {
+                        step.defer(action);
+                    }
+                }
             }
         }
         step.origin = None;

@@ -246,7 +246,9 @@ impl Task {
         if paced.is_first {
             let clock = self.lanes[paced.lane].graph.source_clocks[paced.inlet].clone();
             self.step.lane = paced.lane;
-            self.step.in_order(move |_| clock.foresee(watermark.min(earliest_late)));
+            let to = watermark.min(earliest_late);
+            clock.expect(to);
+            self.step.in_order(move |_| clock.foresee(to));
         } else {
             inlet.clock.raise(watermark);
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tagline_stream::{
-    Budget, Job, Keyed, Memory, Out, Process, Rehearsal, Sink, Sizes, Source, Stream, Table, Time,
-    Timers,
+    Budget, Job, Keyed, Memory, Out, Process, Rehearsal, Sink, Sizes, Source, State, Stream, Table,
+    Time, Timers,
 };
 
 use crate::rehearse;
@@ -47,6 +47,12 @@ struct Alarms {
     timers: Timers<u32>,
 }
 
+impl Alarms {
+    fn new(state: &mut State<u32>) -> Self {
+        Self { seen: state.table("seen").on_demand(), timers: state.timers("alarms") }
+    }
+}
+
 impl Process for Alarms {
     type Key = u32;
     type In = Event;
@@ -71,11 +77,7 @@ impl Process for Alarms {
 }
 
 fn alarms(job: &mut Job) {
-    let alarms = read(job, "events").process(|state| Alarms {
-        seen: state.table("seen").on_demand(),
-        timers: state.timers("alarms"),
-    });
-    alarms.map(row).write(Sink::json("out"));
+    read(job, "events").process(Alarms::new).map(row).write(Sink::json("out"));
 }
 
 fn send_keys_from(job: &mut Rehearsal, first: u32) {
@@ -98,15 +100,80 @@ fn timers_that_are_all_due_at_once_fire_in_small_commits() {
     check_all_due_at_once(rehearse(alarms, 1, 1));
 }
 
-#[test]
-#[should_panic(expected = "one commit wrote a slice")]
-fn known_issue_timers_behind_an_event_that_waits_for_its_state_fire_in_one_commit() {
+/// A job that has seen the keys from [`MANY`] on. They are older than every timer, so a successor leaves
+/// them in the log.
+fn with_old_keys(define: fn(&mut Job)) -> Rehearsal {
     let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
     let memory = Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7);
-    let mut job = rehearse(alarms, 1, 1).with_memory(memory);
-    // These are older than every timer, so a successor leaves them in the log.
+    let mut job = rehearse(define, 1, 1).with_memory(memory);
     send_keys_from(&mut job, MANY);
-    check_all_due_at_once(job);
+    job
+}
+
+#[test]
+fn timers_behind_an_event_that_waits_for_its_state_fire_in_small_commits() {
+    check_all_due_at_once(with_old_keys(alarms));
+}
+
+#[test]
+fn so_do_those_that_a_small_rise_of_the_watermark_makes_due() {
+    let mut job = with_old_keys(alarms);
+    send_keys_from(&mut job, 0);
+    send(&mut job, "events", [(2 * MANY, 999)]);
+    job.run();
+    job.crash();
+    send(&mut job, "events", [(MANY + 500, 1_000), (MANY + 1_000, 1_000)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+/// Like [`Alarms`], but each timer sets the next, until there have been [`MANY`].
+struct Ticks(Alarms);
+
+impl Process for Ticks {
+    type Key = u32;
+    type In = Event;
+    type Out = u32;
+
+    fn on_event(&mut self, key: &u32, event: Event, out: &mut Out<'_, u32>) {
+        self.0.on_event(key, event, out);
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, u32>) {
+        out.emit(*key);
+        if key + 1 < MANY {
+            self.0.timers.set(&(key + 1), out.time() + 100);
+        }
+    }
+
+    fn prefetch(&mut self, key: &u32, event: &Event) {
+        self.0.prefetch(key, event);
+    }
+}
+
+#[test]
+fn so_do_timers_that_each_set_the_next() {
+    let mut job = with_old_keys(|job| {
+        let ticks = read(job, "events").process(|state| Ticks(Alarms::new(state)));
+        ticks.map(row).write(Sink::json("out"));
+    });
+    send_keys_from(&mut job, 2 * MANY);
+    job.crash();
+    send(&mut job, "events", [(MANY + 500, 0), (0, 0), (MANY + 700, LATER), (MANY + 900, LATER)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+#[test]
+fn so_do_windows_behind_such_an_event() {
+    check_all_due_at_once(with_old_keys(|job| {
+        let events = read(job, "events").scan("seen", |seen: &mut String, event: Event, out| {
+            *seen = "seen ".repeat(20);
+            if event.0 < MANY {
+                out.emit(event);
+            }
+        });
+        let windows = events.key_by(|event| event.0).already_partitioned();
+        windows.tumbling(Duration::from_secs(1)).count("n").map(row).write(Sink::json("out"));
+    }));
 }
 
 #[test]
