@@ -1,6 +1,7 @@
 //! The job API and the engine under it, in memory.
 
 mod clock_leaps;
+mod deferred_timers;
 mod hidden_types;
 mod history;
 mod large_commits;
