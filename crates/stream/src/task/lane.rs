@@ -236,6 +236,7 @@ impl Task {
                 // The end of the turn sees to it, within its limits.
                 Action::Settle if rest.is_empty() => {}
                 // There can be no commit before the rest, so a full marker is no reason to stop.
+                // `defer_due` has seen to it that there is not much.
                 Action::Settle | Action::FireOverdue => {
                     let is_whole = matches!(action, Action::Settle);
                     if settle_while(&lane.graph, step, |_| is_whole).is_none() {

@@ -1,0 +1,27 @@
+# Timers behind an event that waited for its state all fired in one commit.
+
+No result was wrong, but a commit that outgrows a worker would kill each successor too. Billing has both timers and state that is fetched on demand.
+
+**How it showed.** In a review, and then in `stream/tests/jobs/large_commits.rs`, where 4 MB of rows went into one commit that should have had about 256 KiB. It was never run at a size that kills a worker.
+
+**Cause.** After a takeover, an event may wait for state that is fetched on demand. The rest of that turn's input is deferred behind it, and counts as read, so no commit can come until all of it is done.
+If one of those records moved the watermark, every timer and window that this made due had to fire before the next record, and so in that commit.
+
+**Fix.** Before a lane defers another event, it works out an upper bound on the watermark that each operator will have by then (`Clock::ceiling`). No operator's watermark passes that of its input, so the
+deferred rises of the input clocks give the bound. If more than 256 entries of one store of timers or windows lie below it, the lane leaves the event unread (`defer_due` in `stream/src/task/lane.rs`).
+It does the same if timers would advance by more than a second, because a timer can set the next. What is due then fires in later turns, with commits between them.
+
+This changes no result, because it is exactly what a lane does when its turn runs out of fuel: it fires only overdue timers, takes no further event, and does what is due before it takes one.
+A bound that is too high or too low therefore affects only where a turn ends. The task cannot stall, since the rule applies only while an earlier event waits, and that event is done once its state has come.
+
+**Tests.** Four tests in `large_commits.rs` failed before the fix: timers after a leap of the watermark, timers after a rise of 1 ms, timers that each set the next, and windows.
+`stream/tests/jobs/deferred_timers.rs` compares the results of an undisturbed job with those of one that is taken over again and again. It fails if a lane takes the event without doing what is due.
+The simulator's job has no timers and few keys, so it does not reach the new rule by itself. With the rule forced on at arbitrary points, 1,000 seeds of `simulate state` and the tests of `stream` and `billing` passed.
+There is no outside case.
+
+**Cost.** While part of its state is still only in the log, a task may need one more round trip to its shard for each second of event time, and for each 256 timers or windows that fall due.
+If a partition's records are more than a second apart, a job with timers fetches state for about one of them at a time. This has not been measured on a cluster.
+A task in which no event waits does no more work than before, and no format changes.
+
+**What is not limited.** Overdue timers still fire without a commit between them, as they do when nothing is deferred. The deferred events' own output, and the timers that they set, are limited only by the input of one turn.
+[The pairs of an interval join](one-step-makes-a-huge-commit.md) are a separate bug.
