@@ -7,9 +7,17 @@ After the trim, a consumer at the lost offset was also told `OFFSET_OUT_OF_RANGE
 Retention then trimmed up to the first record that its search found, which removed the evidence.
 
 **Fix.** The description of a tag names the first stamp that was given up and is not trimmed. A task whose first record of a partition is not at offset 0 keeps that record back, asks each home of the partition, and stops if a loss lies before it (`stream/src/worker/late_start.rs`).
-A fetch passes over a loss that follows a trim. Retention trims a loss only as it expires, or when the partition is too large.
+A fetch passes over a loss that follows a trim. Retention trims a loss only as it expires, or together with a later record that makes the partition too large.
 
-**Tests.** The case, which CI runs, and `records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire` in `control/src/retention/round.rs`.
+**Tests.** The case, which CI runs, and `records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire` in `control/src/retention/round/tests.rs`.
+
+**Searches that pass over a loss.** The first fix still let retention trim a loss early in three ways, each when the loss directly followed the records that had to go. A job that was started later then missed it in silence.
+
+| how | the fix | the test |
+| --- | --- | --- |
+| The loss was accepted after the round's listing and before its search by age, so the round did not know of it. | A round that has searched by age trims no further than the expired stamp. The next round's listing has every loss that the search passed over. | `a_loss_that_is_accepted_during_a_search_by_age_is_trimmed_only_as_it_expires` |
+| The partition counted as too large, although it was so only by records that had expired. | Size is judged after the search by age. | `a_loss_is_kept_if_the_partition_is_too_large_only_by_what_has_expired` |
+| A search by size passed over a loss that fitted within the limit. | The round looks for the offset before the slice that it found. If that is missing, it bisects for the last sound slice, and trims no further. | `a_loss_that_directly_follows_what_is_too_much_is_trimmed_only_with_the_next_record` |
 
 **The last slice.** `Query::Last` finds nothing if a tag's last slice was given up. By reading, no caller can meet that, since only the partitions of streams are given up.
 The measurement of lag asks it of changelogs, and takes nothing for a failure. `tagline log` asks it of named tags. Tasks, controllers and coordinators do not ask it.
@@ -17,5 +25,6 @@ The measurement of lag asks it of changelogs, and takes nothing for a failure. `
 **Cost, and what remains.** The description of a tag has one more field. A task that starts on a trimmed partition waits for one more answer from each of its homes.
 No new job gets past a loss until it has been trimmed, even if the damaged range turns out to have had no record of that partition.
 While a loss directly follows a trim, a consumer at an offset that has really expired is moved to the oldest sound record without an error, and the earliest offset is that record's.
-A loss that is accepted while retention is searching for the first record that has not expired can be trimmed early, if it directly follows the expired ones. Only a job that is started afterwards can miss it.
-That is still open, and `known_issue_a_loss_that_is_accepted_during_a_search_by_age_is_trimmed_early` shows it. A round that has searched by age could trim no further than the expired stamp. This has not been tried, and would add a second trim to most such rounds.
+A trim that follows a search by age is usually followed by a second, which removes no record. On an idle shard that is one more round and one more Raft entry.
+A trim by size takes up to one more search for each partition, and a bisection of the offsets when it ends at a loss.
+The sizes of lost records are not known, so a loss that is over the limit on size stays until the next sound record is over it too. None of these three costs has been measured.

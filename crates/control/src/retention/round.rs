@@ -239,23 +239,49 @@ impl<C: Cluster> Round<'_, C> {
         let cap = if self.is_resident(info) { cap } else { u64::MAX };
         let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
         *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
-        let is_too_large = !Seek::BytesBefore(surplus).is_met_by(floor);
-        let by_age = aged.is_none().then_some(Seek::Stamp(expired.plus(1)));
-        for limit in by_age.into_iter().chain([Seek::BytesBefore(surplus)]) {
-            if !limit.is_met_by(floor)
-                && let Some(found) = self.seek(info.tag, limit).await?
-            {
-                // What came after the listing is left to the next round.
-                *floor = if found.stamp < last.stamp { found } else { *last };
-            }
+        // Searches pass over records that were given up. Trimmed early, they would pass for expired.
+        // The listing knows what earlier rounds passed over, but a loss may have been accepted since.
+        let mut maybe_lost = info.first_lost;
+        let by_age = Seek::Stamp(expired.plus(1));
+        if aged.is_none() && !by_age.is_met_by(floor) {
+            *floor = self.seek_listed(info.tag, by_age, *last).await?.unwrap_or(*floor);
+            maybe_lost = Some(expired.plus(1));
+        }
+        let by_size = Seek::BytesBefore(surplus);
+        if !by_size.is_met_by(floor) {
+            let found = self.seek_listed(info.tag, by_size, *last).await?.unwrap_or(*floor);
+            maybe_lost = self.gap_before(info.tag, *floor, found).await?;
+            *floor = found;
         }
         // A trim to just before the first slice here would end what earlier homes have.
         let end =
             if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
-        // Searches pass over records that were given up. Trimmed early, they would pass for expired.
-        let lost = info.first_lost.filter(|_| !is_too_large);
-        let end = lost.map_or(end, |lost| end.min(lost.previous().max(expired)));
+        let end = maybe_lost.map_or(end, |lost| end.min(lost.previous().max(expired)));
         Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
+    }
+
+    /// A search that stops at `last`. What came after the listing is left to the next round.
+    async fn seek_listed(&self, tag: Tag, seek: Seek, last: Mark) -> Result<Option<Mark>, Failure> {
+        Ok(self.seek(tag, seek).await?.map(|it| if it.stamp < last.stamp { it } else { last }))
+    }
+
+    /// If the offsets just before `next` are missing, the stamp after the last slice before them.
+    /// `before` is any earlier slice. Where none are missing, the first search of the bisection ends it.
+    async fn gap_before(
+        &self,
+        tag: Tag,
+        mut before: Mark,
+        next: Mark,
+    ) -> Result<Option<Stamp>, Failure> {
+        let (mut missing_from, mut offset) = (next.offset, next.offset.saturating_sub(1));
+        while before.end_offset() < missing_from {
+            match self.seek(tag, Seek::Offset(offset)).await? {
+                Some(found) if found.stamp < next.stamp => before = found,
+                _ => missing_from = offset,
+            }
+            offset = before.end_offset().midpoint(missing_from);
+        }
+        Ok((before.end_offset() < next.offset).then_some(before.stamp.plus(1)))
     }
 
     /// The trim to ask for, if it would change anything.
@@ -268,133 +294,4 @@ impl<C: Cluster> Round<'_, C> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use futures::FutureExt;
-    use tagline_log::{NodeId, Operation, Refusal};
-
-    use super::*;
-    use crate::{Change, Reply, Request};
-
-    const SHARD: ShardId = ShardId(1);
-
-    /// Has one slice at each stamp of each partition. In the first, searches after `sound` fail.
-    struct DamagedShard {
-        sound: Option<Stamp>,
-        /// Earlier slices have been given up.
-        first: Stamp,
-        trims: RefCell<Vec<(Tag, Stamp)>>,
-    }
-
-    fn mark(stamp: Stamp) -> Mark {
-        Mark { stamp, offset: stamp.0 - 1, count: 1, ..Mark::default() }
-    }
-
-    impl Cluster for DamagedShard {
-        async fn call(&self, _: ShardId, operation: Operation) -> Result<Answer, Failure> {
-            match operation {
-                Operation::Query(Query::Seek(tag, Seek::Stamp(stamp))) => {
-                    let is_sound = tag.index() > 0 || Some(stamp) <= self.sound;
-                    let found = Answer::Found(Some(mark(stamp.max(self.first))));
-                    is_sound.then_some(found).ok_or(Refusal::Busy.into())
-                }
-                Operation::Command(Command::Expire { trims, .. }) => {
-                    self.trims.borrow_mut().extend(trims);
-                    Ok(Answer::Done)
-                }
-                _ => Ok(Answer::Time(0)),
-            }
-        }
-
-        async fn survey(&self, _: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
-            Ok(Vec::new())
-        }
-
-        async fn ask(&self, _: NodeId, _: &Request) -> Option<Reply> {
-            None
-        }
-    }
-
-    /// A stream of two partitions that were never trimmed.
-    fn orders() -> (Vec<TagInfo>, Catalog) {
-        let stream = Stream {
-            name: "orders".into(),
-            space: 100,
-            homes: vec![SHARD; 2],
-            retention: Retention::DEFAULT,
-            max_batch_bytes: None,
-            owner: None,
-            former_owner: None,
-        };
-        let info = |tag| TagInfo {
-            first_lost: None,
-            tag,
-            last: Some(mark(Stamp(100))),
-            total_bytes: 0,
-            trimmed: Stamp::ZERO,
-            holds: Vec::new(),
-            guests: Vec::new(),
-            is_joined: false,
-            arrival_offset: 0,
-            moved_to: None,
-        };
-        let (tags, mut catalog) = (Vec::from_iter(stream.tags().map(info)), Catalog::default());
-        catalog.apply(&Change::Stream(stream.into()));
-        (tags, catalog)
-    }
-
-    #[test]
-    fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
-        let (tags, catalog) = orders();
-        for sound in [None, Some(Stamp(10))] {
-            let cluster = DamagedShard { sound, first: Stamp(1), trims: RefCell::default() };
-            let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
-            let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-            let outcome =
-                round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
-            assert_eq!(outcome, Some(Err(Refusal::Busy.into())), "it must be tried again");
-            assert_eq!(cluster.trims.take(), [0, 1].map(|at| (tags[at].tag, Stamp(50))));
-        }
-    }
-
-    /// On a later home, a trim would end all that the earlier homes have.
-    #[test]
-    fn nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up() {
-        let (mut tags, catalog) = orders();
-        tags[1].arrival_offset = mark(Stamp(19)).offset;
-        let (sound, first) = (Some(Stamp::MAX), Stamp(20));
-        let cluster = DamagedShard { sound, first, trims: RefCell::default() };
-        let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp::ZERO)].into();
-        let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-        let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
-        assert_eq!((outcome, cluster.trims.take()), (Some(Ok(())), vec![]));
-    }
-
-    /// How far a round trims a partition that is trimmed through 10, and has lost 11 to 19.
-    fn trim_at_loss(is_listed: bool, has_floor: bool, expired: u64) -> Option<u64> {
-        let (mut tags, catalog) = orders();
-        (tags[0].trimmed, tags[0].first_lost) = (Stamp(10), is_listed.then_some(Stamp(11)));
-        let floor = (tags[0].tag, (Retention::DEFAULT, mark(Stamp(10)), VecDeque::new()));
-        let mut floors = Floors::from_iter(has_floor.then_some(floor));
-        let (sound, first) = (Some(Stamp::MAX), Stamp(20));
-        let cluster = DamagedShard { sound, first, trims: RefCell::default() };
-        let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(expired))].into();
-        let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-        let outcome = round.run(&tags[..1], &mut floors, &mut Usage::default()).now_or_never();
-        assert_eq!(outcome, Some(Ok(())));
-        cluster.trims.take().first().map(|it| it.1.0)
-    }
-
-    #[test]
-    fn records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire() {
-        assert_eq!([10, 15].map(|expired| trim_at_loss(true, true, expired)), [None, Some(15)]);
-        assert_eq!(trim_at_loss(false, false, 10), None, "it was accepted after the listing");
-    }
-
-    #[test]
-    #[should_panic(expected = "trimmed before it expired")]
-    fn known_issue_a_loss_that_is_accepted_during_a_search_by_age_is_trimmed_early() {
-        assert_eq!(trim_at_loss(false, true, 15), Some(15), "trimmed before it expired");
-    }
-}
+mod tests;
