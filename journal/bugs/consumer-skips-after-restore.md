@@ -10,7 +10,7 @@ librdkafka is told that only [once it has stood still](false-truncation.md). Ter
 and start again when a partition moves. Leaders' epochs are now above 2^30, so that none is lower than a batch's.
 
 Clients check only when they see a new leader's epoch, and a restored cluster often has the same one. So fetches on a new connection are refused with
-`FENCED_LEADER_EPOCH` until the client has checked or has had reason to (`api/fetch/validation.rs`). That begins once a second process has been the controller.
+`FENCED_LEADER_EPOCH` until the client has checked or has had reason to (`api/fetch/validation.rs`). That begins once a second process has been the controller, or [the node has restarted](consumer-skips-after-restore-without-controller.md).
 
 **Test.** `test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log` in `tests/kafka-clients`, with librdkafka, Java and franz-go.
 In `consumers-skip-after-a-snapshot` the same three meet a cut within the second of their last batch.

@@ -37,6 +37,8 @@ pub struct Host {
     pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     /// The node's copy of the catalog.
     pub catalog: watch::Receiver<Catalog>,
+    /// Whether the node has started on a folder that was not empty, and so may be a backup.
+    pub has_restarted: bool,
     /// The way to change the catalog.
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.

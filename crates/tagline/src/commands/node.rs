@@ -167,7 +167,8 @@ async fn give_up_lost_records(admin: &Admin, status: &NodeStatus) -> anyhow::Res
 async fn serve(args: Serve) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
-    if is_empty(&args.dir) {
+    let has_restarted = !is_empty(&args.dir);
+    if !has_restarted {
         check_mounted(&args.dir)?;
     }
     tokio::time::sleep(time_to_wait(&args.dir, SystemTime::now())).await;
@@ -216,7 +217,15 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         gatekeeper: gatekeeper.clone(),
     };
     let catalog = agent.routing_catalog();
-    let host = Host { node: id, client, leading, catalog, admin: admin.clone(), gatekeeper };
+    let host = Host {
+        node: id,
+        client,
+        leading,
+        catalog,
+        has_restarted,
+        admin: admin.clone(),
+        gatekeeper,
+    };
     let site = Site::start(tagline_console::routes(console))?;
     kafka.spawn(serve_foreigners(host, site, connections));
 

@@ -241,6 +241,27 @@ fn librdkafka_whose_fetch_gave_it_nothing_is_sent_back_to_the_cut_and_not_to_the
     assert_eq!(told, end - 1, "it would skip what was written since the cut");
 }
 
+/// Its folder may be a backup, which the catalog does not show until another controller has started.
+#[test]
+fn a_node_that_has_restarted_makes_consumers_check_although_the_controller_is_the_first() {
+    let cluster = Cluster::start(&[]);
+    let offset = 1 + cluster.with_leader(|wire| wire.produce(batch(&["a", "b"], None)));
+    let leader = cluster.leader_index();
+    let process = cluster.processes()[leader];
+    process.kill().unwrap();
+    until(|| Ok(process.has_ended()));
+    let answer = persist(|| {
+        let wire = &mut cluster.connect(leader);
+        let hello = ApiVersionsRequest::default().with_client_software_name("kgo".into());
+        call_in(wire, 3, &hello)?;
+        match fetched(call_in(wire, 12, &fetch([(0, offset)], PATIENCE))?).remove(0) {
+            Err(error) if error != FencedLeaderEpoch => Err(error),
+            answer => Ok(answer),
+        }
+    });
+    assert!(answer.is_err(), "it reads on unchecked");
+}
+
 /// What librdkafka is first told through a new connection, and what once it has kept asking.
 fn ask_as_librdkafka(cluster: &Cluster, epoch: i32) -> (Outcome<i64>, i64) {
     ask_as(cluster, "librdkafka", epoch)

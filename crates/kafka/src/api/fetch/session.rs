@@ -84,15 +84,17 @@ impl Session {
             let stream = look_up(caller, &topic);
             asked.partitions.iter().for_each(|it| session.note(&topic, &stream, it));
         }
-        // A partition that was refused stays in its session without being named again.
-        if caller.door.host.catalog.borrow().may_have_been_restored() {
+        // The catalog shows a restore only once a controller has started, and shards do not wait for one.
+        let host = &caller.door.host;
+        if host.has_restarted || host.catalog.borrow().may_have_been_restored() {
             let (catalog, now) = (caller.door.catalog(), Instant::now());
             let (client, mut validations) =
                 ((*caller.library.lock(), version), caller.validations.lock());
             let own_epoch = |tag| {
-                let term = *caller.door.host.leading.borrow().get(&catalog.home(tag))?;
+                let term = *host.leading.borrow().get(&catalog.home(tag))?;
                 Some(leader_epoch(&catalog, tag, Reign::During(term)))
             };
+            // A partition that was refused stays in its session without being named again.
             for want in &mut session.wants {
                 let admit = |tag| validations.admit(client, tag, want, || own_epoch(tag), now);
                 want.tag = want.tag.and_then(admit);
