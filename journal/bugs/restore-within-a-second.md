@@ -12,6 +12,11 @@ A backup is copied into place after the nodes have stopped, so the new history b
 
 **Cost.** Up to a second at a start on a folder that has just been copied or made. Other restarts do not wait.
 
-**What remains.** A backup that is renamed into place, or a snapshot that is rolled back, has old files, and is not waited for. See
-`known_issue_a_backup_that_is_renamed_into_place_is_not_waited_for`. A wait at every start would cure that, and would slow every restart by up to a second. It was not tried.
+**A second fix.** Three ways to restore were not waited for. A rename leaves all the files old, and `rsync -a` leaves old those that are the same. Both set the folder's time of change apart from its
+time of modification, which a node's own writes never do, so the node now also waits until that is a second old. And a time in the future, as a file server may give, meant no wait. It now means one second.
+The three tests are in `fresh_copy.rs`, and each failed before. The one for `rsync` imitates it. A node whose clock is behind its oldest file now starts a second later, and so may a
+secured one that starts twice within a second, because it sets its folder's mode.
+
+**What remains.** A snapshot that is rolled back has only old times, and so has a backup at which a link, a mount or `--dir` is pointed. They are not waited for. See
+`known_issue_a_backup_that_is_linked_into_place_is_not_waited_for`. A wait at every start would cure that, and would slow every restart by up to a second. It was not tried.
 Neither helps if the old leader's clock was ahead of the new one's by more than the restore took.
