@@ -29,5 +29,4 @@ An idle librdkafka may wait half a second more for a check at the same leader. N
 **What remains.** A client is still [served unchecked](consumer-skips-after-restore.md) if it gets no metadata from any node for that long while its leader is up, or never forgets its epoch.
 
 **A deadlock in the client.** With this fix and [the next](restore-within-a-second.md), run 908 held 5 times of 6. In one, a librdkafka 2.16.1 consumer stopped reading and hung in `close`, on a healthy cluster.
-Its main thread was in `rd_kafka_toppar_handle_OffsetForLeaderEpoch` after a failed check, where it holds the partition's lock, and waited for the client's. A broker's thread was in
-`rd_kafka_broker_fail`, and waited for a partition's. Any failed check can reach that code, as before. Whether this fix makes it more frequent is not known, and it has no test.
+That has [a page of its own](librdkafka-deadlocks-in-a-check.md).
