@@ -18,5 +18,19 @@ and **nodes called themselves full three times, for at most 5 s each**. The live
 The nodes spent twice their usual processor time on rewriting by then, and took tables oldest first, however little each freed. A nearly full store now takes the most wasteful first,
 which `a_nearly_full_store_first_rewrites_what_frees_most` shows. The long run has not been repeated since.
 
+**Rewriting used up the room.** A rewrite's inputs are freed only once a manifest is saved. That waited for up to a second, while one rewrite followed another.
+A store with a quota of 32 MiB and 9 MB free, which took no writes, went down to no byte free after a trim. A nearly full store now saves a manifest after each rewrite, before it starts the next.
+`a_burst_of_rewrites_does_not_use_up_the_room_of_a_nearly_full_store` shows it. The cost is one more manifest for each table that such a store rewrites, and up to one in each round of 250 ms. It has not been measured.
+
 **What remains.** Up to an eighth of a file may be waste, and the rate of rewriting is limited, so live data that only just fits can still fill a disk.
-`known_issue_waste_of_under_an_eighth_gets_producers_refused` shows that. A lower threshold for the last of the room has not been tried.
+`known_issue_waste_of_under_an_eighth_gets_producers_refused` shows that. So can the output of a rewrite, until its inputs are freed.
+
+**A lower threshold was tried, and left out.** It was one part in 32, from when three quarters of the margin were used until space was very low. All figures are from a store with a quota of 32 MiB on a simulated disk.
+
+| what counted as waste | result |
+| --- | --- |
+| All that the segments hold beyond the live slices | The expected failure passed. But the overhead of pages counts too, so a store in which nothing was dead rewrote 18 MB, and became critically short of space after 22 MB of writes instead of 29 MB. |
+| Only slices that were trimmed | The expected failure passed, but an idle store went from plenty of room to none while it rewrote 20 MB to free 2 MB. That led to the fix above. |
+| The same, with that fix | The expected failure failed again. An idle store that had room still became low for a while, when only every other table had waste. |
+
+The last of the room is too little to rewrite in, since a segment is freed only when every table that shares it has been rewritten. A lower threshold would have to begin earlier, and cost up to 31 bytes for each that it frees. It would narrow the range and not close it.

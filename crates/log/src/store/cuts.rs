@@ -246,7 +246,7 @@ impl Store {
         let len = self.folder.len_of(FileName::Manifest(0)).unwrap_or(0);
         let rounds = SAVE_ROUNDS.max((len / SAVED_BYTES_PER_ROUND) as u32);
         let due_at = self.cuts.saved_at + rounds * self.config.round_interval;
-        self.cuts.is_save_due = self.now >= due_at || self.space() > Space::Plenty;
+        self.cuts.is_save_due = self.now >= due_at || self.is_nearly_full();
     }
 
     pub(super) fn next_cut_chore(&mut self) -> Option<Chore> {

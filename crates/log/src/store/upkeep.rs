@@ -168,6 +168,10 @@ impl Store {
         Survey { trims, trims_version, tables, free_bytes: 0 }
     }
 
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.space() > Space::Plenty || self.folder.is_nearly_full(&self.config)
+    }
+
     fn choose_rewrite(&mut self) -> Option<Box<Rewrite>> {
         let segment_bytes = |segment| match self.logs.is_active(segment) {
             true => 0,
@@ -178,7 +182,7 @@ impl Store {
             now: self.now,
             config: &self.config,
             is_roomy: self.folder.is_roomy(&self.config),
-            is_nearly_full: is_short_of_space || self.folder.is_nearly_full(&self.config),
+            is_nearly_full: self.is_nearly_full(),
             is_short_of_space,
             suspects: &self.upkeep.suspects,
             segment_bytes: &segment_bytes,
@@ -273,6 +277,10 @@ impl Store {
         let table = self.finish_table(rewrite);
         self.shelf.replace(self.now, &replaced, table);
         self.cuts.note_new_tables();
+        // Only a saved manifest frees the inputs, and the next rewrite may need their room.
+        if self.is_nearly_full() {
+            self.consider_saving();
+        }
         self.upkeep.is_choice_due = true;
     }
 

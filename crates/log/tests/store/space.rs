@@ -246,6 +246,24 @@ fn a_nearly_full_store_first_rewrites_what_frees_most() {
 }
 
 #[test]
+fn a_burst_of_rewrites_does_not_use_up_the_room_of_a_nearly_full_store() {
+    let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..StoreConfig::default() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    // Space is low below 8.4 MB, and one rewrite writes 1 MB or 2.
+    while rig.store.usage().free_bytes > 11_000_000 {
+        rig.write(&[(tag(0), 80_000), (tag(1), 20_000)]);
+        rig.wait(Duration::from_millis(10));
+    }
+    rig.wait(Duration::from_secs(60));
+    rig.store.trim(SHARD, tag(1), Stamp(rig.applied));
+    for _ in 0..3000 {
+        rig.wait(Duration::from_millis(10));
+        assert_eq!(rig.store.space(), Space::Plenty, "{:?}", rig.store.usage());
+    }
+    assert!(rig.store.usage().free_bytes > 13_000_000, "{:?}", rig.store.usage());
+}
+
+#[test]
 #[should_panic(expected = "space is low although the live data fits")]
 fn known_issue_waste_of_under_an_eighth_gets_producers_refused() {
     let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..brisk() };
