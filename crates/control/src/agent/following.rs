@@ -1,8 +1,9 @@
-//! How a node comes by the catalog: from the log or, while it cannot reach the controller, from
-//! its peers.
+//! How a node comes by the catalog: from the log or, while it cannot reach the controller or
+//! decode the log, from its peers.
 //!
 //! The catalog that a node shows only moves forward, and is never one that it merely passes on its
 //! way through the log. Those would deny streams that exist, and let in users who were removed.
+//! The same goes for the catalog before an entry that cannot be decoded.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 
 use super::{RETRY_PAUSE, offer};
 use crate::protocol::decode;
-use crate::{Admin, CATALOG_TAG, Catalog, Reply, Request};
+use crate::{Admin, CATALOG_TAG, Catalog, Entry, Reply, Request};
 
 /// A peer may be out of date too, so this many are asked at once and the newest catalog is taken.
 const PEERS_AT_ONCE: usize = 4;
@@ -29,6 +30,7 @@ pub(super) async fn follow_log(
     client: Client,
     publisher: watch::Sender<Catalog>,
     progress: watch::Sender<Progress>,
+    has_gap: watch::Sender<bool>,
 ) {
     // A read that a trim overtakes starts again, and picks up at the next snapshot.
     loop {
@@ -40,6 +42,7 @@ pub(super) async fn follow_log(
         let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
         while let Ok(Some(batch)) = reader.next().await {
             batch.slices.iter().for_each(|slice| replay.follow(slice.mark.stamp, &slice.data));
+            has_gap.send_replace(replay.has_gap);
             let Some(catalog) = replay.current() else { continue };
             progress.send_replace((replay.read, catalog.clone()));
             offer(&publisher, catalog);
@@ -54,41 +57,52 @@ struct Replay {
     read: Stamp,
     /// That of the tag's last entry when the read began.
     end: Stamp,
+    /// Whether an entry since the last snapshot could not be decoded.
+    has_gap: bool,
 }
 
 impl Replay {
     fn new(end: Stamp) -> Self {
-        Self { catalog: Catalog::default(), read: Stamp::ZERO, end }
+        Self { catalog: Catalog::default(), read: Stamp::ZERO, end, has_gap: false }
     }
 
     fn follow(&mut self, stamp: Stamp, entry: &[u8]) {
         self.read = stamp;
-        match decode(entry) {
-            Some(entry) => _ = self.catalog.follow(entry),
-            None => tracing::error!(
+        let Some(entry) = decode(entry) else {
+            self.has_gap = true;
+            return tracing::error!(
                 %stamp,
-                "a record of the catalog cannot be decoded; this node keeps the catalog that it \
-                 has until the next snapshot"
-            ),
-        }
+                "a record of the catalog cannot be decoded; until the next snapshot, this node \
+                 gets the catalog only from its peers"
+            );
+        };
+        self.has_gap &= !matches!(entry, Entry::Snapshot(_));
+        self.catalog.follow(entry);
     }
 
     /// The catalog, once it has every change that was saved before the read began.
     fn current(&self) -> Option<&Catalog> {
-        (self.read >= self.end).then_some(&self.catalog)
+        (self.read >= self.end && !self.has_gap).then_some(&self.catalog)
     }
 }
 
 /// Asks the other nodes in turn for a newer catalog, whenever the controller is out of reach. This
-/// node may have restarted with none, or only its own link to the controller may be down.
+/// node may have restarted with none, or only its own link to the controller may be down. It also
+/// asks while its read of the log has a gap, since the controller goes on confirming edits.
 pub(super) async fn follow_peers(
     client: Client,
     me: NodeId,
     mut is_in_touch: watch::Receiver<bool>,
+    mut has_gap: watch::Receiver<bool>,
     publisher: watch::Sender<Catalog>,
 ) {
     let (admin, mut turn) = (Admin::new(client.with_patience(PEER_PATIENCE)), me.0 as usize);
-    while is_in_touch.wait_for(|is_in_touch| !is_in_touch).await.is_ok() {
+    loop {
+        tokio::select! {
+            Ok(_) = is_in_touch.wait_for(|is_in_touch| !is_in_touch) => {}
+            Ok(_) = has_gap.wait_for(|&has_gap| has_gap) => {}
+            else => return,
+        }
         let peers = client.topology().await.nodes.into_keys().filter(|&node| node != me);
         let mut peers = Vec::from_iter(peers);
         let first = turn % peers.len().max(1);
@@ -117,8 +131,8 @@ fn newest_of_history(catalogs: impl Iterator<Item = Catalog>, own: &Topology) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Change;
     use crate::protocol::encode;
-    use crate::{Change, Entry};
 
     #[test]
     fn no_catalog_is_shown_before_the_read_has_come_to_where_the_log_ended() {
@@ -129,6 +143,21 @@ mod tests {
             replay.current().map(|catalog| catalog.version)
         });
         assert_eq!(shown, [None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn no_catalog_is_shown_between_an_undecodable_entry_and_the_next_snapshot() {
+        let change = |base| encode(&Entry::Changes { base, changes: vec![Change::Served(base)] });
+        let mut later = Catalog::default();
+        (0..3).for_each(|token| later.apply(&Change::Served(token)));
+        let snapshot = encode(&Entry::Snapshot(Box::new(later)));
+        let entries = [change(0), "nonsense".into(), change(2), snapshot, change(3)];
+        let mut replay = Replay::new(Stamp(3));
+        let shown = entries.iter().zip(1..).map(|(entry, stamp)| {
+            replay.follow(Stamp(stamp), entry);
+            replay.current().map(|catalog| catalog.version)
+        });
+        assert_eq!(Vec::from_iter(shown), [None, None, None, Some(3), Some(4)]);
     }
 
     #[test]

@@ -79,9 +79,16 @@ impl Agent {
         tasks.spawn(desk.serve(questions, leading.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
         let (reporter, progress) = watch::channel(Default::default());
-        tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter));
+        let (gap, has_gap) = watch::channel(false);
+        tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter, gap));
         tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
-        tasks.spawn(following::follow_peers(client.clone(), server.id(), is_in_touch, publisher));
+        tasks.spawn(following::follow_peers(
+            client.clone(),
+            server.id(),
+            is_in_touch,
+            has_gap,
+            publisher,
+        ));
         let admin = Admin::new(client.clone());
         tasks.spawn(beat(admin, server.id(), node, catalog.clone(), in_touch, was_heard));
         tasks.spawn(milestones::tell_log(
