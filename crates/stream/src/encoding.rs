@@ -24,7 +24,10 @@ impl<T: Data + Clone + Display> Key for T {}
 
 /// Bytes from the log that are not what this job would have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("stored data does not fit the job's types; did they change since the job was started?")]
+#[error(
+    "stored data does not fit the job's types; did they change since the job was started? If not, \
+     it is damaged"
+)]
 pub(crate) struct Misfit;
 
 /// Adds `value` to the end of `out`. A type that cannot be encoded is a bug in the job.

@@ -20,6 +20,7 @@ mod rig;
 mod shards;
 mod stalls;
 mod stuck_output;
+mod undecodable;
 mod up;
 mod waits;
 mod workers;

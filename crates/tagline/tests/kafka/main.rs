@@ -14,4 +14,5 @@ mod outputs;
 mod produce;
 mod renumbering;
 mod strays;
+mod undecodable;
 mod wire;

@@ -142,6 +142,13 @@ impl LocalCluster {
         String::from_utf8_lossy(&fs::read(self.home.join(OUTPUT)).unwrap_or_default()).into_owned()
     }
 
+    /// Everything in the logs of the nodes and workers that `tagline up` has started.
+    pub fn logs(&self) -> String {
+        let files = fs::read_dir(self.home.join("cluster")).into_iter().flatten().flatten();
+        let logs = files.map(|it| it.path()).filter(|it| it.extension() == Some("log".as_ref()));
+        logs.flat_map(fs::read).map(|it| String::from_utf8_lossy(&it).into_owned()).collect()
+    }
+
     /// Starts a process that ends with the cluster. To restart a node by hand, save its
     /// [`Process::command_line`], kill it, and pass the line here.
     pub fn spawn(&mut self, command_line: &[String]) -> Result<Process> {

@@ -1,0 +1,104 @@
+//! A marker, or a record of the catalog, that cannot be decoded.
+
+use std::time::Duration;
+
+use tagline_control::protocol::{Reply, Request, decode, encode};
+use tagline_control::status::Status;
+use tagline_control::{Admin, CATALOG_TAG, Phase};
+use tagline_log::{Item, NodeId, Record, ShardId, Tag, WriterId, WriterSpec};
+use tagline_testbed::cluster::{Layout, LocalCluster};
+use tokio::process::Command;
+
+use crate::jobs::tagline;
+use crate::rig::{TAGLINE, cluster, connect, eventually, log_node, status_when};
+
+const NONSENSE: [u8; 16] = [0xff; 16];
+
+/// Appends nonsense in a writer's name, unless that writer takes its name back first.
+async fn plant_nonsense(admin: &Admin, id: WriterId, claim: u64, tag: Tag) -> Option<()> {
+    let spec = WriterSpec { id, home: tag.anchor(), claim, reserved: true };
+    let writer = admin.client().writer(spec).await.ok()?;
+    writer.append(Record::new().with(tag, NONSENSE.to_vec())).await.unwrap().await.ok().map(drop)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the task stays failed")]
+async fn known_issue_an_undecodable_marker_stops_its_task() {
+    let layout = Layout { log_nodes: 1, workers: 1, restart: false, ..Layout::default() };
+    let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
+    let admin = connect(&cluster).await;
+    let rows = || tagline(&cluster, "stream read tallies").lines().count();
+    tagline(&cluster, "job start tally --partitions 1");
+    tagline(&cluster, "stream write touches -K : key:");
+    eventually("the first row is written", async || (rows() == 1).then_some(())).await;
+    tagline(&cluster, "job stop tally");
+    eventually("the marker is planted", async || {
+        let catalog = admin.catalog().await.ok()?;
+        let job = catalog.job("tally")?;
+        let (task, _) = job.tasks().next()?;
+        plant_nonsense(&admin, task.writer(), catalog.version, job.changelog(0)).await
+    })
+    .await;
+    tagline(&cluster, "stream write touches -K : key:");
+    // The command would wait a minute for the task to run.
+    let mut start = Command::from(cluster.cli().command());
+    let _start = start.args(["job", "start", "tally"]).kill_on_drop(true).spawn().unwrap();
+
+    let says_why = |status: &Status| {
+        let mut failed =
+            status.tasks.iter().map(|task| &task.report).filter(|it| it.phase == Phase::Failed);
+        failed.any(|it| it.error.as_ref().is_some_and(|it| it.contains("it is damaged")))
+    };
+    status_when(&admin, "it goes on or says why not", |it| rows() > 1 || says_why(it)).await;
+    assert!(!cluster.logs().contains("panicked"));
+    assert!(rows() > 1, "the task stays failed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cluster has no controller")]
+async fn known_issue_an_undecodable_record_of_the_catalog_stops_the_next_controller() {
+    let cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    tagline(&cluster, "stream create before --partitions 1");
+    let nodes = [1, 2, 3].map(|id| log_node(&cluster, id));
+    eventually("the record is planted", async || {
+        let term = admin.status().await.shards.first()?.term;
+        plant_nonsense(&admin, WriterId::CONTROL, term, CATALOG_TAG).await
+    })
+    .await;
+
+    let reason = "there can be no controller: a record of the catalog cannot be decoded";
+    let has_gone_on = eventually("it goes on or says why not", async || {
+        let mut create = Command::from(cluster.cli().command());
+        let create = create.args(["stream", "create", "after"]).kill_on_drop(true).output();
+        match tokio::time::timeout(Duration::from_secs(2), create).await {
+            Ok(output) if output.as_ref().unwrap().status.success() => Some(true),
+            _ => cluster.logs().contains(reason).then_some(false),
+        }
+    })
+    .await;
+    assert!(nodes.iter().all(|node| !node.has_ended()));
+    assert!(has_gone_on, "the cluster has no controller");
+}
+
+#[tokio::test]
+async fn nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller() {
+    let cluster = cluster(3, &[]);
+    let admin = connect(&cluster).await;
+    // It has no writer, so the controller is not fenced and goes on with the catalog in its memory.
+    eventually("the record is planted", async || {
+        let leader = admin.client().leader(ShardId::CONTROL).await.ok()?;
+        let item = Item::new(CATALOG_TAG, 1, None, NONSENSE.to_vec().into());
+        admin.client().publish(leader, ShardId::CONTROL, vec![item]).await.ok()?.pop()?.ok()
+    })
+    .await;
+    tagline(&cluster, "stream create after");
+    for node in [1, 2, 3].map(NodeId) {
+        eventually("the node knows the stream", async || {
+            let answer = admin.client().ask(node, encode(&Request::Catalog)).await.ok()?;
+            let Reply::Catalog { catalog, .. } = decode(&answer)? else { return None };
+            catalog.stream("after").map(drop)
+        })
+        .await;
+    }
+}
