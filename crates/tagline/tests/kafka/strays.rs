@@ -64,6 +64,24 @@ fn known_issue_a_producer_that_wants_no_answers_stays_at_a_follower() {
     assert!(is_shaken_loose, "it is never shaken loose");
 }
 
+/// The race that leaves librdkafka on a follower cannot be had at will, so this asks only for its
+/// cure. Both partitions have one leader, so an election takes it from both and does not count.
+#[test]
+#[should_panic(expected = "no other node shakes it loose")]
+fn known_issue_a_client_stays_at_a_follower_that_is_down() {
+    let cluster = Cluster::start(&["--partitions", "2"]);
+    let (processes, leader) = (cluster.processes(), cluster.leader_index());
+    let (follower, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    _ = as_librdkafka(cluster.connect(follower)).produce(batch(&["astray"], None));
+    freeze(processes[follower]);
+    let mut wires = [leader, other].map(|index| as_librdkafka(cluster.connect(index)));
+    let is_shaken_loose = (0..30).any(|turn| {
+        sleep(Duration::from_millis(100));
+        matches!(leaders(&mut wires[turn % 2], true).as_deref(), Ok([NOBODY, 0..=i32::MAX]))
+    });
+    assert!(is_shaken_loose, "no other node shakes it loose");
+}
+
 #[test]
 fn no_node_stands_in_for_a_leader_to_a_client_that_writes_or_reads() {
     let cluster = Cluster::start(&[]);
