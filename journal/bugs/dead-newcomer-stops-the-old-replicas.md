@@ -16,3 +16,4 @@ and only after the newcomers have had 300 ms to answer. The tests are `two_old_d
 **Cost.** An answer to a poll has one more field. If half of a moving shard's holders are rolled back to before the move while the newcomer is silent, they no longer wait for it. That is more than the minority that is promised.
 
 **What remains.** If power fails while three voters have two newcomers, and one of those stays away, an operator must vouch. The others cannot tell that from the run above.
+See `known_issue_after_a_power_cut_three_voters_wait_for_one_of_two_newcomers`, which also shows that a vouch ends the wait and loses nothing.

@@ -174,6 +174,35 @@ fn two_old_disks_of_five_do_not_go_on_with_a_laggard_as_the_three_that_they_once
     stage.finish();
 }
 
+/// To the three, this is no different from the test before, in which they must wait.
+#[test]
+#[should_panic(expected = "the shard waited for an operator")]
+fn known_issue_after_a_power_cut_three_voters_wait_for_one_of_two_newcomers() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    let (writer, [first, second, third, living, absent]) = (stage.writer(HOME), NODES);
+    stage.save(writer, ORDERS);
+    stage.stop(absent, Stop::PowerCut);
+    stage.isolate(living);
+    begin_move_everywhere(&mut stage, &NODES);
+    stage.run_for(ms(1000));
+    assert_eq!(stage.replica(first, HOME).unwrap().voters, [first, second, third]);
+
+    let survivors = [first, second, third, living];
+    survivors.into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.heal();
+    for node in survivors {
+        stage.start(node).unwrap();
+        stage.offer_topology(node);
+    }
+    stage.run_for(ms(30_000));
+    let has_gone_on = stage.leader(HOME).is_some();
+    survivors.into_iter().for_each(|node| stage.vouch(node));
+    stage.save(writer, ORDERS);
+    stage.start(absent).unwrap();
+    stage.finish();
+    assert!(has_gone_on, "the shard waited for an operator");
+}
+
 #[test]
 fn a_newcomer_that_is_only_a_little_late_is_heard_before_the_old_voters_go_on() {
     let mut stage = roll_back_two_beside_a_laggard(&[NODES[0], NODES[1], NODES[3]]);
