@@ -16,4 +16,8 @@ faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_o
 **Cost.** None that was measured. Time is not counted while most wall clocks go backwards.
 
 **What remains.** A jump still ends the sessions of that coordinator's consumers, which costs a rebalance.
-A shard with one replica believes a jump of both its clocks.
+A shard with one replica believes a jump of both its clocks, and so does any shard if most of its nodes make the same one. Retention can then delete fresh records
+(`known_issue_a_shard_with_one_replica_believes_a_jump_of_both_its_clocks`). Nodes that were really suspended for that long read the same from their clocks.
+
+**A fix is left to try.** Such a gap could age nothing, as an outage does. Records would then be kept for longer after a real suspension. The gap must still count for the logged time, or each
+long suspension would refuse producers until an operator accepts the clocks. That has not been built.

@@ -43,6 +43,21 @@ fn events_and_heartbeats_by_clocks_that_leapt_expire_no_later_impression() {
     }
 }
 
+/// Until the last click, the log is that of an outage after which a producer closes its windows.
+#[test]
+#[should_panic(expected = "a click by a right clock is unbilled")]
+fn known_issue_heartbeats_that_are_set_ahead_of_clocks_that_leapt_are_believed() {
+    let mut job = Rehearsal::new(BILLING);
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    beat(&mut job, NOW + LEAP + 21_000);
+    job.run();
+    job.set_clock_lead(LEAP_S, 0);
+    click(&mut job, "right", NOW + 30_000);
+    let outcomes = [count(&mut job, "charges"), count(&mut job, "unbilled")];
+    assert_ne!(outcomes, [0, 1], "a click by a right clock is unbilled");
+}
+
 /// A job after an outage of the log, with a click that has an impression and one that has none.
 fn after_an_outage() -> Rehearsal {
     let mut job = Rehearsal::new(BILLING);

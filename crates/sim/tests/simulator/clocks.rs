@@ -162,6 +162,23 @@ fn a_jump_of_the_leaders_monotonic_clock_ages_nothing_even_if_its_wall_clock_goe
     }
 }
 
+/// It reads the same as a node that was suspended for eight days, and has no peer to ask.
+#[test]
+#[should_panic(expected = "a fresh record is old enough to be deleted")]
+fn known_issue_a_shard_with_one_replica_believes_a_jump_of_both_its_clocks() {
+    let mut stage = Stage::group(1);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(1000));
+    stage.save(writer, ORDERS);
+    stage.jump_monotonic_clock(NODES[0], ms(8 * DAY_MS as u64));
+    stage.set_clock(NODES[0], 8 * DAY_MS);
+    stage.run_for(ms(3000));
+    stage.save(writer, ORDERS);
+    let aged = stage.older_than(7 * DAY_MS as u64);
+    assert!(aged == Stamp::ZERO, "a fresh record is old enough to be deleted");
+}
+
 #[test]
 fn time_that_all_clocks_agree_on_ages_records_though_it_passes_at_once() {
     let mut stage = Stage::group(3);
