@@ -75,6 +75,25 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
     });
 }
 
+/// With the epoch, whoever takes the position over could check that no restore has undone it.
+#[test]
+#[should_panic(expected = "the position is handed on without its epoch")]
+fn known_issue_a_committed_offset_loses_its_leader_epoch() {
+    let cluster = Cluster::start(&[]);
+    let mut commit = offset_commit(7, String::new());
+    commit.topics[0].partitions[0].committed_leader_epoch = 3;
+    cluster.with_leader(|wire| {
+        outcome(call_in(wire, 6, &commit)?.topics[0].partitions[0].error_code, ())
+    });
+    let answer = cluster.with_leader(|wire| {
+        let answer = call_in(wire, 5, &offset_fetch())?;
+        outcome(answer.error_code, answer)
+    });
+    let position = &answer.topics[0].partitions[0];
+    assert_eq!(position.committed_offset, 7);
+    assert_eq!(position.committed_leader_epoch, 3, "the position is handed on without its epoch");
+}
+
 #[test]
 fn a_leader_that_is_cut_off_ends_waiting_fetches_and_sends_its_clients_to_a_peer() {
     let cluster = Cluster::start(&[]);

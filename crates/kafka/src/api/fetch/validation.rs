@@ -232,6 +232,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it reads on unchecked")]
+    fn known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore() {
+        let fetches = [0, 11].map(|second| (second, EPOCH + 2, Some(EPOCH)));
+        assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
+    }
+
+    #[test]
     fn a_consumer_that_has_only_reconnected_is_soon_served() {
         let fetches = [0, 1, 3].map(|second| (second, EPOCH, Some(EPOCH)));
         assert_eq!(librdkafka_is_admitted_at(&fetches), Some(3));
