@@ -11,4 +11,4 @@ first cut after opening tries no write at all.
 
 **Cost.** None is known.
 
-**What remains.** Only files that are wholly dead are freed, since a rewrite needs room. The case `full-follower-cannot-make-room` shows that, and is still open.
+**What remains.** Only files that are wholly dead are freed, since a rewrite needs room. A follower now [keeps that room](full-follower-cannot-make-room.md), unless another program takes it.
