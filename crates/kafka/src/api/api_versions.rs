@@ -37,7 +37,8 @@ impl Library {
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
-            // These never count again, and their retries could fail the checks for those that do.
+            // kafka-python renumbers nothing. Sarama 1.45 does, but gives every retry new timestamps,
+            // so that a checksum would miss those and fail its ordinary retries.
             "" | "sarama" | "kafka-python" => Self::Other,
             _ => Self::Unknown { may_be_librdkafka: !is_like_franz_go(header) },
         }
@@ -62,6 +63,11 @@ impl Library {
             self,
             Self::Librdkafka { .. } | Self::Java | Self::Unknown { may_be_librdkafka: true }
         )
+    }
+
+    /// Whether it may send its unanswered batches again under a new epoch, and otherwise unchanged.
+    pub fn renumbers_whole_batches(self) -> bool {
+        matches!(self, Self::Java | Self::FranzGo | Self::Unknown { .. })
     }
 
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.

@@ -1,8 +1,9 @@
 //! What the log needs to recognise a batch's records when their sequence numbers cannot.
 //!
 //! At a new epoch, librdkafka and franz-go may send all that is unanswered as new, on every partition.
-//! franz-go sends the same batches. librdkafka joins what is left of a batch whose first records have
-//! timed out with those behind it, so its records are looked at one by one.
+//! Java does so on a partition where a batch has expired or failed. franz-go and Java send the same
+//! batches. librdkafka joins what is left of a batch whose first records have timed out with those
+//! behind it, so its records are looked at one by one.
 //!
 //! What is left of a full batch may no longer fit in one, because times are written relative to the
 //! first record's. But no record then grows by as much as the smallest one takes. So the cut comes
@@ -38,7 +39,7 @@ pub struct Fingerprint {
 impl Fingerprint {
     pub fn new(batch: Batch, library: Library) -> Self {
         let producer = batch.producer();
-        let is_whole = producer.is_some() && library.may_restart_numbering();
+        let is_whole = producer.is_some() && library.renumbers_whole_batches();
         let is_by_record = producer.is_some() && library.is_librdkafka();
         let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
         let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });

@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::ApiVersionsRequest;
-use tagline_batch::{Producer, set_leader_epoch};
+use tagline_batch::{BatchBuilder, Compression, Producer, set_leader_epoch};
 
 use crate::harness::{Cluster, persist};
 use crate::wire::*;
@@ -57,6 +57,21 @@ fn neither_piece_of_a_stored_batch_that_librdkafka_cuts_at_a_new_epoch_is_stored
 }
 
 #[test]
+fn the_batches_behind_one_that_java_lets_expire_are_not_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    let send = |epoch, sequence, values: &[&str]| {
+        let batch = batch(values, Some(Producer { epoch, sequence, ..producer }));
+        send_as(&cluster, "apache-kafka-java", batch).0
+    };
+    assert_eq!([send(0, 0, &["1"]), send(0, 1, &["2", "3"])], [Ok(0), Ok(1)]);
+    assert_eq!([send(0, 3, &["4"]), send(0, 0, &["1"])], [Ok(3), Ok(0)]);
+    assert_eq!(send(1, 0, &["2", "3"]), Err(UnknownServerError));
+    assert_eq!(send(2, 0, &["4"]), Err(UnknownServerError));
+    assert_eq!([send(3, 0, &["5"]), send(3, 1, &["5"])], [Ok(4), Ok(5)]);
+    assert_eq!(cluster.read_all(), rows(0, &["1", "2", "3", "4", "5", "5"]));
+}
+
+#[test]
 fn a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equals_the_first() {
     let (cluster, producer) = start();
     let (stored, mut wire) = send_as(&cluster, "kgo", batch(&["1"], Some(producer)));
@@ -93,12 +108,33 @@ fn known_issue_a_new_count_loses_its_first_batch_if_that_is_the_same_and_the_con
     assert!(send() != send(), "it was called stored");
 }
 
+/// Sarama 1.45 keeps a retry's sequence number, but gives it the present epoch and time.
 #[test]
 #[should_panic(expected = "it was stored twice")]
-fn known_issue_other_libraries_batches_are_stored_again_under_a_new_epoch() {
+fn known_issue_saramas_first_batch_is_stored_again_under_a_new_epoch() {
     let (cluster, producer) = start();
     for epoch in [0, 1] {
-        _ = send_as(&cluster, "sarama", batch(&["1"], Some(Producer { epoch, ..producer })));
+        let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
+        builder.push(1000 + i64::from(epoch), None, Some(b"1"));
+        builder.finish(Some(Producer { epoch, ..producer }), &mut batch);
+        _ = send_as(&cluster, "sarama", batch);
     }
     assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
+}
+
+/// Java can go on at a new leader while its earlier batches wait for an answer from the old one.
+#[test]
+#[should_panic(expected = "it was stored twice")]
+fn known_issue_a_batch_with_five_stored_behind_it_is_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    let send = |epoch, sequence, value| {
+        let batch = batch(&[value], Some(Producer { epoch, sequence, ..producer }));
+        send_as(&cluster, "apache-kafka-java", batch).0
+    };
+    let values = ["1", "2", "3", "4", "5", "6", "7"];
+    for (sequence, value) in (0..).zip(values) {
+        assert_eq!(send(0, sequence, value), Ok(sequence.into()));
+    }
+    _ = send(1, 0, "2");
+    assert_eq!(cluster.read_all(), rows(0, &values), "it was stored twice");
 }
