@@ -9,6 +9,7 @@
 //! they are refused until they name one. One that they name at once may be from before the restore,
 //! so then they are refused until they have checked, or have had time to ask for metadata.
 //! In an outage there is no metadata to be had, so that time counts only while this node leads.
+//! A client that sleeps asks for none, so a long gap between its fetches counts as a short one.
 //!
 //! librdkafka asks while a fetch may be in flight, and compares the answer with where that fetch has
 //! taken it meanwhile. So it is told where an epoch ends only once it has stood still.
@@ -29,6 +30,8 @@ const EPOCH_VERSION: i16 = 9;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For so long after a connection's first fetch, the epochs that it names are in doubt.
 const METADATA_TIME: Duration = Duration::from_secs(2);
+/// The most that the time between two fetches counts for. Clients that are awake try again sooner.
+const MAX_GAP: Duration = Duration::from_secs(1);
 /// What librdkafka names when it has no epoch. Only a version that can check does so.
 const FORGOTTEN: i32 = 0;
 /// Ample for librdkafka to hand a partition to its new leader's thread, after which it drops what the
@@ -38,7 +41,9 @@ const HANDOVER_TIME: Duration = Duration::from_millis(250);
 /// What one connection has shown.
 #[derive(Default)]
 pub struct Validations {
-    first_fetch: Option<Instant>,
+    last_fetch: Option<Instant>,
+    /// For how long the client has been fetching. The times in `partitions` are by this clock.
+    time_awake: Duration,
     partitions: FxHashMap<Tag, Progress>,
     served: FxHashSet<Tag>,
     /// The last question about each partition that was put off, and when it first came.
@@ -57,9 +62,9 @@ pub struct Question {
 enum Progress {
     Refused,
     /// It has named no epoch since this time, so the next that it names is news to it.
-    Forgotten(Instant),
+    Forgotten(Duration),
     /// It named an epoch that this node did not lead in, so it had heard no news by this time.
-    Outdated(Instant),
+    Outdated(Duration),
     /// It was told that its position holds up to this offset. Java drops that answer if metadata
     /// without an epoch has come meanwhile.
     Checked(u64),
@@ -112,7 +117,10 @@ impl Validations {
         if !can_check || version < EPOCH_VERSION {
             return Ok(tag);
         }
-        let is_new = now - *self.first_fetch.get_or_insert(now) < METADATA_TIME;
+        let gap = now - self.last_fetch.replace(now).unwrap_or(now);
+        self.time_awake += gap.min(MAX_GAP);
+        let now = self.time_awake;
+        let is_new = now < METADATA_TIME;
         let is_current = || own_epoch() == Some(want.leader_epoch);
         let may_be_franz_go = !library.must_forget_epochs();
         let will_check =
@@ -204,7 +212,8 @@ mod tests {
     #[test]
     fn an_outage_does_not_count_as_time_to_ask_for_metadata() {
         for named in [EPOCH, FORGOTTEN, NO_EPOCH] {
-            let fetches = [(0, named, None), (30, named, None), (31, named, Some(EPOCH))];
+            let mut fetches = Vec::from_iter((0..=30).map(|second| (second, named, None)));
+            fetches.push((31, named, Some(EPOCH)));
             assert_eq!(librdkafka_is_admitted_at(&fetches), None, "{named}");
         }
     }
@@ -212,14 +221,30 @@ mod tests {
     #[test]
     fn a_consumer_that_has_not_heard_of_its_leader_is_refused_for_long_but_not_for_ever() {
         for named in [EPOCH - 2, EPOCH + 2, NO_EPOCH] {
-            let fetches = [0, 3, 9, 11].map(|second| (second, named, Some(EPOCH)));
+            let fetches = Vec::from_iter((0..=11).map(|second| (second, named, Some(EPOCH))));
             assert_eq!(librdkafka_is_admitted_at(&fetches), Some(11), "{named}");
         }
     }
 
     #[test]
+    fn a_sleep_does_not_count_as_time_to_ask_for_metadata() {
+        for named in [EPOCH - 2, EPOCH, EPOCH + 2, NO_EPOCH] {
+            let fetches = [0, 60].map(|second| (second, named, Some(EPOCH)));
+            assert_eq!(librdkafka_is_admitted_at(&fetches), None, "{named} reads on unchecked");
+        }
+    }
+
+    #[test]
+    fn a_consumer_that_sleeps_after_every_fetch_is_not_refused_for_ever() {
+        for (named, minute) in [(EPOCH, 2), (EPOCH - 2, 11), (NO_EPOCH, 11)] {
+            let fetches = Vec::from_iter((0..20).map(|it| (it * 60, named, Some(EPOCH))));
+            assert_eq!(librdkafka_is_admitted_at(&fetches), Some(minute * 60), "{named}");
+        }
+    }
+
+    #[test]
     fn librdkafka_that_has_forgotten_its_epoch_is_refused_until_it_has_learnt_one() {
-        let fetches = [0, 3, 11, 600].map(|second| (second, FORGOTTEN, Some(EPOCH)));
+        let fetches = Vec::from_iter((0..=600).map(|second| (second, FORGOTTEN, Some(EPOCH))));
         assert_eq!(librdkafka_is_admitted_at(&fetches), None);
     }
 
@@ -227,7 +252,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "it reads on unchecked")]
     fn known_issue_a_consumer_that_never_forgets_skips_if_the_restored_leader_has_its_old_epoch() {
-        let fetches = [0, 3].map(|second| (second, EPOCH, Some(EPOCH)));
+        let fetches = [0, 1, 3].map(|second| (second, EPOCH, Some(EPOCH)));
         assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
     }
 
