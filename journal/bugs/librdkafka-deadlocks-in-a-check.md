@@ -20,6 +20,6 @@ And a node that is cut off from its peers hangs up, so all may seem down while s
 the nodes that can serve them. Without any of these the deadlock would be rarer, but still possible.
 
 **Test.** The case `librdkafka-deadlocks-in-a-check` slows two of the client's threads at their locks, and deadlocked 2.16.0 nine times of nine. Without that slowing, it stopped in 3 runs of 40. It is marked `sometimes`, because it still rests on
-timing, and because the cases install the newest client. No deterministic test was found.
+timing. The cases install one fixed release of the client. No deterministic test was found.
 
 **What a user can do.** With `metadata.recovery.strategy=none` the consumer does not bootstrap again, and the case held. By the report above, `close` can still meet the deadlock.
