@@ -74,6 +74,9 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let (backup, dir) = (old_folder(parent.path()), parent.path().join("node"));
         assert!(is_waited_for(&dir, || fs::rename(&backup, &dir)), "it starts within the second");
+        let moved = changed(&dir.metadata().unwrap()).unwrap();
+        let wait = |ms| time_to_wait(&dir, moved + Duration::from_millis(ms)).as_millis();
+        assert_eq!([wait(300), wait(1000)], [700, 0]);
     }
 
     /// `rsync -a` leaves the files that are the same, and gives the folder the backup's time.
