@@ -9,19 +9,25 @@ If one of those records moved the watermark, every timer and window that this ma
 
 **Fix.** Before a lane defers another event, it works out an upper bound on the watermark that each operator will have by then (`Clock::ceiling`). No operator's watermark passes that of its input, so the
 deferred rises of the input clocks give the bound. If more than 256 entries of one store of timers or windows lie below it, the lane leaves the event unread (`defer_due` in `stream/src/task/lane.rs`).
-It does the same if timers would advance by more than a second, because a timer can set the next. What is due then fires in later turns, with commits between them.
+Because a timer can set the next, it does the same if the bound is more than a second ahead of the timers' watermark, or ahead of the timers below it by more than a second in sum. What is due then fires in later turns, with commits between them.
 
 This changes no result, because it is exactly what a lane does when its turn runs out of fuel: it fires only overdue timers, takes no further event, and does what is due before it takes one.
 A bound that is too high or too low therefore affects only where a turn ends. The task cannot stall, since the rule applies only while an earlier event waits, and that event is done once its state has come.
 
 **Tests.** Four tests in `large_commits.rs` failed before the fix: timers after a leap of the watermark, timers after a rise of 1 ms, timers that each set the next, and windows.
+A fifth, from [the review](../reviews/deferred-timers.md), has a hundred timers that repeat every 20 ms. It failed until the limit of a second was summed over the timers.
 `stream/tests/jobs/deferred_timers.rs` compares the results of an undisturbed job with those of one that is taken over again and again. It fails if a lane takes the event without doing what is due.
 The simulator's job has no timers and few keys, so it does not reach the new rule by itself. With the rule forced on at arbitrary points, 1,000 seeds of `simulate state` and the tests of `stream` and `billing` passed.
 There is no outside case.
 
 **Cost.** While part of its state is still only in the log, a task may need one more round trip to its shard for each second of event time, and for each 256 timers or windows that fall due.
-If a partition's records are more than a second apart, a job with timers fetches state for about one of them at a time. This has not been measured on a cluster.
+The sum makes that one for each 45 ms where a partition has 1,000 timers a second, by arithmetic.
+If a partition's records are more than a second apart, a job with timers fetches state for about one of them at a time. The review has measurements.
 A task in which no event waits does no more work than before, and no format changes.
 
-**What is not limited.** Overdue timers still fire without a commit between them, as they do when nothing is deferred. The deferred events' own output, and the timers that they set, are limited only by the input of one turn.
+**What is not limited.** Overdue timers still fire without a commit between them, as they do when nothing is deferred. The deferred events' own output is limited only by the input of one turn.
+
+**What is still open.** The timers that deferred events will set are not known yet, so each of them may repeat for a second of event time in one commit. A turn of 512 events whose timers repeat every
+millisecond would make 512,000 calls. Billing's timers do not repeat. The `known_issue_repeating_timers_...` test in `large_commits.rs` shows it.
+To count every deferred event as a timer would close the gap, but a partition with 5,000 events a second would then advance by only 14 ms for each round trip, and might never catch up under load.
 [The pairs of an interval join](one-step-makes-a-huge-commit.md) are a separate bug.

@@ -17,7 +17,8 @@ use crate::time::Clock;
 
 /// The most entries of one store of timers or windows that may fall due before a deferred event.
 pub(super) const MAX_DEFERRED_DUE: usize = 256;
-/// How far timers may advance before one. A timer can set the next, so their number alone is no limit.
+/// How far timers may advance before one, summed over the timers of a store. A timer can set the next
+/// for a millisecond later, so their number alone is no limit.
 pub(super) const MAX_DEFERRED_SPAN_MS: Time = 1_000;
 
 /// Something that was put off, with what the [`Step`] showed at the time.

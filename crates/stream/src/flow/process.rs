@@ -294,9 +294,11 @@ impl<P: Process> Operator for Running<P> {
 
     fn may_have_much_due(&self, _: &Step) -> bool {
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
-            let (agenda, ceiling, reached) = (agenda.borrow(), clock.ceiling(), clock.foreseen());
-            ceiling.saturating_sub(agenda.due_by(reached).unwrap_or(reached)) > MAX_DEFERRED_SPAN_MS
+            let (agenda, ceiling) = (agenda.borrow(), clock.ceiling());
+            // The first limit is for the timers that deferred events will set.
+            ceiling.saturating_sub(clock.foreseen()) > MAX_DEFERRED_SPAN_MS
                 || agenda.has_more_due_than(MAX_DEFERRED_DUE, ceiling)
+                || agenda.is_further_behind_than(MAX_DEFERRED_SPAN_MS, ceiling)
         })
     }
 

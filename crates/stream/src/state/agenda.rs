@@ -103,6 +103,16 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
         })
     }
 
+    /// Whether `watermark` has passed its entries by more than `most_ms`, summed over all of them.
+    pub fn is_further_behind_than(&self, most_ms: Time, watermark: Time) -> bool {
+        let mut sum_ms: Time = 0;
+        self.due.range(..watermark).any(|(&due, slots)| {
+            let behind_ms = watermark.saturating_sub(due).saturating_mul(slots.len() as Time);
+            sum_ms = sum_ms.saturating_add(behind_ms);
+            sum_ms > most_ms
+        })
+    }
+
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");

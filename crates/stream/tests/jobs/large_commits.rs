@@ -127,9 +127,9 @@ fn so_do_those_that_a_small_rise_of_the_watermark_makes_due() {
 }
 
 /// Like [`Alarms`], but each timer sets the next, until there have been [`MANY`].
-struct Ticks(Alarms);
+struct Ticks<const CHAINS: u32, const DELAY_MS: Time>(Alarms);
 
-impl Process for Ticks {
+impl<const CHAINS: u32, const DELAY_MS: Time> Process for Ticks<CHAINS, DELAY_MS> {
     type Key = u32;
     type In = Event;
     type Out = u32;
@@ -140,8 +140,8 @@ impl Process for Ticks {
 
     fn on_timer(&mut self, key: &u32, out: &mut Out<'_, u32>) {
         out.emit(*key);
-        if key + 1 < MANY {
-            self.0.timers.set(&(key + 1), out.time() + 100);
+        if key + CHAINS < MANY {
+            self.0.timers.set(&(key + CHAINS), out.time() + DELAY_MS);
         }
     }
 
@@ -153,12 +153,46 @@ impl Process for Ticks {
 #[test]
 fn so_do_timers_that_each_set_the_next() {
     let mut job = with_old_keys(|job| {
-        let ticks = read(job, "events").process(|state| Ticks(Alarms::new(state)));
+        let ticks = read(job, "events").process(|state| Ticks::<1, 100>(Alarms::new(state)));
         ticks.map(row).write(Sink::json("out"));
     });
     send_keys_from(&mut job, 2 * MANY);
     job.crash();
     send(&mut job, "events", [(MANY + 500, 0), (0, 0), (MANY + 700, LATER), (MANY + 900, LATER)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+/// A job with timers that repeat every 20 ms, starting at 1,000, for each of a hundred keys that comes.
+fn with_fast_ticks() -> Rehearsal {
+    let mut job = with_old_keys(|job| {
+        let ticks = read(job, "events").process(|state| Ticks::<100, 20>(Alarms::new(state)));
+        ticks.map(row).write(Sink::json("out"));
+    });
+    send_keys_from(&mut job, 2 * MANY);
+    job
+}
+
+#[test]
+fn so_do_a_few_timers_that_each_repeat_many_times_within_a_second() {
+    let mut job = with_fast_ticks();
+    send(&mut job, "events", (0..100).map(|key| (key, 0)).chain([(3 * MANY, 999)]));
+    job.run();
+    job.crash();
+    send(&mut job, "events", [(MANY + 500, 999), (MANY + 700, 1_900), (MANY + 900, 1_900)]);
+    assert_rows_come_in_small_commits(job);
+}
+
+#[test]
+#[should_panic(expected = "one commit wrote a slice")]
+fn known_issue_repeating_timers_that_deferred_events_set_fire_for_a_second_in_one_commit() {
+    let mut job = with_fast_ticks();
+    send(&mut job, "events", [(3 * MANY, 999)]);
+    job.run();
+    job.crash();
+    job.run();
+    send(&mut job, "events", [(MANY + 500, 999)]);
+    send(&mut job, "events", (0..100).map(|key| (key, 0)));
+    send(&mut job, "events", [(MANY + 700, 1_900), (MANY + 900, 1_900)]);
     assert_rows_come_in_small_commits(job);
 }
 
