@@ -49,6 +49,11 @@ pub fn is_a_leaders(epoch: i32) -> bool {
     epoch >= BATCH_EPOCHS.end
 }
 
+/// Whether a batch can have this epoch.
+pub fn is_a_batchs(epoch: i32) -> bool {
+    BATCH_EPOCHS.contains(&epoch)
+}
+
 /// The epoch of the batch with this stamp.
 pub fn batch_epoch(stamp: Stamp) -> i32 {
     let second = i32::try_from((stamp.0 / SECOND_NS).saturating_sub(ORIGIN_S)).unwrap_or(i32::MAX);
@@ -57,5 +62,5 @@ pub fn batch_epoch(stamp: Stamp) -> i32 {
 
 /// The lowest stamp whose batch has a later epoch than this. None if it is not a batch's.
 pub fn first_stamp_after(epoch: i32) -> Option<Stamp> {
-    BATCH_EPOCHS.contains(&epoch).then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
+    is_a_batchs(epoch).then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
 }

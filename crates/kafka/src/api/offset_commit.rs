@@ -12,6 +12,7 @@ use tagline_control::Right;
 use super::{Call, code_of};
 use crate::door::tag_of;
 use crate::groups::{Committed, Identity, Partition};
+use crate::leader_epoch::is_a_batchs;
 
 const MAX_METADATA_BYTES: usize = 4096;
 
@@ -28,7 +29,10 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
             };
             if let Ok(tag) = tag {
                 let (space, offset) = (tag.space(), partition.committed_offset);
-                let committed = Committed { space, offset, metadata: metadata.into() };
+                // A leader's epoch may be from before a restore. Java would then ignore every leader.
+                let batch_epoch =
+                    Some(partition.committed_leader_epoch).filter(|&it| is_a_batchs(it));
+                let committed = Committed { space, offset, batch_epoch, metadata: metadata.into() };
                 offsets.insert((topic.name.to_string(), partition.partition_index), committed);
             }
             checks.push(tag);

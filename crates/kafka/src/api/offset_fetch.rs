@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::{Call, code_of};
 use crate::answer_budget::COPY_PATIENCE;
 use crate::groups::{Committed, Ledger, Partition};
+use crate::leader_epoch::NO_EPOCH;
 
 /// The partitions of each topic, in order and without repeats.
 type Wanted = BTreeMap<TopicName, Vec<i32>>;
@@ -36,12 +37,13 @@ pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchR
         let mut key = (name.to_string(), 0);
         let answers = partitions.into_iter().map(|partition| {
             key.1 = partition;
-            let committed = offsets.remove(&key).map(|it| (it.offset, it.metadata));
-            let (offset, metadata) = committed.unwrap_or((-1, String::new()));
+            let committed = offsets.remove(&key).map(|it| (it.offset, it.batch_epoch, it.metadata));
+            let (offset, epoch, metadata) = committed.unwrap_or((-1, None, String::new()));
             OffsetFetchResponsePartition::default()
                 .with_partition_index(partition)
                 .with_error_code(code)
                 .with_committed_offset(offset)
+                .with_committed_leader_epoch(epoch.unwrap_or(NO_EPOCH))
                 .with_metadata(Some(metadata.into()))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)

@@ -34,7 +34,8 @@ fn commit_as(
     partitions: i32,
     offset: i64,
 ) -> Result<(), ResponseError> {
-    let committed = Committed { space: SPACE, offset, metadata: "x".repeat(4000) };
+    let committed =
+        Committed { space: SPACE, offset, batch_epoch: None, metadata: "x".repeat(4000) };
     let offsets = (0..partitions).map(|index| (("clicks".into(), index), committed.clone()));
     to.commit(
         NOW,

@@ -85,7 +85,8 @@ impl Scene {
     }
 
     fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
-        let committed = Committed { space: 64, offset, metadata: "note".into() };
+        let committed =
+            Committed { space: 64, offset, batch_epoch: Some(1 << 24), metadata: "note".into() };
         self.coordinator.commit(
             self.now,
             GROUP,
@@ -227,7 +228,10 @@ fn an_outsider_commits_or_deletes_only_once_the_members_have_left() {
 #[test]
 fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     let (mut scene, leader, _) = Scene::with_pair([None, None]);
-    let stray = (("bids".into(), 0), Committed { space: 65, offset: 1, metadata: String::new() });
+    let stray = (
+        ("bids".into(), 0),
+        Committed { space: 65, offset: 1, batch_epoch: None, metadata: String::new() },
+    );
     scene.coordinator.commit(scene.now, "gone", ANONYMOUS_OWNER, OUTSIDER, vec![stray]).unwrap();
     scene.fail_over();
     scene.commit(who(&leader), 9).unwrap();

@@ -75,13 +75,10 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
     });
 }
 
-/// With the epoch, whoever takes the position over could check that no restore has undone it.
-#[test]
-#[should_panic(expected = "the position is handed on without its epoch")]
-fn known_issue_a_committed_offset_loses_its_leader_epoch() {
-    let cluster = Cluster::start(&[]);
-    let mut commit = offset_commit(7, String::new());
-    commit.topics[0].partitions[0].committed_leader_epoch = 3;
+/// Commits an offset with an epoch, and gives the epoch that a successor is told.
+fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> i32 {
+    let mut commit = offset_commit(offset, String::new());
+    commit.topics[0].partitions[0].committed_leader_epoch = epoch;
     cluster.with_leader(|wire| {
         outcome(call_in(wire, 6, &commit)?.topics[0].partitions[0].error_code, ())
     });
@@ -90,8 +87,20 @@ fn known_issue_a_committed_offset_loses_its_leader_epoch() {
         outcome(answer.error_code, answer)
     });
     let position = &answer.topics[0].partitions[0];
-    assert_eq!(position.committed_offset, 7);
-    assert_eq!(position.committed_leader_epoch, 3, "the position is handed on without its epoch");
+    assert_eq!(position.committed_offset, offset);
+    position.committed_leader_epoch
+}
+
+/// With the epoch, whoever takes the position over can check that no restore has undone it.
+#[test]
+fn a_committed_offset_keeps_a_batchs_epoch_and_no_other() {
+    let cluster = Cluster::start(&[]);
+    let (epoch, end) = with_two_epochs(&cluster);
+    let (_, leaders) = cluster.with_leader(led);
+    for other in [-1, 0, 3, leaders] {
+        assert_eq!(handed_on(&cluster, 1, epoch), epoch, "it is handed on without its epoch");
+        assert_eq!(handed_on(&cluster, end, other), -1);
+    }
 }
 
 #[test]
