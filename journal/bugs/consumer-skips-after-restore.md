@@ -31,8 +31,7 @@ and it then grows to 250. In one the consumer had read the undone log up to 200,
 The new leader gets the same fetch at 200 in both. The first needs to go back, and the protocol's only means is `OFFSET_OUT_OF_RANGE`, at which the second would jump to the end and lose records.
 Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
 
-Committed offsets have no epoch, so a consumer that commits an undone position and exits before it has checked hands that position on
-(`known_issue_a_committed_offset_loses_its_leader_epoch`). The coordinator could store the epoch that clients send with a commit, which has not been tried. A client that names its old epoch
+Committed offsets have [a page of their own](committed-offsets-lose-their-epoch.md). A client that names its old epoch
 and gets no metadata for ten seconds while its leader is up is served unchecked, or after two if the restored leader has that same epoch
 (`known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore`).
 librdkafka 2.6.1 is in that position even with metadata: its trace shows that it ignores metadata without epochs, so it checks only if the restored leader's epoch is higher than the one that it knew.

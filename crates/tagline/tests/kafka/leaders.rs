@@ -75,8 +75,8 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
     });
 }
 
-/// Commits an offset with an epoch, and gives the epoch that a successor is told.
-fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> i32 {
+/// Commits an offset with an epoch, and gives the two that a successor is told.
+fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> (i64, i32) {
     let mut commit = offset_commit(offset, String::new());
     commit.topics[0].partitions[0].committed_leader_epoch = epoch;
     cluster.with_leader(|wire| {
@@ -87,8 +87,7 @@ fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> i32 {
         outcome(answer.error_code, answer)
     });
     let position = &answer.topics[0].partitions[0];
-    assert_eq!(position.committed_offset, offset);
-    position.committed_leader_epoch
+    (position.committed_offset, position.committed_leader_epoch)
 }
 
 /// With the epoch, whoever takes the position over can check that no restore has undone it.
@@ -98,9 +97,19 @@ fn a_committed_offset_keeps_a_batchs_epoch_and_no_other() {
     let (epoch, end) = with_two_epochs(&cluster);
     let (_, leaders) = cluster.with_leader(led);
     for other in [-1, 0, 3, leaders] {
-        assert_eq!(handed_on(&cluster, 1, epoch), epoch, "it is handed on without its epoch");
-        assert_eq!(handed_on(&cluster, end, other), -1);
+        assert_eq!(handed_on(&cluster, 1, epoch), (1, epoch), "the epoch is lost");
+        assert_eq!(handed_on(&cluster, end, other), (end, -1));
     }
+}
+
+/// The epoch ends before the offset, as it does once a restore has undone the position.
+#[test]
+#[should_panic(expected = "a successor that does not check starts beyond the cut")]
+fn known_issue_a_successor_that_does_not_check_its_epoch_skips_after_a_restore() {
+    let cluster = Cluster::start(&[]);
+    let (epoch, end) = with_two_epochs(&cluster);
+    let (offset, _) = handed_on(&cluster, end, epoch);
+    assert!(offset < end, "a successor that does not check starts beyond the cut");
 }
 
 #[test]
