@@ -8,12 +8,13 @@
 **Fix.** The ledger stores the epoch with the offset, and OffsetFetch returns it. Only an epoch in the range of batches is kept. A leader's epoch says nothing about the position,
 and Java takes a committed epoch as the lowest that it accepts for a leader, so one from before a restore could stop it. A batch's epoch comes from its stamp, which changes of leader and moves leave alone.
 
-**Tests.** `a_committed_offset_keeps_a_batchs_epoch_and_no_other` in `crates/tagline/tests/kafka/leaders.rs`. The four clients were also tried by hand as successors, once in each row. Moves and trimmed offsets were not tried.
+**Tests.** `a_committed_offset_keeps_a_batchs_epoch_and_no_other` in `crates/tagline/tests/kafka/leaders.rs`. The four clients were also tried by hand as successors, once in each row. A moved partition was not tried.
 
 | what was committed | librdkafka, Java and franz-go | kafka-python |
 | --- | --- | --- |
 | a position that a restore had undone | go back to the cut | skips |
 | a position in a topic that was deleted and made again | start at 0 | starts at 0 |
+| a position at or below the oldest record, whose epoch retention had deleted | start at the oldest record | starts at the oldest record |
 | a sound position, after all nodes had restarted, with its epoch, with -1 or with a leader's | go on from it | goes on from it |
 | a sound position with the epoch of a much earlier record | go back to the end of that epoch | goes on from it |
 
@@ -22,6 +23,6 @@ The last row is new. Such a commit looks exactly like an undone one. Kafka treat
 Reading again after a wrong commit is the lesser harm than skipping after a right one.
 
 **What remains.** A successor that does not check still skips (`known_issue_a_successor_that_does_not_check_its_epoch_skips_after_a_restore`). That is kafka-python, and also a librdkafka that knew the leader's epoch
-before it was given the partition, since it checks only when that epoch rises. Nothing can be checked if the commit names no epoch.
+before it was given the partition, since it checks only when that epoch rises. Both were seen to skip. Nothing can be checked if the commit names no epoch.
 
 **A fix is left to try.** OffsetFetch could itself return the lower of the offset and the end of its epoch. It would then wait for every partition's leader, or have to answer unchecked when one is down.
