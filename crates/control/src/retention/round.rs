@@ -181,7 +181,8 @@ impl<C: Cluster> Round<'_, C> {
                 (Some(*floor), ends.clone())
             }
             _ => {
-                let mut first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
+                let first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
+                let mut first = first.or(info.first_lost.and(info.last));
                 // Slices before it may have been given up, which is no reason for a trim.
                 if let Some(first) = &mut first {
                     first.offset = info.arrival_offset;
@@ -243,15 +244,23 @@ impl<C: Cluster> Round<'_, C> {
         // The listing knows what earlier rounds passed over, but a loss may have been accepted since.
         let mut maybe_lost = info.first_lost;
         let by_age = Seek::Stamp(expired.plus(1));
-        if aged.is_none() && !by_age.is_met_by(floor) {
-            *floor = self.seek_listed(info.tag, by_age, *last).await?.unwrap_or(*floor);
+        let searches_by_age = aged.is_none() && !by_age.is_met_by(floor);
+        if searches_by_age {
+            *floor = self.seek_listed(info, by_age, *last).await?.unwrap_or(*floor);
             maybe_lost = Some(expired.plus(1));
         }
         let by_size = Seek::BytesBefore(surplus);
         if !by_size.is_met_by(floor) {
-            let found = self.seek_listed(info.tag, by_size, *last).await?.unwrap_or(*floor);
+            let found = self.seek_listed(info, by_size, *last).await?.unwrap_or(*floor);
             maybe_lost = self.gap_before(info.tag, *floor, found).await?;
             *floor = found;
+        } else if !searches_by_age
+            && let Some(lost) = info.first_lost.filter(|&lost| lost < floor.stamp)
+            && let Some(sound) = self.seek(info.tag, Seek::Stamp(lost)).await?
+            && sound.stamp < floor.stamp
+        {
+            // An earlier round passed this slice too, but its trim failed or was held back.
+            maybe_lost = self.gap_before(info.tag, sound, *floor).await?;
         }
         // A trim to just before the first slice here would end what earlier homes have.
         let end =
@@ -261,8 +270,15 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     /// A search that stops at `last`. What came after the listing is left to the next round.
-    async fn seek_listed(&self, tag: Tag, seek: Seek, last: Mark) -> Result<Option<Mark>, Failure> {
-        Ok(self.seek(tag, seek).await?.map(|it| if it.stamp < last.stamp { it } else { last }))
+    /// It stops there too if the partition ends in a loss, where it finds nothing.
+    async fn seek_listed(
+        &self,
+        info: &TagInfo,
+        seek: Seek,
+        last: Mark,
+    ) -> Result<Option<Mark>, Failure> {
+        let found = self.seek(info.tag, seek).await?.or(info.first_lost.map(|_| last));
+        Ok(found.map(|it| if it.stamp < last.stamp { it } else { last }))
     }
 
     /// If the offsets just before `next` are missing, the stamp after the last slice before them.

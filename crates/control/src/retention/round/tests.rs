@@ -1,5 +1,7 @@
 //! Rounds on a shard that is damaged, or whose records have been given up.
 
+mod model;
+
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 
@@ -25,7 +27,8 @@ fn mark(stamp: Stamp) -> Mark {
 
 impl DamagedShard {
     fn first_from(&self, stamp: u64) -> Answer {
-        let sound = (stamp.max(1)..).find(|it| !self.missing.iter().any(|gap| gap.contains(it)));
+        let sound =
+            (stamp.max(1)..=100).find(|it| !self.missing.iter().any(|gap| gap.contains(it)));
         Answer::Found(sound.map(|it| mark(Stamp(it))))
     }
 }
@@ -195,4 +198,26 @@ fn a_loss_that_directly_follows_what_is_too_much_is_trimmed_only_with_the_next_r
         partition.retention.partition_bytes = Some(40);
         assert_eq!(partition.round(true, 0), Some(60));
     }
+}
+
+/// The same happens if a hold, such as that of a job which stopped at the loss, kept the trim back.
+#[test]
+fn a_trim_by_size_past_a_loss_is_made_again_if_it_did_not_take_effect() {
+    let mut partition = Lossy::new(Some(50));
+    assert_eq!(partition.round(true, 0), Some(50));
+    partition.trimmed = Stamp(10);
+    assert_eq!(partition.round(true, 0), Some(50), "it stays over its limit");
+}
+
+#[test]
+fn a_partition_that_ends_in_a_loss_is_still_trimmed_by_age_and_by_size() {
+    let ending_in_a_loss = |bytes| Lossy { lost: vec![80..=100], ..Lossy::new(bytes) };
+    assert_eq!(ending_in_a_loss(None).round(true, 85), Some(85), "expired records stay");
+    assert_eq!(ending_in_a_loss(Some(10)).round(true, 0), Some(79), "it stays over its limit");
+}
+
+#[test]
+fn a_loss_expires_although_it_is_all_that_a_new_leader_finds_of_a_partition() {
+    let mut partition = Lossy { floors: Floors::new(), lost: vec![11..=100], ..Lossy::new(None) };
+    assert_eq!([10, 100].map(|expired| partition.round(true, expired)), [None, Some(100)]);
 }
