@@ -11,5 +11,5 @@ and the leader then sent it all the entries that followed. Its disk had no byte 
 
 **Cost.** None while a disk has room.
 
-**What remains.** Only the entries' own bytes are counted. With 16 to 32 shards and 140 KiB or more free, the same test still finds the simulator's disk full at some moment. Its reserve is only 96 KiB.
-We suspect that framing and indexes, which are large on its tiny pages, take the rest. Whether the node then stays full was not examined.
+**Afterwards.** With 16 to 32 shards the simulator's disk could still fill, and stay full. That had two other causes: [unsynced writes](unsynced-writes-not-counted-against-room.md) and
+[copied pages](pages-of-many-copies-fill-a-follower.md). It can still be full for a moment, since a rewrite may use the reserve, and gives it back if that is not enough.

@@ -229,12 +229,16 @@ impl Replica {
     }
 
     pub(super) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
-        let copier = &mut self.copier;
-        if copier.request != Some(id) {
+        if self.copier.request != Some(id) {
             return;
         }
-        let Some(page) = page else { return copier.fail() };
-        (copier.request, copier.wait_ticks, copier.timeouts) = (None, 0, 0);
+        let Some(page) = page else { return self.copier.fail() };
+        (self.copier.request, self.copier.wait_ticks, self.copier.timeouts) = (None, 0, 0);
+        // Every shard of the node may have asked for a page while there was room for one.
+        if self.must_wait_for_room(cx) {
+            return;
+        }
+        let copier = &mut self.copier;
         if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
             let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
@@ -304,11 +308,7 @@ impl Replica {
         let copier = &self.copier;
         let is_free = copier.request.is_none() && copier.wait_ticks == 0;
         let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
-        let must_wait = match want.damaged_after {
-            Some(_) => !self.may_repair(cx),
-            None => self.is_copy_out_of_room(cx),
-        };
-        if must_wait {
+        if self.must_wait_for_room(cx) {
             return;
         }
         // Damage is small, and readers may be waiting for it to be mended.

@@ -176,8 +176,16 @@ impl Replica {
         self.shard == ShardId::CONTROL && self.copier.wanted_tags().all(|tag| tag.space() == 0)
     }
 
+    /// Whether the disk cannot take a page of the copy or repair now.
+    pub(super) fn must_wait_for_room(&self, cx: &Context) -> bool {
+        match self.copier.wants.front().and_then(|want| want.damaged_after) {
+            Some(_) => !self.may_repair(cx),
+            None => self.is_copy_out_of_room(cx),
+        }
+    }
+
     /// Whether this replica may copy more of what damage has taken.
-    pub(super) fn may_repair(&self, cx: &Context) -> bool {
+    fn may_repair(&self, cx: &Context) -> bool {
         let limit = if self.has_deferred_copy() { Space::VeryLow } else { Space::Exhausted };
         !cx.store.has_pending_imports(self.shard) && cx.store.space() < limit
     }

@@ -298,7 +298,7 @@ impl Store {
     }
 
     fn unwritten_bytes(&self) -> u64 {
-        self.logs.all().map(|log| log.queued_bytes.saturating_sub(log.synced_bytes)).sum()
+        self.logs.all().map(|log| log.unsynced_bytes()).sum()
     }
 
     /// While space is low: how much of each stream that a job waits for may still be taken by one

@@ -63,6 +63,8 @@ pub(super) struct Stream {
     next: Boundary,
     open: Option<Batch>,
     closed: VecDeque<Batch>,
+    /// The pages of all batches that were ever closed. `synced_bytes` counts the same pages later.
+    closed_bytes: u64,
     /// How much of the file being written has been written before, if only with zeros.
     prewritten_bytes: u64,
     is_writing: bool,
@@ -74,6 +76,7 @@ pub(super) struct Stream {
     buffer: Vec<u8>,
     pub written: WriteMark,
     pub synced: WriteMark,
+    /// Paces the cuts. It leaves out roll calls, so it falls ever further behind `synced_bytes`.
     pub queued_bytes: u64,
     pub synced_bytes: u64,
     pub syncs: u64,
@@ -88,6 +91,7 @@ impl Stream {
             next,
             open: None,
             closed: VecDeque::new(),
+            closed_bytes: 0,
             prewritten_bytes: 0,
             is_writing: false,
             is_refused: false,
@@ -127,6 +131,7 @@ impl Stream {
         if let Some(batch) = self.open.take() {
             let pages = self.pages.count_for(batch.payload_bytes);
             self.queued_bytes += self.pages.start_of(pages) - batch.payload_bytes as u64;
+            self.closed_bytes += self.pages.start_of(pages);
             self.next.batch += 1;
             self.next.page += pages;
             self.closed.push_back(batch);
@@ -150,6 +155,12 @@ impl Stream {
 
     pub fn is_in_mid_segment(&self) -> bool {
         self.next.page > 0 || self.open.is_some()
+    }
+
+    /// How much of the disk the frames that are not yet synced will take.
+    pub fn unsynced_bytes(&self) -> u64 {
+        let open_pages = self.open.as_ref().map_or(0, |it| self.pages.count_for(it.payload_bytes));
+        self.closed_bytes - self.synced_bytes + self.pages.start_of(open_pages)
     }
 
     /// Whether the last write failed for lack of room.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tagline_log::store::*;
-use tagline_log::{Stamp, Tag};
+use tagline_log::{ShardId, Stamp, Tag};
 
 use crate::rig::{Rig, SHARD, entry, slice, tag};
 
@@ -346,4 +346,21 @@ fn retired_tags_leave_the_disk_and_the_manifest_and_stay_unreadable() {
     assert_eq!(rig.store.held_through(SHARD, tag(7)), tagline_log::Stamp::ZERO);
     assert_eq!(rig.read(tag(7), 0), Err(ReadFailure::Trimmed(tag(7))));
     assert!(rig.read(kept, 0).unwrap().iter().eq(slices.iter().filter(|it| it.tag == kept)));
+}
+
+#[test]
+fn writes_that_wait_for_a_sync_count_against_the_room_however_many_syncs_came_before() {
+    let config = StoreConfig { max_disk_bytes: Some(16 << 20), ..StoreConfig::default() };
+    let mut rig = Rig::with(Arc::new(MemoryDisk::new(0)), config);
+    for shard in (100..300).map(ShardId) {
+        rig.store.append(shard, vec![entry(1, 1, "every batch names every shard")]);
+    }
+    for _ in 0..3000 {
+        rig.write(&[(tag(0), 10)]);
+        rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
+    }
+    assert_eq!(rig.store.space(), Space::Plenty);
+    let all_the_room = "x".repeat(rig.store.usage().free_bytes as usize);
+    rig.store.append(SHARD, vec![entry(1, rig.applied + 1, &all_the_room)]);
+    assert_eq!(rig.store.space(), Space::Exhausted);
 }

@@ -240,3 +240,25 @@ fn a_follower_that_takes_the_backlogs_of_many_shards_at_once_does_not_fill_its_d
     stage.disk(small).set_capacity(100 * SMALL_BYTES);
     stage.finish();
 }
+
+/// Each shard asks for a page of its snapshot while there is room, and all the pages come together.
+#[test]
+fn a_follower_that_copies_many_shards_at_once_keeps_the_room_that_trims_need() {
+    let shards = 32;
+    let mut stage = Stage::new(Shape { nodes: 3, shards, replicas: 3 }, None);
+    let (user, small, tags) = (stage.user(), NODES[2], Vec::from_iter((0..shards).map(bulk)));
+    stage.isolate(small);
+    stage.run_for(ms(2000));
+    pour(&mut stage, user, &tags, 40);
+    stage.disk(small).set_capacity(stage.disk(small).used_bytes() + (150 << 10));
+    stage.run_for(ms(500));
+    stage.heal();
+    stage.run_for(ms(5000));
+    assert!(stage.disk(small).free_bytes().unwrap() > 0, "it has used its whole reserve");
+
+    stage.stop(NODES[1], Stop::PowerCut);
+    tags.iter().for_each(|&tag| trim(&mut stage, user, tag));
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(0)));
+    stage.start(NODES[1]).unwrap();
+    stage.finish();
+}
