@@ -26,3 +26,19 @@
 | `cut_links` | As strict. The links stay cut to the end, and the nodes are only told what real agents tell them. The expected failure for the controller's node became a case that CI runs. |
 | `is_made_to_check` | Stricter. It gained a request header, and an expected failure became a plain test. |
 | `check/time.rs` | Stricter than just before. An acceptance at a new leader no longer excuses a short step back. 3,000 fresh seeds of `simulate log` passed. |
+
+## A second review, of the changes that the first one led to
+
+**The end of `simulate room` (`4db5650`). The old test was wrong, and its replacement was not as strict. It has been tightened.**
+In seed 125 the lagging follower kept 198,030 bytes of untrimmed records in files of 244,096 bytes, and had 63,104 free, which is below the 64 KiB at which a follower is left behind.
+The guide promises only that it "catches up when trims have freed its disk", and no trim came. So the system was not at fault.
+But the replacement trimmed everything whenever any replica lagged. That would have rescued a follower that had room and was stuck on one record, or one whose disk held only waste, and the old test failed both.
+The run now [excuses only a disk that kept records have filled](../bugs/room-run-ends-before-its-last-trim.md), after the same 30 s without trims. Seed 125 passes that way on the code on which it failed.
+
+| Attack | Result |
+| --- | --- |
+| Counting a turn's entries against the room (`4240a9e`): a leak | None, by reading. The driver and the simulator end every turn with a flush, which hands all entries to the store and then clears the count. |
+| The same: a follower that refuses for ever | None was found. The first message of a turn is judged as before. Another shard's message can only come first for as long as it uses room or makes progress. |
+| The same, with 8 to 32 shards, a restart on the full disk, or another node down | The disk could stay full for good. Two bugs, both fixed: [unsynced writes](../bugs/unsynced-writes-not-counted-against-room.md) and [copied pages](../bugs/pages-of-many-copies-fill-a-follower.md). With real sizes, 24 or 32 shards and 1,100 MiB free, over 650 MiB stayed free even before. |
+| Probing each stored type once (`8e9a34b`) | Nothing was found by reading. The key is the `TypeId`, which differs for namesakes, generic arguments and versions of a crate. The probe takes no configuration. What depends on a job's other types is worked out afterwards, from a copy. The cache dies with its process, so the two sides of an upgrade never share it. A `Deserialize` whose layout follows a global that changes while the process runs is seen only as it was first. |
+| 3,000 seeds of `simulate room` from 0 | Seed 350 fails with room on every disk. Peers name another process of node 1 just after node 3 has gone down, so node 1 polls again and [waits for both peers](../bugs/one-replica-gone-and-another-crashed.md), which is a known issue. Why they named it so late was not examined. |

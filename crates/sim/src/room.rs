@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tagline_log::{Command, ShardId, Stamp, Tag};
+use tagline_log::store::{Disk, StoreConfig};
+use tagline_log::{Command, NodeId, ShardId, Stamp, Tag};
 
-use crate::audit::{expect, is_level};
+use crate::audit::{PATIENCE, expect, is_level};
 use crate::nemesis::Nemesis;
-use crate::{Breach, ClientId, Fate, RecordId, SharedHistory, Stop, User, World, audit, ms};
+use crate::{
+    Breach, ClientId, Fate, Promise, RecordId, SharedHistory, Stop, User, World, audit, ms,
+};
 
 const SPACE: u32 = 100;
 const TAGS_PER_SHARD: u32 = 4;
@@ -66,13 +69,7 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
         flood.expect_room(world)?;
         nemesis.calm_down_with(world, |_, world| flood.keep_trimming(world))?;
     }
-    // What was written since the last trim may be more than the smallest disk holds.
-    expect(world, "every replica to catch up after the trims", |world| {
-        is_level(world) || {
-            flood.keep_trimming(world);
-            false
-        }
-    })?;
+    flood.expect_catching_up(world)?;
     expect(world, "every call to be answered", |world| world.client(user).is_settled())?;
     audit(world, history)
 }
@@ -108,6 +105,39 @@ impl Flood<'_> {
     fn outcome(&self, record: RecordId) -> Option<Fate> {
         let sent = &self.history.borrow()[record];
         sent.settled.map(|_| sent.fate)
+    }
+
+    /// Replicas must catch up with no further trim, unless records that are still kept fill their
+    /// disks. Only then is there one more, after which the audit excuses nobody.
+    fn expect_catching_up(&self, world: &mut World) -> Result<(), Breach> {
+        if world.run_until(PATIENCE, |world| is_level(world)) {
+            return Ok(());
+        }
+        for (&shard, placement) in &world.topology().shards {
+            let applied = |node| world.replica(node, shard).map(|replica| replica.applied);
+            let most = placement.replicas.iter().map(|&node| applied(node)).max().flatten();
+            let mut behind = placement.replicas.iter().filter(|&&node| applied(node) < most);
+            if let Some(node) = behind.find(|&&node| !self.has_filled(world, node)) {
+                let story = format!("node {node} should have room for shard {shard}, but lags");
+                return Err(Breach { promise: Promise::Progress, story });
+            }
+        }
+        self.keep_trimming(world);
+        Ok(())
+    }
+
+    /// Whether a node is short of room, and the records since the last trim explain most of its use.
+    fn has_filled(&self, world: &World, node: NodeId) -> bool {
+        let (history, last_trim) = (self.history.borrow(), self.next_trim.get() - TRIM_INTERVAL);
+        let kept = history.records.iter().filter(|it| {
+            it.fate != Fate::Refused
+                && it.settled.is_none_or(|at| at >= last_trim)
+                && world.topology().shards[&it.home].replicas.contains(&node)
+        });
+        let kept_bytes: usize = kept.flat_map(|it| &it.slices).map(|it| it.2.len()).sum();
+        let disk = world.disk(node);
+        disk.free_bytes().is_ok_and(|free| free < StoreConfig::tiny().low_space_bytes)
+            && 2 * kept_bytes as u64 > disk.used_bytes()
     }
 
     fn expect_room(&self, world: &mut World) -> Result<(), Breach> {
