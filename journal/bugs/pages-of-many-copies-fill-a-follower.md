@@ -1,7 +1,6 @@
 # The pages of several snapshots, arriving together, filled a follower's disk, and trims could not commit
 
 **How it showed.** As for [unsynced writes](unsynced-writes-not-counted-against-room.md). With only that bug fixed, 17 of the 864 variations still left the disk full for good.
-Seeds 373 and 849 of `simulate room` also ended with a full disk, and pass with this fix.
 
 **Cause.** A replica looked at the room when it asked for a page, and not when the page came. So every shard of a node could ask while there was room for one page. A real page has 1 to 8 MiB, and a
 copy that commits need may go on until a sixth of the reserve is left. With the default reserve, that takes over twenty shards with the largest pages on one node. A small quota is overdrawn sooner.

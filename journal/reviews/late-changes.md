@@ -41,4 +41,4 @@ The run now [excuses only a disk that kept records have filled](../bugs/room-run
 | The same: a follower that refuses for ever | None was found. The first message of a turn is judged as before. Another shard's message can only come first for as long as it uses room or makes progress. |
 | The same, with 8 to 32 shards, a restart on the full disk, or another node down | The disk could stay full for good. Two bugs, both fixed: [unsynced writes](../bugs/unsynced-writes-not-counted-against-room.md) and [copied pages](../bugs/pages-of-many-copies-fill-a-follower.md). With real sizes, 24 or 32 shards and 1,100 MiB free, over 650 MiB stayed free even before. |
 | Probing each stored type once (`8e9a34b`) | Nothing was found by reading. The key is the `TypeId`, which differs for namesakes, generic arguments and versions of a crate. The probe takes no configuration. What depends on a job's other types is worked out afterwards, from a copy. The cache dies with its process, so the two sides of an upgrade never share it. A `Deserialize` whose layout follows a global that changes while the process runs is seen only as it was first. |
-| 3,000 seeds of `simulate room` from 0 | Seed 350 fails with room on every disk. Peers name another process of node 1 just after node 3 has gone down, so node 1 polls again and [waits for both peers](../bugs/one-replica-gone-and-another-crashed.md), which is a known issue. Why they named it so late was not examined. |
+| 8,000 seeds of `simulate room` from 0, with both fixes | Three failed. In one, [a disk stayed full](../bugs/full-disk-keeps-what-follows-its-last-cut.md), which is open. In two, peers named another process of a node after the faults had ended. It polled again, and in the one that was traced it [waited for both peers](../bugs/one-replica-gone-and-another-crashed.md), one of which was down. Why they named it so late was not examined. |

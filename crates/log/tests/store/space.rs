@@ -364,3 +364,21 @@ fn writes_that_wait_for_a_sync_count_against_the_room_however_many_syncs_came_be
     rig.store.append(SHARD, vec![entry(1, rig.applied + 1, &all_the_room)]);
     assert_eq!(rig.store.space(), Space::Exhausted);
 }
+
+#[test]
+#[should_panic(expected = "the trim has freed nothing")]
+fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left() {
+    let disk = MemoryDisk::new(0);
+    let config = StoreConfig { cut_bytes: 1 << 20, ..StoreConfig::tiny() };
+    let mut rig = Rig::with(Arc::new(disk.clone()), config);
+    for _ in 0..20 {
+        rig.write(&[(tag(0), 2000)]);
+    }
+    disk.set_capacity(disk.used_bytes());
+    rig.store.append(SHARD, vec![entry(1, rig.applied + 1, &"x".repeat(5000))]);
+    rig.drain();
+    assert!(rig.store.is_stuck());
+    rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
+    rig.settle();
+    assert!(!rig.store.is_stuck(), "the trim has freed nothing");
+}
