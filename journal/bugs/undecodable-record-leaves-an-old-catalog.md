@@ -10,7 +10,8 @@ that a shard which exists [had never been made](a-new-shard-outlives-a-node.md).
 The controller's node has the current one.
 
 **Tests.** `no_catalog_is_shown_between_an_undecodable_entry_and_the_next_snapshot` in that file fails without the fix.
-`nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller`, in `crates/tagline/tests/control/undecodable.rs`, fails if the peers are not asked.
+`nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller`, in `crates/tagline/tests/control/undecodable.rs`, failed if the peers were not asked.
+The controller now [writes a snapshot at once](edits-after-an-undecodable-record.md), so that test no longer depends on them.
 
 **Cost.** Until the next snapshot, nodes hear of an edit half a second later, or more in a large cluster. If every node restarts meanwhile, they route by their saved catalogs and logins wait,
-as [without the control shard](full-stop-without-one-control-node.md). There is [no next controller](undecodable-record-stops-work.md), as before.
+as [without the control shard](full-stop-without-one-control-node.md). Until then there is also [no next controller](undecodable-record-stops-work.md).

@@ -8,7 +8,8 @@ A task shows as failed in `status`. A controller or coordinator says it only in 
 which the next build mends. They see the same in both, and to pass over it in the second loses an acknowledged record. So it takes an operator's word.
 
 **A fix is left to try for the others.** No command skips such a record, so the only way on is a backup, or for a task to start its job again with `--reprocess`.
-A command could return a task to its last sound marker, and the catalog or a journal to its last sound snapshot. A controller that is still running could write a snapshot at once. None of these has been built.
+A command could return a task to its last sound marker, and the catalog or a journal to its last sound snapshot. Neither has been built.
+A controller that is still running does [write a snapshot at once](edits-after-an-undecodable-record.md), so the catalog stops only if that controller is replaced first.
 
 **Tests.** `known_issue_an_entry_that_no_replica_can_decode_stops_its_shard` in `crates/log/tests/cluster/wrong_state.rs`.
 `known_issue_an_undecodable_marker_stops_its_task` and `known_issue_an_undecodable_record_of_the_catalog_stops_the_next_controller` in `crates/tagline/tests/control/undecodable.rs`.

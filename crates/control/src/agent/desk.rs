@@ -113,8 +113,14 @@ impl Desk {
         }
     }
 
-    /// Runs until the log stops.
-    pub async fn serve(mut self, mut questions: mpsc::Receiver<Question>, mut leading: Leading) {
+    /// Runs until the log stops. `has_gap` says whether this node's read of the catalog has met an
+    /// entry that it cannot decode, and no snapshot since.
+    pub async fn serve(
+        mut self,
+        mut questions: mpsc::Receiver<Question>,
+        mut leading: Leading,
+        mut has_gap: watch::Receiver<bool>,
+    ) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut term = None;
@@ -130,6 +136,11 @@ impl Desk {
                     let now = leading.borrow_and_update().get(&ShardId::CONTROL).copied();
                     if std::mem::replace(&mut term, now) != now {
                         takeover = self.start_over(term);
+                    }
+                }
+                Ok(()) = has_gap.changed(), if self.office.is_some() => {
+                    if let (true, Some(office)) = (*has_gap.borrow_and_update(), &mut self.office) {
+                        office.controller.handle_undecodable();
                     }
                 }
                 Some(called) = self.call_backs.join_next() => {

@@ -42,7 +42,8 @@ pub(super) async fn follow_log(
         let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
         while let Ok(Some(batch)) = reader.next().await {
             batch.slices.iter().for_each(|slice| replay.follow(slice.mark.stamp, &slice.data));
-            has_gap.send_replace(replay.has_gap);
+            // The controller answers each change with a snapshot, which may be undecodable too.
+            has_gap.send_if_modified(|it| std::mem::replace(it, replay.has_gap) != replay.has_gap);
             let Some(catalog) = replay.current() else { continue };
             progress.send_replace((replay.read, catalog.clone()));
             offer(&publisher, catalog);

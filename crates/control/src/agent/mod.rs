@@ -76,10 +76,10 @@ impl Agent {
             saver,
             router,
         ));
-        tasks.spawn(desk.serve(questions, leading.clone()));
+        let (gap, has_gap) = watch::channel(false);
+        tasks.spawn(desk.serve(questions, leading.clone(), has_gap.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
         let (reporter, progress) = watch::channel(Default::default());
-        let (gap, has_gap) = watch::channel(false);
         tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter, gap));
         tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
         tasks.spawn(following::follow_peers(

@@ -152,6 +152,12 @@ impl Controller {
         }
     }
 
+    /// Drafts a snapshot, because the log has an entry that cannot be decoded. Until that is saved,
+    /// no node can read a later change, and no other controller can take over.
+    pub fn handle_undecodable(&mut self) {
+        self.scribe.start_afresh();
+    }
+
     /// Takes the milestones of a `later` catalog, which the control shard has lost.
     pub fn adopt_milestones(&mut self, later: &Catalog) {
         for (&shard, &milestone) in &later.milestones {

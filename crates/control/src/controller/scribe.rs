@@ -85,6 +85,11 @@ impl Scribe {
         (self.has_snapshot, self.run_bytes) = (self.snapshot_bytes > MIN_RUN_BYTES, run_bytes);
     }
 
+    /// Makes the next entry a snapshot, which is due at once.
+    pub fn start_afresh(&mut self) {
+        self.has_snapshot = false;
+    }
+
     pub fn ahead(&self) -> &Catalog {
         &self.ahead
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tagline_control::protocol::{Reply, Request, decode, encode};
 use tagline_control::status::Status;
-use tagline_control::{Admin, CATALOG_TAG, Phase};
-use tagline_log::{Item, NodeId, Record, ShardId, Tag, WriterId, WriterSpec};
+use tagline_control::{Admin, CATALOG_TAG, Entry, Phase};
+use tagline_log::{Item, NodeId, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec};
 use tagline_testbed::cluster::{Layout, LocalCluster};
 use tokio::process::Command;
 
@@ -13,6 +13,7 @@ use crate::jobs::tagline;
 use crate::rig::{TAGLINE, cluster, connect, eventually, log_node, status_when};
 
 const NONSENSE: [u8; 16] = [0xff; 16];
+const NO_CONTROLLER: &str = "there can be no controller: a record of the catalog cannot be decoded";
 
 /// Appends nonsense in a writer's name, unless that writer takes its name back first.
 async fn plant_nonsense(admin: &Admin, id: WriterId, claim: u64, tag: Tag) -> Option<()> {
@@ -67,13 +68,12 @@ async fn known_issue_an_undecodable_record_of_the_catalog_stops_the_next_control
     })
     .await;
 
-    let reason = "there can be no controller: a record of the catalog cannot be decoded";
     let has_gone_on = eventually("it goes on or says why not", async || {
         let mut create = Command::from(cluster.cli().command());
         let create = create.args(["stream", "create", "after"]).kill_on_drop(true).output();
         match tokio::time::timeout(Duration::from_secs(2), create).await {
             Ok(output) if output.as_ref().unwrap().status.success() => Some(true),
-            _ => cluster.logs().contains(reason).then_some(false),
+            _ => cluster.logs().contains(NO_CONTROLLER).then_some(false),
         }
     })
     .await;
@@ -81,17 +81,67 @@ async fn known_issue_an_undecodable_record_of_the_catalog_stops_the_next_control
     assert!(has_gone_on, "the cluster has no controller");
 }
 
+/// Whether a snapshot follows the last record of the catalog that cannot be decoded.
+async fn is_mended(admin: &Admin) -> Option<bool> {
+    let last = admin.client().describe(ShardId::CONTROL, vec![CATALOG_TAG]).await.ok()?[0].last?;
+    let spec = ReadSpec { through: Some(last.stamp), ..ReadSpec::new([CATALOG_TAG]) };
+    let (mut reader, mut is_mended) = (admin.client().reader(spec), false);
+    while let Some(batch) = reader.next().await.ok()? {
+        for slice in batch.slices {
+            is_mended = decode(&slice.data)
+                .is_some_and(|entry| is_mended || matches!(entry, Entry::Snapshot(_)));
+        }
+    }
+    Some(is_mended)
+}
+
+/// A cluster whose controller has outlived such a record. The record has no writer, so it fences
+/// nobody. An election at that very moment is the known issue above, and takes another cluster.
+async fn cluster_beyond_nonsense() -> (LocalCluster, Admin) {
+    for _ in 0..5 {
+        let cluster = cluster(3, &[]);
+        let admin = connect(&cluster).await;
+        tagline(&cluster, "stream create before --partitions 1");
+        eventually("the record is planted", async || {
+            let leader = admin.client().leader(ShardId::CONTROL).await.ok()?;
+            let item = Item::new(CATALOG_TAG, 1, None, NONSENSE.to_vec().into());
+            admin.client().publish(leader, ShardId::CONTROL, vec![item]).await.ok()?.pop()?.ok()
+        })
+        .await;
+        let has_controller =
+            eventually("a snapshot follows the record", async || match is_mended(&admin).await? {
+                true => Some(true),
+                false => cluster.logs().contains(NO_CONTROLLER).then_some(false),
+            })
+            .await;
+        if has_controller {
+            return (cluster, admin);
+        }
+    }
+    panic!("no controller outlives the record");
+}
+
 #[tokio::test]
-async fn nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller() {
-    let cluster = cluster(3, &[]);
-    let admin = connect(&cluster).await;
-    // It has no writer, so the controller is not fenced and goes on with the catalog in its memory.
-    eventually("the record is planted", async || {
-        let leader = admin.client().leader(ShardId::CONTROL).await.ok()?;
-        let item = Item::new(CATALOG_TAG, 1, None, NONSENSE.to_vec().into());
-        admin.client().publish(leader, ShardId::CONTROL, vec![item]).await.ok()?.pop()?.ok()
+async fn a_controller_that_outlives_an_undecodable_record_leaves_its_edits_to_the_next() {
+    let (cluster, admin) = cluster_beyond_nonsense().await;
+    tagline(&cluster, "stream create after --partitions 1");
+    eventually("the controller is fenced, and must start again from the log", async || {
+        let claim = admin.status().await.shards.first()?.term;
+        let (id, home) = (WriterId::CONTROL, ShardId::CONTROL);
+        admin.client().writer(WriterSpec { id, home, claim, reserved: true }).await.ok()
     })
     .await;
+    tagline(&cluster, "stream create last --partitions 1");
+    eventually("the catalog has every stream", async || {
+        let catalog = admin.catalog().await.ok()?;
+        ["before", "after", "last"].iter().all(|name| catalog.stream(name).is_some()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller() {
+    let (cluster, admin) = cluster_beyond_nonsense().await;
     tagline(&cluster, "stream create after");
     for node in [1, 2, 3].map(NodeId) {
         eventually("the node knows the stream", async || {

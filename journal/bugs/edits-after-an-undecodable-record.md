@@ -1,0 +1,15 @@
+# A controller went on confirming edits behind a record that nobody could decode
+
+**How it showed.** By reading, in a [review](../reviews/undecodable-records.md). Behind such a record, an edit was in the log but could be read only from the controller's memory.
+The next snapshot was at least 64 KiB of changes away, which on a quiet cluster is for ever. So the next election, however much later, left the cluster without a controller.
+And if the controller's node died before its peers had asked it, they never learned of a confirmed edit, and would go on admitting a user who had been removed.
+
+**Cause.** The controller did not know that its own node could not read the log.
+
+**Fix.** When its node meets such a record, the controller writes a snapshot at once (`control/src/agent/desk.rs`). It writes one for each gap, so a snapshot that is itself undecodable starts no loop.
+
+**Test.** `a_controller_that_outlives_an_undecodable_record_leaves_its_edits_to_the_next`, in `crates/tagline/tests/control/undecodable.rs`. Without the fix no snapshot comes. The login was not tested.
+
+**Cost.** One snapshot.
+
+**What remains.** A controller that is replaced between the record and that snapshot still [has no successor](undecodable-record-stops-work.md), and an edit that it confirmed in that moment may reach no other node.
