@@ -8,4 +8,7 @@
 
 **Test.** `a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_partial_trim`, in `crates/sim/tests/simulator/full_disks.rs`.
 
-**Cost.** That of the fix above. If another program takes the disk's last byte, only files that are wholly dead can be freed.
+**Cost.** That of the fix above.
+
+**What remains.** If another program takes the disk's last byte, only files that are wholly dead can be freed, and the node stays out of sync until it is given room. It loses nothing.
+`known_issue_a_node_whose_last_byte_another_program_took_cannot_free_a_partial_trim`, in the same file, shows that. Keeping the reserve in a preallocated file has not been tried.

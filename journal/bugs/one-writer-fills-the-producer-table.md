@@ -12,3 +12,5 @@ One that is alone gets the whole limit, as before. The next then still gets a th
 **Cost.** With several users the table, and so a checkpoint, can be half as large again.
 
 **What remains.** A user who fills the table has the idle producers of others forgotten, and can hold up a move of the partitions that it writes.
+A move must carry its producers in one message, so it waits for as long as too many keep writing. `known_issue_a_crowd_of_producers_that_keeps_writing_holds_up_a_move`,
+in `crates/log/src/shard/producers/tests.rs`, shows that. A handover in several messages has not been tried.

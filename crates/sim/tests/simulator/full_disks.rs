@@ -62,6 +62,29 @@ fn a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_part
 }
 
 #[test]
+#[should_panic(expected = "it stays full and out of sync")]
+fn known_issue_a_node_whose_last_byte_another_program_took_cannot_free_a_partial_trim() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let (user, tags) = (stage.user(), [0, 1, 2, 3].map(|it| Tag::local(ShardId(1), 100, it)));
+    pour(&mut stage, user, &tags, 150);
+    // A full node first frees its waste.
+    for _ in 0..3 {
+        stage.run_for(ms(5000));
+        stage.disk(small).set_capacity(stage.disk(small).used_bytes());
+    }
+    tags[1..].iter().for_each(|&tag| trim(&mut stage, user, tag));
+    stage.run_for(ms(60_000));
+    let has_caught_up = is_level(&stage, ShardId(1), small);
+
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    stage
+        .wait_for("it to catch up once it has its room back", |it| is_level(it, ShardId(1), small));
+    stage.finish();
+    assert!(has_caught_up, "it stays full and out of sync");
+}
+
+#[test]
 fn followers_that_other_shards_have_filled_still_commit_a_trim() {
     let mut stage = cluster();
     stage.move_to(&[NODES[1], NODES[2], NODES[0]]);

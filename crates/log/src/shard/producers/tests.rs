@@ -218,6 +218,18 @@ fn a_move_that_is_too_large_waits_rather_than_leave_behind_a_producer_that_may_s
 }
 
 #[test]
+#[should_panic(expected = "the move waits for as long as they write")]
+fn known_issue_a_crowd_of_producers_that_keeps_writing_holds_up_a_move() {
+    let mut shard = Shard::new(HERE);
+    let is_sealed = (0..4).any(|batch| {
+        (0..14_000).for_each(|source| _ = shard.send_all(source, batch, 0..64));
+        shard.now_ms += IDLE_MS / 2;
+        shard.run(Command::Seal(move_of(64))) != Err(Refusal::Busy)
+    });
+    assert!(is_sealed, "the move waits for as long as they write");
+}
+
+#[test]
 fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
     let mut shard = Shard::new(HERE);
     shard.serve(0..2900, 64);
