@@ -15,9 +15,25 @@ faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_o
 
 **Cost.** None that was measured. Time is not counted while most wall clocks go backwards.
 
-**What remains.** A jump still ends the sessions of that coordinator's consumers, which costs a rebalance.
-A shard with one replica believes a jump of both its clocks, and so does any shard if most of its nodes make the same one. Retention can then delete fresh records
-(`known_issue_a_shard_with_one_replica_believes_a_jump_of_both_its_clocks`). Nodes that were really suspended for that long read the same from their clocks.
+## Both clocks jump
 
-**A fix is left to try.** Such a gap could age nothing, as an outage does. Records would then be kept for longer after a real suspension. The gap must still count for the logged time, or each
-long suspension would refuse producers until an operator accepts the clocks. That has not been built.
+**How it showed.** A shard with one replica believed a jump of both its clocks, and so did any shard if most of its nodes made the same one. After a jump of eight days,
+retention could delete fresh records. Nodes that were really suspended for that long read the same from their clocks.
+
+**Fix.** Each clock reading says how much of its time fell into gaps of over three seconds, in which the leader did not run. Records do not age by that (`shard/ages.rs`).
+The gap still counts for the logged time, so producers need no operator after a suspension. An idle leader still ticks, so its records still expire.
+
+**Tests.** `a_jump_of_both_clocks_on_most_nodes_ages_no_record_and_an_idle_time_after_it_does`, for one of one, two of three and three of three replicas, and
+`a_leap_of_both_clocks_is_a_pause_in_whichever_order_they_make_it`. The first replaces `time_that_all_clocks_agree_on_ages_records_though_it_passes_at_once`,
+which demanded the early deletion, and keeps its check that producers are accepted.
+
+**Cost.** Records are kept longer by as long as their leader was suspended or stalled, and by up to ten seconds after a jump of its monotonic clock alone.
+Each proposal has one more number, which changed format 17.
+
+## What remains
+
+A jump still ends the sessions of that coordinator's consumers, which costs a rebalance. Clocks that all run fast, or jump by under three seconds at a time, are believed.
+
+A jump of both clocks on most replicas still counts for the uptime, so groups' offsets can lapse and idle producers can be forgotten early
+(`known_issue_a_jump_of_both_clocks_ages_the_offsets_of_groups`). A fix is left to try: `Clock::advance` could leave the pause out of the uptime itself. But `old-groups-never-lapse` and the cases about
+forgotten producers let time pass by just such a jump, and the first demands that offsets then lapse. They would first need another way to let weeks pass.

@@ -39,19 +39,19 @@ impl ClockReader {
     pub fn take(&mut self, shard: ShardId, clock: &Clock, cx: &Context) -> (ClockReading, Stamp) {
         let (now, mut stopwatch) = self.read(shard, clock, cx);
         let elapsed_ns = stopwatch.as_mut().map(|it| std::mem::take(&mut it.elapsed_ns));
+        let paused_ns = stopwatch.as_mut().map_or(0, |it| std::mem::take(&mut it.paused_ns));
         self.stopwatch = stopwatch.or(Some(Stopwatch::start(now)));
         (self.proposed_wall_ns, self.is_due) = (now.wall_ns, false);
-        let reading = ClockReading { wall_ns: now.wall_ns, elapsed_ns };
+        let reading = ClockReading { wall_ns: now.wall_ns, elapsed_ns, paused_ns };
         (reading, self.stamp_at(reading, clock))
     }
 
     /// The present as a stamp. Stamps never go back, so they must not follow implausible clocks.
     pub fn stamp(&self, shard: ShardId, clock: &Clock, cx: &Context) -> Stamp {
         let (Dials { wall_ns, .. }, stopwatch) = self.read(shard, clock, cx);
-        self.stamp_at(
-            ClockReading { wall_ns, elapsed_ns: stopwatch.map(|it| it.elapsed_ns) },
-            clock,
-        )
+        let elapsed_ns = stopwatch.map(|it| it.elapsed_ns);
+        let paused_ns = stopwatch.map_or(0, |it| it.paused_ns);
+        self.stamp_at(ClockReading { wall_ns, elapsed_ns, paused_ns }, clock)
     }
 
     fn stamp_at(&self, reading: ClockReading, clock: &Clock) -> Stamp {

@@ -2,6 +2,9 @@
 //!
 //! The leader's monotonic clock can jump, as after a faulty migration of a virtual machine, and so
 //! can the wall clocks of most nodes. Time counts only as far as both have advanced.
+//!
+//! If both leap, the nodes were suspended or both clocks are wrong, and nothing tells which. That
+//! time counts, but is reported as a pause, which ages no record.
 
 use std::time::Duration;
 
@@ -28,36 +31,52 @@ pub(super) struct Stopwatch {
     monotonic_surplus_ns: u64,
     /// The same for the wall clocks. One of the two is always zero.
     wall_surplus_ns: u64,
+    /// The part of the monotonic surplus in which this node did not run. It is counted first.
+    paused_surplus_ns: u64,
     /// The running time at which neither surplus was beyond the tolerance.
     agreed_at: Duration,
     /// What has been counted, and not yet taken.
     pub elapsed_ns: u64,
+    /// The part of that in which this node did not run.
+    pub paused_ns: u64,
 }
 
 impl Stopwatch {
     pub fn start(now: Dials) -> Self {
-        let agreed_at = now.running;
-        Self { last: now, monotonic_surplus_ns: 0, wall_surplus_ns: 0, agreed_at, elapsed_ns: 0 }
+        Self {
+            last: now,
+            monotonic_surplus_ns: 0,
+            wall_surplus_ns: 0,
+            paused_surplus_ns: 0,
+            agreed_at: now.running,
+            elapsed_ns: 0,
+            paused_ns: 0,
+        }
     }
 
     /// The same stopwatch at a later moment.
     pub fn at(self, now: Dials) -> Self {
         let monotonic_ns = now.monotonic.saturating_sub(self.last.monotonic).as_nanos() as u64;
+        let running_ns = now.running.saturating_sub(self.last.running).as_nanos() as u64;
+        let gap_ns = self.paused_surplus_ns.saturating_add(monotonic_ns.saturating_sub(running_ns));
         let monotonic_ns = self.monotonic_surplus_ns.saturating_add(monotonic_ns);
         let wall_ns =
             self.wall_surplus_ns.saturating_add(now.wall_ns).saturating_sub(self.last.wall_ns);
         let counted_ns = monotonic_ns.min(wall_ns);
         let elapsed_ns = self.elapsed_ns.saturating_add(counted_ns);
+        let paused_ns = self.paused_ns.saturating_add(gap_ns.min(counted_ns));
         let agrees = monotonic_ns.abs_diff(wall_ns) <= TOLERANCE_NS;
         if !agrees && now.running > self.agreed_at + GRACE {
-            return Self { elapsed_ns, ..Self::start(now) };
+            return Self { elapsed_ns, paused_ns, ..Self::start(now) };
         }
         Self {
             last: now,
             monotonic_surplus_ns: monotonic_ns - counted_ns,
             wall_surplus_ns: wall_ns - counted_ns,
+            paused_surplus_ns: gap_ns.saturating_sub(counted_ns),
             agreed_at: if agrees { now.running } else { self.agreed_at },
             elapsed_ns,
+            paused_ns,
         }
     }
 }
@@ -68,15 +87,29 @@ mod tests {
 
     const WEEK: u64 = 7 * 86_400;
 
-    /// The seconds that are counted, given each second by how much the two clocks are ahead.
-    fn count(leads: impl IntoIterator<Item = (u64, u64)>) -> u64 {
+    /// A stopwatch that has run, given each second by how much the two clocks are ahead.
+    fn run(leads: impl IntoIterator<Item = (u64, u64)>) -> Stopwatch {
         let dials = |(second, (monotonic, wall)): (u64, (u64, u64))| Dials {
             monotonic: Duration::from_secs(second + monotonic),
             wall_ns: (second + wall) * 1_000_000_000,
             running: Duration::from_secs(second),
         };
         let stopwatch = Stopwatch::start(dials((0, (0, 0))));
-        (1..).zip(leads).map(dials).fold(stopwatch, Stopwatch::at).elapsed_ns / 1_000_000_000
+        (1..).zip(leads).map(dials).fold(stopwatch, Stopwatch::at)
+    }
+
+    fn count(leads: impl IntoIterator<Item = (u64, u64)>) -> u64 {
+        run(leads).elapsed_ns / 1_000_000_000
+    }
+
+    #[test]
+    fn a_leap_of_both_clocks_is_a_pause_in_whichever_order_they_make_it() {
+        for first in [(WEEK, 0), (0, WEEK), (WEEK, WEEK)] {
+            let stopwatch = run([first, (WEEK, WEEK), (WEEK, WEEK)]);
+            assert_eq!(stopwatch.paused_ns, WEEK * 1_000_000_000);
+        }
+        assert_eq!(run((1..=100).map(|second| (0, second % 2 * 2))).paused_ns, 0);
+        assert!(run([(WEEK, 0); 100]).paused_ns <= 11_000_000_000);
     }
 
     #[test]

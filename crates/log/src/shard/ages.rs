@@ -1,4 +1,4 @@
-//! How old a shard's records are, by its [uptime](super::clock).
+//! How old a shard's records are, by its [uptime](super::clock) less its leaders' pauses.
 //!
 //! The shard notes its last stamp now and then, and thins these samples out as they grow old. A
 //! record may therefore seem a few percent younger than it is, and never seems older.
@@ -18,6 +18,7 @@ pub(crate) struct Ages {
 }
 
 /// Every record at or below `stamp` was logged before the uptime reached `uptime_ms`.
+/// Each later pause is added to that.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Sample {
     uptime_ms: u64,
@@ -43,6 +44,15 @@ impl Ages {
         }
         self.samples.truncate(kept);
         self.samples.push(newest);
+    }
+
+    /// Keeps a pause that the uptime has just counted from ageing any record.
+    pub fn leave_out(&mut self, paused_ms: u64) {
+        if paused_ms > 0 {
+            for sample in &mut self.samples {
+                sample.uptime_ms = sample.uptime_ms.saturating_add(paused_ms);
+            }
+        }
     }
 
     /// A stamp at and below which every record is at least `age_ms` old.

@@ -10,8 +10,8 @@
 //! up at double speed, so wrong clocks move it only by as long as they stay wrong.
 //!
 //! The *uptime* is the sum of what the leaders measured between their proposals, as far as their
-//! monotonic clocks and most wall clocks agreed. It never runs faster than real time, so everything
-//! that expires is aged by it.
+//! monotonic clocks and most wall clocks agreed. Everything that expires is aged by it. It outruns
+//! real time only if both kinds of clock jump, so records' [ages](super::ages) leave out such leaps.
 
 use std::fmt;
 use std::ops::Range;
@@ -57,6 +57,8 @@ pub(crate) struct ClockReading {
     pub wall_ns: u64,
     /// The time since the leader's previous proposal. The first of a term has none.
     pub elapsed_ns: Option<u64>,
+    /// The part of that time in which the leader did not run, or by which its clocks jumped.
+    pub paused_ns: u64,
 }
 
 /// Wall clocks that a shard does not believe. Until that ends, it refuses producers.
@@ -202,7 +204,7 @@ impl Clock {
 
     /// Takes in the reading of the next proposal.
     pub fn advance(&mut self, reading: ClockReading) {
-        let ClockReading { wall_ns, elapsed_ns } = reading;
+        let ClockReading { wall_ns, elapsed_ns, .. } = reading;
         // An election or a restart does not make clocks plausible that were already in doubt.
         self.has_gap |= elapsed_ns.is_none() && self.doubted_ns.is_none();
         let elapsed_ns = elapsed_ns.unwrap_or(0);

@@ -177,6 +177,7 @@ impl ShardState {
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
         self.clock.advance(proposal.clock);
+        self.ages.leave_out(proposal.clock.paused_ns.div_ceil(1_000_000));
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);

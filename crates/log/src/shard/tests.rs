@@ -81,7 +81,7 @@ fn empty<'a>() -> Proposal<&'a [u8]> {
 /// A proposal that is made `elapsed_ms` after the last, when the wall clocks show `wall_ms`.
 fn at<'a>(wall_ms: u64, elapsed_ms: u64) -> Proposal<&'a [u8]> {
     let (wall_ns, elapsed_ns) = (wall_ms * 1_000_000, Some(elapsed_ms * 1_000_000));
-    Proposal { clock: ClockReading { wall_ns, elapsed_ns }, ..empty() }
+    Proposal { clock: ClockReading { wall_ns, elapsed_ns, paused_ns: 0 }, ..empty() }
 }
 
 #[test]

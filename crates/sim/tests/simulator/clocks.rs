@@ -37,12 +37,19 @@ impl Stage {
         self.replica(self.leader(HOME).unwrap(), HOME).unwrap().clock_skew
     }
 
-    fn older_than(&mut self, age_ms: u64) -> Stamp {
+    fn ask_home(&mut self, query: Query) -> Answer {
         let user = self.user();
-        let call = self.client(user).call(HOME, Query::OlderThan(age_ms));
+        let call = self.client(user).call(HOME, query);
         self.wait_for("the answer", |stage| stage.client(user).is_settled());
         match &self.history.borrow()[call].answer {
-            Some((_, Ok(Answer::Aged(stamp)))) => *stamp,
+            Some((_, Ok(answer))) => answer.clone(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn older_than(&mut self, age_ms: u64) -> Stamp {
+        match self.ask_home(Query::OlderThan(age_ms)) {
+            Answer::Aged(stamp) => stamp,
             other => panic!("{other:?}"),
         }
     }
@@ -162,36 +169,46 @@ fn a_jump_of_the_leaders_monotonic_clock_ages_nothing_even_if_its_wall_clock_goe
     }
 }
 
-/// It reads the same as a node that was suspended for eight days, and has no peer to ask.
-#[test]
-#[should_panic(expected = "a fresh record is old enough to be deleted")]
-fn known_issue_a_shard_with_one_replica_believes_a_jump_of_both_its_clocks() {
-    let mut stage = Stage::group(1);
-    let writer = stage.writer(HOME);
-    stage.save(writer, ORDERS);
-    stage.run_for(ms(1000));
-    stage.save(writer, ORDERS);
-    stage.jump_monotonic_clock(NODES[0], ms(8 * DAY_MS as u64));
-    stage.set_clock(NODES[0], 8 * DAY_MS);
-    stage.run_for(ms(3000));
-    stage.save(writer, ORDERS);
-    let aged = stage.older_than(7 * DAY_MS as u64);
-    assert!(aged == Stamp::ZERO, "a fresh record is old enough to be deleted");
-}
-
-#[test]
-fn time_that_all_clocks_agree_on_ages_records_though_it_passes_at_once() {
-    let mut stage = Stage::group(3);
+/// A shard with a record, whose first `jumping` nodes, counted from its leader, then jump both clocks.
+fn after_a_jump_of_both_clocks(replicas: usize, jumping: usize, by_ms: i64) -> (Stage, Stamp) {
+    let mut stage = Stage::group(replicas as _);
     let writer = stage.writer(HOME);
     let old = stage.save(writer, ORDERS);
     stage.run_for(ms(1000));
     stage.save(writer, ORDERS);
-    NODES[..3].iter().for_each(|&node| stage.jump_monotonic_clock(node, ms(8 * DAY_MS as u64)));
-    stage.set_clocks(8 * DAY_MS);
+    let mut nodes = NODES[..replicas].to_vec();
+    nodes.sort_by_key(|&node| Some(node) != stage.leader(HOME));
+    for &node in &nodes[..jumping] {
+        stage.jump_monotonic_clock(node, ms(by_ms as u64));
+        stage.set_clock(node, by_ms);
+    }
     stage.run_for(ms(3000));
-    assert!(stage.produce().is_some());
-    assert!(stage.older_than(7 * DAY_MS as u64) >= old.stamp);
-    // The checkers are left out, since by their time the eight days have not passed.
+    (stage, old.stamp)
+}
+
+/// The checkers are left out, since by their time the clocks are wrong.
+#[test]
+fn a_jump_of_both_clocks_on_most_nodes_ages_no_record_and_an_idle_time_after_it_does() {
+    for (replicas, jumping) in [(1, 1), (3, 2), (3, 3)] {
+        for by_ms in [8 * DAY_MS, 30_000] {
+            let (mut stage, old) = after_a_jump_of_both_clocks(replicas, jumping, by_ms);
+            let logged_ms = stage.produce().expect("producers need no operator");
+            stage.assert_nothing_has_aged();
+            stage.run_for(ms(70_000));
+            stage.assert_nothing_has_aged();
+            assert!(stage.older_than(55_000) >= old, "an idle shard's records do not age");
+            assert!(stage.produce().unwrap() > logged_ms);
+        }
+    }
+}
+
+/// Groups' offsets and idle producers age by the uptime.
+#[test]
+#[should_panic(expected = "a week of uptime has passed at once")]
+fn known_issue_a_jump_of_both_clocks_ages_the_offsets_of_groups() {
+    let (mut stage, _) = after_a_jump_of_both_clocks(1, 1, 8 * DAY_MS);
+    let Answer::Uptime(uptime_ms) = stage.ask_home(Query::Uptime) else { panic!("no uptime") };
+    assert!(uptime_ms < 7 * DAY_MS as u64, "a week of uptime has passed at once");
 }
 
 #[test]

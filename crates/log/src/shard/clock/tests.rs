@@ -6,7 +6,7 @@ const DAY: u64 = 24 * 60;
 /// Times in these tests are in minutes.
 fn read(clock: &mut Clock, wall: u64, elapsed: Option<u64>) -> (u64, bool) {
     let elapsed_ns = elapsed.map(|minutes| minutes * MINUTE_NS);
-    clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns });
+    clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns: 0 });
     (clock.logged_ns / MINUTE_NS, clock.skew().is_none())
 }
 

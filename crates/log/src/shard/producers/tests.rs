@@ -54,7 +54,7 @@ impl Shard {
         let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, vec![command]);
         let wall_ns = (self.now_ms + self.clock_error_ms) * 1_000_000;
         let elapsed_ns = Some((self.now_ms - self.state.clock.uptime_ms()) * 1_000_000);
-        let clock = ClockReading { wall_ns, elapsed_ns };
+        let clock = ClockReading { wall_ns, elapsed_ns, paused_ns: 0 };
         let proposal = Proposal { floor, ceiling, clock, commands };
         self.state.apply(proposal, |_, _| {}).0.remove(0)
     }
