@@ -166,13 +166,21 @@ impl Producers {
     /// Whether a part that begins an epoch may repeat some records that were stored in other parts.
     pub fn may_overlap(&self, tag: Tag, part: Part, opening: &Opening) -> bool {
         let key = key_of(part);
-        let window = match self.active.get(&key) {
-            Some(producer) => producer.windows.get(&tag).copied(),
-            None => self.summarised.get(&key).and_then(|producer| producer.windows.get(tag)),
-        };
-        match window {
+        match self.window(key, tag) {
             Some(window) => window.may_overlap(part, opening),
             None => self.doubt_ms(key).is_some_and(|doubt_ms| opening.first_ms <= doubt_ms),
+        }
+    }
+
+    /// Whether a part may have been stored whole under an earlier epoch.
+    pub fn may_be_renumbered(&self, tag: Tag, part: Part, time_ms: u64) -> bool {
+        self.window(key_of(part), tag).is_some_and(|it| it.may_be_renumbered(part, time_ms))
+    }
+
+    fn window(&self, key: Key, tag: Tag) -> Option<Window> {
+        match self.active.get(&key) {
+            Some(producer) => producer.windows.get(&tag).copied(),
+            None => self.summarised.get(&key).and_then(|producer| producer.windows.get(tag)),
         }
     }
 

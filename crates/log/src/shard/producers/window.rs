@@ -63,11 +63,8 @@ impl Window {
         } else if serial.epoch > self.epoch {
             // A batch that looks the same is most likely a retry, but it may be a new one. So it is
             // neither stored nor acknowledged.
-            let is_same = |batch: &Batch| (batch.count, batch.checksum) == (count, checksum);
-            let may_be_retry = self.batches.iter().any(is_same)
-                || self.has_lost_batches() && time_ms <= self.peak_ms;
             return match serial.first {
-                0 if checksum.is_some() && may_be_retry => Err(Refusal::MayBeStored),
+                0 if self.may_be_renumbered(part, time_ms) => Err(Refusal::MayBeStored),
                 0 => Ok(Verdict::New),
                 _ => Err(Refusal::OutOfOrder),
             };
@@ -99,6 +96,15 @@ impl Window {
         } else {
             Err(Refusal::OutOfOrder)
         }
+    }
+
+    /// Whether a part of a later epoch may be one of the stored batches.
+    pub fn may_be_renumbered(&self, part: Part, time_ms: u64) -> bool {
+        let is_same = |batch: &Batch| (batch.count, batch.checksum) == (part.count, part.checksum);
+        let is_unsure = self.has_lost_batches() && time_ms <= self.peak_ms;
+        part.serial.epoch > self.epoch
+            && part.checksum.is_some()
+            && (self.batches.iter().any(is_same) || is_unsure)
     }
 
     /// Whether a part that would begin a new epoch may repeat some of the stored records.

@@ -145,6 +145,19 @@ fn a_stored_batch_that_comes_again_under_a_new_epoch_is_not_refused_as_one_that_
     assert_eq!(publish(&mut shard, as_question(4..6)), Err(Refusal::Forbidden));
 }
 
+/// Java splits a batch that is called too large, and the pieces have other checksums.
+#[test]
+fn a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_one_that_never_was() {
+    let mut shard = Shard::new(HERE);
+    assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
+    assert_eq!(send_records(&mut shard, (0, 3), 4..7), Ok(3));
+    let mut ask =
+        |serial, records| publish(&mut shard, Item { is_repeat: true, ..item_of(serial, records) });
+    assert_eq!(ask((1, 3), 4..7), Err(Refusal::MayBeStored));
+    assert_eq!(ask((1, 6), 7..9), Err(Refusal::Forbidden));
+    assert_eq!(ask((0, 3), 4..7), Ok(3));
+}
+
 /// Has a small shard summarise producer 0.
 fn summarise(shard: &mut Shard) {
     shard.now_ms += 1;
