@@ -30,5 +30,5 @@ If five are stored before the first of the earlier ones expires, the second is s
 **What has no fix.** A producer that is restarted has a new id. What it sends again is, byte for byte, what a second producer of equal events would send, and those must be stored.
 Billing charges an impression once however often its click comes, but counts such bids and impressions twice.
 
-**Tests.** `known_issue_saramas_first_batch_is_stored_again_under_a_new_epoch` and `known_issue_a_batch_with_five_stored_behind_it_is_stored_again_under_a_new_epoch`,
+**Tests.** `known_issue_saramas_first_batch_is_stored_again_under_a_new_epoch`, `known_issue_an_unnamed_librarys_batch_is_stored_again_under_a_new_epoch` and `known_issue_a_batch_with_five_stored_behind_it_is_stored_again_under_a_new_epoch`,
 in `crates/tagline/tests/kafka/renumbering.rs`. They speak the protocol by hand.

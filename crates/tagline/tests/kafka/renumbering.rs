@@ -122,6 +122,16 @@ fn known_issue_saramas_first_batch_is_stored_again_under_a_new_epoch() {
     assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
 }
 
+#[test]
+#[should_panic(expected = "it was stored twice")]
+fn known_issue_an_unnamed_librarys_batch_is_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    for epoch in [0, 1] {
+        _ = send_as(&cluster, "", batch(&["1"], Some(Producer { epoch, ..producer })));
+    }
+    assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
+}
+
 /// Java can go on at a new leader while its earlier batches wait for an answer from the old one.
 #[test]
 #[should_panic(expected = "it was stored twice")]
@@ -137,4 +147,15 @@ fn known_issue_a_batch_with_five_stored_behind_it_is_stored_again_under_a_new_ep
     }
     _ = send(1, 0, "2");
     assert_eq!(cluster.read_all(), rows(0, &values), "it was stored twice");
+}
+
+/// Java takes a new epoch after any record fails, on any partition, and another after each refusal.
+#[test]
+#[should_panic(expected = "it is refused for good")]
+fn known_issue_a_producer_of_equal_batches_is_refused_from_its_next_epoch_on() {
+    let (cluster, producer) = start();
+    let (stored, mut wire) = send_as(&cluster, "apache-kafka-java", batch(&["1"], Some(producer)));
+    assert_eq!(stored, Ok(0));
+    let mut later = (1..100).map(|epoch| batch(&["1"], Some(Producer { epoch, ..producer })));
+    assert!(later.any(|it| wire.produce(it).is_ok()), "it is refused for good");
 }
