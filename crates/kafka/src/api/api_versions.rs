@@ -65,6 +65,12 @@ impl Library {
         )
     }
 
+    /// Whether the epoch in its commits is that of the record before the offset. Sarama commits
+    /// the epoch that OffsetFetch gave it, however far it has read since, and may give no name.
+    pub fn commits_true_epochs(self) -> bool {
+        self != Self::Other
+    }
+
     /// Whether it may send its unanswered batches again under a new epoch, and otherwise unchanged.
     pub fn renumbers_whole_batches(self) -> bool {
         matches!(self, Self::Java | Self::FranzGo | Self::Unknown { .. })

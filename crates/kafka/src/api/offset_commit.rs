@@ -17,6 +17,8 @@ use crate::leader_epoch::is_a_batchs;
 const MAX_METADATA_BYTES: usize = 4096;
 
 pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
+    // With too early an epoch, a successor would go back and read records again.
+    let keeps_epochs = call.caller.library.lock().commits_true_epochs();
     // Of a partition that is named several times, only the last offset is saved.
     let (mut offsets, mut checks) = (BTreeMap::new(), Vec::new());
     for topic in &request.topics {
@@ -30,8 +32,8 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
             if let Ok(tag) = tag {
                 let (space, offset) = (tag.space(), partition.committed_offset);
                 // A leader's epoch may be from before a restore. Java would then ignore every leader.
-                let batch_epoch =
-                    Some(partition.committed_leader_epoch).filter(|&it| is_a_batchs(it));
+                let batch_epoch = Some(partition.committed_leader_epoch)
+                    .filter(|&it| keeps_epochs && is_a_batchs(it));
                 let committed = Committed { space, offset, batch_epoch, metadata: metadata.into() };
                 offsets.insert((topic.name.to_string(), partition.partition_index), committed);
             }

@@ -77,9 +77,15 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
 
 /// Commits an offset with an epoch, and gives the two that a successor is told.
 fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> (i64, i32) {
+    handed_on_by(cluster, "apache-kafka-java", offset, epoch)
+}
+
+fn handed_on_by(cluster: &Cluster, library: &'static str, offset: i64, epoch: i32) -> (i64, i32) {
+    let hello = ApiVersionsRequest::default().with_client_software_name(library.into());
     let mut commit = offset_commit(offset, String::new());
     commit.topics[0].partitions[0].committed_leader_epoch = epoch;
     cluster.with_leader(|wire| {
+        call_in(wire, 3, &hello)?;
         outcome(call_in(wire, 6, &commit)?.topics[0].partitions[0].error_code, ())
     });
     let answer = cluster.with_leader(|wire| {
@@ -99,6 +105,18 @@ fn a_committed_offset_keeps_a_batchs_epoch_and_no_other() {
     for other in [-1, 0, 3, leaders] {
         assert_eq!(handed_on(&cluster, 1, epoch), (1, epoch), "the epoch is lost");
         assert_eq!(handed_on(&cluster, end, other), (end, -1));
+    }
+}
+
+#[test]
+fn the_epoch_that_sarama_inherits_and_commits_again_does_not_send_its_successor_back() {
+    let cluster = Cluster::start(&[]);
+    let (epoch, end) = with_two_epochs(&cluster);
+    for name in ["sarama", ""] {
+        for predecessor in ["apache-kafka-java", "librdkafka", "kgo"] {
+            assert_eq!(handed_on_by(&cluster, predecessor, 1, epoch), (1, epoch));
+            assert_eq!(handed_on_by(&cluster, name, end, epoch), (end, -1), "it would go back");
+        }
     }
 }
 
