@@ -4,6 +4,7 @@
 //! "there is nothing new" and "that offset is out of range" are said only once the shard's true
 //! leader has agreed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -76,7 +77,15 @@ async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> b
     let chosen = wants.iter_mut().filter(|want| is_chosen(want));
     let lots =
         by_shard(chosen.filter_map(|want| Some((want.tag.ok()?, want))), |it| door.home(it.0));
-    join_all(lots.into_iter().map(|(shard, wants)| confirm_on(door, shard, wants))).await;
+    let mut queues = BTreeMap::<_, Vec<_>>::new();
+    lots.into_iter().for_each(|(shard, lot)| queues.entry(shard).or_default().push(lot));
+    // Lots that reach a leader together are answered in one step, in which it sends no heartbeat.
+    let in_turn = queues.into_iter().map(|(shard, lots)| async move {
+        for lot in lots {
+            confirm_on(door, shard, lot).await;
+        }
+    });
+    join_all(in_turn).await;
 }
 
 async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
