@@ -23,6 +23,6 @@ The last row is new. Such a commit looks exactly like an undone one. Kafka treat
 Reading again after a wrong commit is the lesser harm than skipping after a right one.
 
 **What remains.** A successor that does not check still skips (`known_issue_a_successor_that_does_not_check_its_epoch_skips_after_a_restore`). That is kafka-python, and also a librdkafka that knew the leader's epoch
-before it was given the partition, since it checks only when that epoch rises. Both were seen to skip. Nothing can be checked if the commit names no epoch.
+before it was given the partition, since it checks only when that epoch rises. Both were seen to skip. Nothing can be checked if the commit names no epoch, or comes from a client whose epochs are [not kept](sarama-commits-an-inherited-epoch.md).
 
 **A fix is left to try.** OffsetFetch could itself return the lower of the offset and the end of its epoch. It would then wait for every partition's leader, or have to answer unchecked when one is down.
