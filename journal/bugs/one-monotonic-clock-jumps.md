@@ -28,7 +28,7 @@ The gap still counts for the logged time, so producers need no operator after a 
 which demanded the early deletion, and keeps its check that producers are accepted.
 
 **Cost.** Records are kept longer by as long as their leader was suspended or stalled, and by up to ten seconds after a jump of its monotonic clock alone.
-Each proposal has one more number, which changed format 17.
+Each proposal and each snapshot has one more number, which changed format 17. The fix was [reviewed](../reviews/clock-gaps.md).
 
 ## What remains
 

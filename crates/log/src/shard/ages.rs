@@ -17,8 +17,7 @@ pub(crate) struct Ages {
     samples: Vec<Sample>,
 }
 
-/// Every record at or below `stamp` was logged before the uptime reached `uptime_ms`.
-/// Each later pause is added to that.
+/// Every record at or below `stamp` was logged before the uptime, less pauses, reached `uptime_ms`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Sample {
     uptime_ms: u64,
@@ -46,15 +45,6 @@ impl Ages {
         self.samples.push(newest);
     }
 
-    /// Keeps a pause that the uptime has just counted from ageing any record.
-    pub fn leave_out(&mut self, paused_ms: u64) {
-        if paused_ms > 0 {
-            for sample in &mut self.samples {
-                sample.uptime_ms = sample.uptime_ms.saturating_add(paused_ms);
-            }
-        }
-    }
-
     /// A stamp at and below which every record is at least `age_ms` old.
     pub fn older_than(&self, age_ms: u64, now_ms: u64) -> Stamp {
         let then_ms = now_ms.saturating_sub(age_ms);
@@ -66,6 +56,26 @@ impl Ages {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shard::{ClockReading, Proposal, ShardState};
+    use crate::{NodeId, ShardId};
+
+    /// After a leap of its monotonic clock alone, a leader reports ten seconds as paused.
+    #[test]
+    fn a_pause_that_many_proposals_share_delays_expiry_by_its_own_length() {
+        let mut state = ShardState::new(ShardId(1), &[NodeId(1)]);
+        let mut wall_ns = 1_800_000_000_000_000_000;
+        let mut pass = |state: &mut ShardState, elapsed_ns, paused_ns| {
+            wall_ns += elapsed_ns;
+            let clock = ClockReading { wall_ns, elapsed_ns: Some(elapsed_ns), paused_ns };
+            let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
+            state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
+        };
+        pass(&mut state, 1_000_000_000, 0);
+        (0..100_000).for_each(|_| pass(&mut state, 100_000, 100_000));
+        pass(&mut state, 5_000_000_000, 0);
+        assert!(state.older_than(5_000) == Stamp::ZERO, "the pause has aged a record");
+        assert!(state.older_than(4_990) > Stamp::ZERO, "more than the pause was left out");
+    }
 
     #[test]
     fn a_week_takes_few_samples_and_no_record_seems_older_than_it_is() {

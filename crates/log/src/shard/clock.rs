@@ -133,6 +133,8 @@ pub(crate) struct Clock {
     /// Goes back only when an operator accepts an earlier time.
     logged_ns: u64,
     uptime_ns: u64,
+    /// The part of the uptime in which the leaders did not run.
+    paused_ns: u64,
     /// The last reading of the wall clocks, if it was not believed.
     doubted_ns: Option<u64>,
     /// Whether time may have passed unmeasured since the wall clocks were last believed.
@@ -161,6 +163,11 @@ impl Clock {
 
     pub fn uptime_ms(&self) -> u64 {
         self.uptime_ns / MILLISECOND_NS
+    }
+
+    /// The uptime less the leaders' pauses.
+    pub fn running_ms(&self) -> u64 {
+        self.uptime_ns.saturating_sub(self.paused_ns) / MILLISECOND_NS
     }
 
     pub fn skew(&self) -> Option<ClockSkew> {
@@ -204,11 +211,12 @@ impl Clock {
 
     /// Takes in the reading of the next proposal.
     pub fn advance(&mut self, reading: ClockReading) {
-        let ClockReading { wall_ns, elapsed_ns, .. } = reading;
+        let ClockReading { wall_ns, elapsed_ns, paused_ns } = reading;
         // An election or a restart does not make clocks plausible that were already in doubt.
         self.has_gap |= elapsed_ns.is_none() && self.doubted_ns.is_none();
         let elapsed_ns = elapsed_ns.unwrap_or(0);
         self.uptime_ns = self.uptime_ns.saturating_add(elapsed_ns);
+        self.paused_ns = self.paused_ns.saturating_add(paused_ns);
         let expected_ns = self.logged_ns.saturating_add(elapsed_ns);
         if self.is_plausible(wall_ns, expected_ns) {
             let slowest =
