@@ -835,3 +835,23 @@ O11 was tried by hand with `1a1d56d`, which has format 16. L10 needs a forged en
 - **E. Run 503 was wrong once, at `b0abf89`, with every answer right.** After a restart, `tagline wait` said for two minutes that a shard was not led by its preferred node. That node lost its lead three times
   while no fault was being made, and was given it back later each time. We suspect the machine's load, which was 180, but have not shown that.
 - **F. `test_mixed_restore` expected the task to stop.** Since `c808a4d` the shard that went back stops first, and says why. The test now takes either, and then demands that nothing is charged or acknowledged.
+
+## The eleventh round
+
+By an auditor who wrote none of the product, on a release build of `5ee518e`, with folders in memory, on a machine whose load was 45 to 90 on 32 cores.
+Runs 505, 652, 808, 809, 810, 812, 901, 902, 904 to 908 and 913 were each made once, side by side, and all fourteen were right.
+Of 1,032,704 acknowledged records, none was lost or stored twice, and no row of billing was wrong. The tenth round's finding A did not show in 907, 908 or 913, but it was rare before, so that is weak evidence.
+
+No other run, no `test_*` module and no case was repeated, so their results in [PROMISES.md](../audit/PROMISES.md) are still those of the tenth round.
+These runs have no wrong clocks, no TLS, no job but billing, and no Java, Sarama or franz-go client, so they say nothing of the fixes for those. Nor do they cover any later commit, such as the fix for [pauses that were rounded up](bugs/pauses-are-rounded-up.md).
+
+The results were also compared with the README at that commit. Now 53 promises held, 28 are broken, and 4 were not checked. Seven that had held now count as broken, all by reading and none by a run.
+
+| promise | what breaks it |
+| --- | --- |
+| B12 | Without `--cluster-id`, nodes can run [another cluster's folders](bugs/foreign-folder.md). |
+| B13, K5 | If [both clocks jump](bugs/one-monotonic-clock-jumps.md) on most replicas, producers are forgotten and offsets lapse early. |
+| K4 | A successor can skip records after [a commit that a restore has undone](bugs/committed-offsets-lose-their-epoch.md). |
+| L4 | While [records that were given up](bugs/job-starts-after-lost-records.md) directly follow a trim, a consumer at an expired offset is moved on without an error. The README at that commit does not list this. |
+| L12 | Trims [cannot always cure](bugs/full-disk-keeps-what-follows-its-last-cut.md) a disk with no byte left. |
+| O4 | A replica is not rebuilt while its shard [outgrows the copy](bugs/replica-never-catches-up.md). |
