@@ -16,7 +16,8 @@ All 15,000,000 charges were right, p99 was 8.6 ms, and no second had fewer than 
 and **nodes called themselves full three times, for at most 5 s each**. The live data was not measured. An earlier try without that priority was starved of processors, and its driver gave up after ten minutes.
 
 The nodes spent twice their usual processor time on rewriting by then, and took tables oldest first, however little each freed. A nearly full store now takes the most wasteful first,
-which `a_nearly_full_store_first_rewrites_what_frees_most` shows. The long run has not been repeated since.
+which `a_nearly_full_store_first_rewrites_what_frees_most` shows. That did not cure it. The same run at `5a7f836`, on a busier machine, had every answer right and a p99 of 14.5 ms,
+but **each node called itself full five or six times in the last 200 s**, for about 5 s or less. One charge waited 1.4 s, and the slowest second had 469,000 acknowledgements.
 
 **Rewriting used up the room.** A rewrite's inputs are freed only once a manifest is saved. That waited for up to a second, while one rewrite followed another.
 A store with a quota of 32 MiB and 9 MB free, which took no writes, went down to no byte free after a trim. A nearly full store now saves a manifest after each rewrite, before it starts the next.

@@ -8,7 +8,7 @@
 | --- | --- |
 | The limits of 256 timers and of one second multiplied. A hundred timers that repeat every 20 ms put all of their 4 MB of rows into one commit. | Fixed: the second is now summed over the timers. `so_do_a_few_timers_that_each_repeat_many_times_within_a_second` failed before. |
 | The same happens if the deferred events themselves start those timers. | Open, with an expected failure. The commit is bounded, and billing's timers do not repeat. The bug's page says why the obvious cure is worse. |
-| If a partition's watermark reaches exactly `Time::MAX` and events still follow, their results after a sorted shuffle depend on timing. | Not from this fix: the same seeds differ with the rule turned off. No watermark can be above that one, so such events cannot wait for each other. Billing rejects such a time. It has no test. |
+| If a partition's watermark reaches exactly `Time::MAX` and events still follow, their results after a sorted shuffle depend on timing. | Not from this fix: the same seeds differ with the rule turned off. No watermark can be above that one, so such events cannot wait for each other. Billing rejects such a time. It is [a known issue](../bugs/events-after-the-end-of-time.md). |
 
 ## What was attacked
 

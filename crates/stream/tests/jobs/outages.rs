@@ -1,6 +1,7 @@
 //! An outage delays results and never changes them: each operator gets the same input live, after a
 //! backlog and across takeovers, and must give the same output.
 
+mod end_of_time;
 mod windows_and_joins;
 
 use std::time::Duration;
