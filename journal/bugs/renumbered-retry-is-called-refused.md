@@ -14,3 +14,6 @@ or `max.message.bytes` is lowered. librdkafka takes a new epoch and sends the ba
 **A second fix.** That covered only the first batch of the new epoch. One behind it is out of order, but the topic's refusal came first. Java splits a batch that is called too large,
 and the pieces have other checksums, so they were stored again. A batch that the topic objects to, as too large or as a job's output, is now compared with the last five wherever it comes in a later epoch.
 The test is `a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_one_that_never_was`. The cost is as above, and no format changes.
+
+**A third fix.** A shard can close a job's output before the Kafka node knows of the job, and then refused such a batch itself. It now makes the same comparison for a closed tag.
+This was found by reading. The test is `a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_closed`, and the cost is as above.

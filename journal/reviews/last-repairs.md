@@ -2,7 +2,7 @@
 
 This review was **by reading alone**, in a few minutes, by someone who wrote none of the changes. Nothing was built or run, so no scenario below has been reproduced.
 
-## One wrong answer is left
+## One wrong answer was left
 
 `3aef3dd` recognises a stored batch behind the first of a new epoch only if the Kafka node itself objects to it (`is_repeat`). The shard can also refuse a batch by its own policy:
 
@@ -12,13 +12,13 @@ This review was **by reading alone**, in a few minutes, by someone who wrote non
 4. A gets `MayBeStored`. B's verdict is `OutOfOrder`, which `settle` in `log/src/shard/publish.rs` replaces with `Closed`.
 
 So the producer hears a final `INVALID_TOPIC_EXCEPTION` for B, which consumers can read. Nothing is lost or stored twice. It is the rest of [this bug](../bugs/renumbered-retry-is-called-refused.md).
-The cure would be to make the same comparison when the shard has closed the tag.
+The cure would be to make the same comparison when the shard has closed the tag. It has since been reproduced in a test, and cured in that way.
 
 ## Tests that were changed
 
 | Test | Verdict |
 | --- | --- |
-| The end of `simulate room` (`39cabad`), against the test before `4db5650` | Nearly as strict as the promise. A lagging replica gets the same 30 s without trims, and the audit after the one further trim excuses nobody. But the excuse begins below 96 KiB free, and a voter is left behind only below 64 KiB. One that is stuck between the two, on a disk that mostly holds kept records, failed the old test and could pass this one. The limit should be two thirds of `low_space_bytes`. |
+| The end of `simulate room` (`39cabad`), against the test before `4db5650` | Nearly as strict as the promise. A lagging replica gets the same 30 s without trims, and the audit after the one further trim excuses nobody. But the excuse begins below 96 KiB free, and a voter is left behind only below 64 KiB. One that is stuck between the two, on a disk that mostly holds kept records, failed the old test and could pass this one. The limit should be two thirds of `low_space_bytes`, and now is. |
 | `nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller` (`634e01c`) | As strict about the promise, that every node learns of a later edit, and it now demands a snapshot too. It is weaker as a guard of the earlier fix: the edit comes after the snapshot, so it would pass if nodes did not ask their peers during a gap. Its setup also tries up to five clusters. It does so only on the message of the known issue, but does not check that there was an election, so a controller that only sometimes lost office at such a record would pass. |
 | The stub shard in `retention/round/tests.rs` (`e00b0b7`) | Stricter. It no longer invents slices beyond the partition's last, so a search can find nothing, as a real one does. No assertion changed. |
 | The model check (`e00b0b7`) | New, and as strict as the promise about early trims: every trim is judged, for lost slices too, and for earlier homes. It has no holds and no `stream_bytes`. Its check that trims do come leaves out lost slices, and age under a short retention. |

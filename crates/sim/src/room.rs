@@ -126,7 +126,8 @@ impl Flood<'_> {
         Ok(())
     }
 
-    /// Whether a node is short of room, and the records since the last trim explain most of its use.
+    /// Whether a node is so short of room that it is left behind, and the records since the last trim
+    /// explain most of its use.
     fn has_filled(&self, world: &World, node: NodeId) -> bool {
         let (history, last_trim) = (self.history.borrow(), self.next_trim.get() - TRIM_INTERVAL);
         let kept = history.records.iter().filter(|it| {
@@ -136,7 +137,7 @@ impl Flood<'_> {
         });
         let kept_bytes: usize = kept.flat_map(|it| &it.slices).map(|it| it.2.len()).sum();
         let disk = world.disk(node);
-        disk.free_bytes().is_ok_and(|free| free < StoreConfig::tiny().low_space_bytes)
+        disk.free_bytes().is_ok_and(|free| free < StoreConfig::tiny().low_space_bytes / 3 * 2)
             && 2 * kept_bytes as u64 > disk.used_bytes()
     }
 

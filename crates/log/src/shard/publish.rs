@@ -26,11 +26,12 @@ impl ShardState {
                     let now_ms = self.clock.uptime_ms();
                     let opening = item.opening.as_deref();
                     let time_ms = item.plausible_ms.unwrap_or(item.time_ms);
-                    // A question is refused for good even if it is out of order, so it must be
-                    // recognised wherever it comes in a new epoch.
+                    // A question, or an item for a closed tag, is refused for good even if it is out
+                    // of order, so it must be recognised wherever it comes in a new epoch.
+                    let is_doomed = item.is_repeat || self.enforced.closed.has(item.tag);
                     let overlaps = opening
                         .is_some_and(|it| producers.may_overlap(item.tag, part, it))
-                        || item.is_repeat && producers.may_be_renumbered(item.tag, part, time_ms);
+                        || is_doomed && producers.may_be_renumbered(item.tag, part, time_ms);
                     producers.judge((item.tag, part, time_ms), now_ms, |verdict| {
                         let verdict = if overlaps { Err(Refusal::MayBeStored) } else { verdict };
                         self.settle(&item, verdict, effects)

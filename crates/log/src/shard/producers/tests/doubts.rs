@@ -158,6 +158,21 @@ fn a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_one_that
     assert_eq!(ask((0, 3), 4..7), Ok(3));
 }
 
+/// The shard can learn that a topic is a job's output before the Kafka node does.
+#[test]
+fn a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_closed() {
+    let mut shard = Shard::new(HERE);
+    assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
+    assert_eq!(send_records(&mut shard, (0, 3), 4..7), Ok(3));
+    let space = item_of((0, 0), 1..4).tag.space();
+    let closed = Vec::from_iter(std::iter::once(space..space + 1)).into();
+    let policy = crate::Policy { version: 1, closed, ..Default::default() };
+    shard.run(Command::Enforce(policy.into())).unwrap();
+    assert_eq!(send_records(&mut shard, (1, 0), 1..4), Err(Refusal::MayBeStored));
+    assert_eq!(send_records(&mut shard, (1, 3), 4..7), Err(Refusal::MayBeStored));
+    assert_eq!(send_records(&mut shard, (1, 6), 7..9), Err(Refusal::Closed));
+}
+
 /// Has a small shard summarise producer 0.
 fn summarise(shard: &mut Shard) {
     shard.now_ms += 1;
