@@ -29,17 +29,26 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
 - [Commands printed other bytes than were stored](commands-print-other-bytes-than-were-stored.md)
 - [Committed offsets could take all the memory of each coordinator in turn](committed-offsets-crash-each-leader.md)
+- [A group's next consumer skipped records after a restore, because committed offsets had no epoch](committed-offsets-lose-their-epoch.md)
 - [A key's events from one partition changed order when they took different ways through a job.](connect-reorders-one-partitions-events.md)
+- [A consumer was sent back to the end of the partition, and not to the cut, if an outage followed a restore](consumer-skips-after-restore-and-outage.md)
+- [A consumer skipped records after a restore, if it woke before a controller had started](consumer-skips-after-restore-without-controller.md)
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
+- [A consumer that slept after it was refused was served unchecked](consumer-sleeps-through-its-refusal.md)
 - [A copy of the control shard filled a disk to the brim if that shard held more than the catalog](control-shard-copy-fills-the-disk.md)
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
+- [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
 - [`deploy/cluster start` never finished when it replaced a lost machine](deploy-cannot-replace-a-dead-machine.md)
 - [`deploy/cluster` could install half a program](deploy-installs-half-a-program.md)
 - [`deploy/cluster` kept a misspelt founder after the list was put right](deploy-keeps-a-misspelt-founder.md)
 - [`deploy/cluster` overwrote the options that an operator had added](deploy-overwrites-an-operators-options.md)
 - [`deploy/cluster`, run without its state folder, broke the cluster](deploy-without-its-state-breaks-the-cluster.md)
 - [A replica whose state has diverged serves wrong answers until digests are compared](diverged-replica-serves.md)
+- [A controller went on confirming edits behind a record that nobody could decode](edits-after-an-undecodable-record.md)
+- [A producer whose batches are all equal is refused from its next epoch on](equal-batches-are-refused-after-a-new-epoch.md)
+- [Events that follow a watermark of `Time::MAX` are taken in an order that depends on timing](events-after-the-end-of-time.md)
+- [A consumer at an expired offset gets no error while records that were given up follow the trim](expired-offset-before-a-loss-gives-no-error.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
 - [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
@@ -48,6 +57,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Another cluster's folder was adopted if its manifests were damaged, and was written to if it started first](foreign-folder.md)
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
+- [A disk with no byte left cannot free what was written since its last cut (open)](full-disk-keeps-what-follows-its-last-cut.md)
 - [A follower that had filled to the brim could not free the room of deleted streams](full-follower-cannot-make-room.md)
 - [A shard stopped if it lost a node while another of its replicas was too full to catch up](full-follower-is-needed.md)
 - [Two full followers kept even a deletion from committing](full-followers-lock-the-cluster.md)
@@ -61,10 +71,12 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
 - [A leader whose disk hung kept its lead if another node was sick](hung-leader-beside-an-unvisited-node.md)
 - [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
+- [When a Java producer's batch expired, the unanswered batches behind it were stored twice](java-doubles-behind-an-expired-batch.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
+- [A librdkafka consumer deadlocks if it loses every node while it checks its position](librdkafka-deadlocks-in-a-check.md)
 - [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
 - [Consumers could not pass a partition's first or last record after it was given up](lost-first-record-loops-consumers.md)
@@ -89,14 +101,16 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [One reader could take all of a node's memory, by subscriptions or by slow fetches](one-reader-takes-all-memory.md)
 - [A group of three stops if one replica is gone and another crashes](one-replica-gone-and-another-crashed.md)
 - [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
-- [Two kinds of step make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
+- [All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
-- [A library other than librdkafka and franz-go can have a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
+- [Older Sarama, and a few other retries, can have a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md)
 - [After an outage of over a day, producers are refused until an operator accepts the clocks](outage-of-over-a-day.md)
 - [A window's partial aggregate of over 4 MiB stopped its job for good.](oversized-pane-stops-a-job-for-good.md)
+- [The pages of several snapshots, arriving together, filled a follower's disk, and trims could not commit](pages-of-many-copies-fill-a-follower.md)
 - [A panic after a shuffle did not name the input record.](panic-after-a-shuffle-names-no-record.md)
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
+- [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [After franz-go had purged a topic, its next records were acknowledged and not stored](purged-topic-drops-records.md)
 - [A query waited for ever on a former leader whose disk hung on reads](query-waits-for-a-hung-read.md)
@@ -118,8 +132,11 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
+- [Consumers skipped records after a restore that took less than a second](restore-within-a-second.md)
+- [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
 - [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
+- [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
@@ -137,6 +154,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
 - [A takeover waited for ever on a follower whose disk hung](takeover-reads-from-a-hung-disk.md)
+- [A thread that was given a task stalled its other tasks for a quarter of a second](taking-a-task-stalled-its-thread.md)
 - [A task that was stuck while it restored its state was never replaced.](task-stuck-in-restoring.md)
 - [Ten thousand dead workers kept new ones out of the catalog for good](ten-thousand-dead-workers-keep-new-ones-out.md)
 - [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
@@ -145,10 +163,12 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
+- [After a record of the catalog that could not be decoded, nodes took the catalog before it for the current one](undecodable-record-leaves-an-old-catalog.md)
 - [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
+- [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
 - [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
 - [The upgrade that adds `Job::rejects` was refused.](upgrade-cannot-add-rejects.md)
@@ -158,6 +178,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A replica that had never received its shard elected itself on an operator's word](vouch-during-a-drain-empties-a-shard.md)
 - [A vouch could give up records that replicas still had](vouch-gives-up-intact-records.md)
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
+- [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)

@@ -1,9 +1,9 @@
 # Events that follow a watermark of `Time::MAX` are taken in an order that depends on timing
 
-This is open. Billing rejects such a time, so it is not affected.
+This is open. It takes a heartbeat, since an event counts as no later than when it was logged. Billing rejects such a heartbeat.
 
 **How it showed.** In the [review of deferred timers](../reviews/deferred-timers.md), a job with timers behind a shuffle gave other rows after a backlog than live,
-once an event with the greatest possible time had come from a source with no lateness. It has no script.
+once a heartbeat with the greatest possible time had come from a source with no lateness. It has no script.
 
 **Cause.** A shuffled event waits until no sender can have an earlier one, which [later watermarks show](outage-changes-what-timers-do.md). None is later than `Time::MAX`, so such events are taken as they come.
 

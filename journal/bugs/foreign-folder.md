@@ -14,4 +14,4 @@ read-only. It can promise nothing until it has polled a peer anyway. It begins t
 **Cost.** One more file in each folder, and one more sync at a start. The first node of a cluster to start writes its first checkpoint when its peers come, and answers nobody meanwhile.
 
 **Limits.** A folder that has the only replica of some shard needs no peer, so its node writes at once. Two nodes on folders of one foreign cluster confirm each other. In both cases that cluster is simply running, and
-only `--cluster-id` can say that it should not be. A folder in which the opening finds damage gets an empty file that says so.
+only `--cluster-id` can say that it should not be (`known_issue_two_nodes_on_foreign_folders_write_to_them`). A folder in which the opening finds damage gets an empty file that says so.

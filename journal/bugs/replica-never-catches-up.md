@@ -10,4 +10,5 @@ The pacer now counts a shard's growth as it counts pages, with 64 bytes for each
 
 **Tests.** The two that begin with `a_copy_gains_on_a_shard` in `sim/tests/simulator/lagging.rs`.
 
-**Cost, and what remains.** A replica that hardly gains can put 16 MiB in front of its node's commits, where it was 2 MiB. A shard that grows by more than that in each sync would still outrun its copy.
+**Cost, and what remains.** A replica that hardly gains can put 16 MiB in front of its node's commits, where it was 2 MiB. A shard that grows by more than that in each sync would still outrun its copy,
+which `known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_pages` shows with small pages.

@@ -83,3 +83,10 @@ fn a_copy_gains_on_a_shard_whose_writes_are_spread_over_many_tags() {
 fn a_copy_gains_on_a_shard_that_grows_by_more_than_two_pages_in_each_sync() {
     catches_up_under_load(8 << 10, 30, 80);
 }
+
+/// Pages are so small here that the shard grows by more than the largest request in each sync.
+#[test]
+#[should_panic(expected = " rounds")]
+fn known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_pages() {
+    catches_up_under_load(256, 30, 80);
+}

@@ -1,14 +1,21 @@
 //! Events that come after their partition's watermark has reached the end of time.
 
-use tagline_stream::{Job, Sink, Source, Time};
+use tagline_stream::{Decoded, Job, Sink, Source, Time};
 
 use super::{Event, Witness, by_key};
 use crate::rehearse;
 
 fn define(job: &mut Job) {
-    let events = job.read(Source::json("left").timed_by(|event: &Event| event.1));
-    let ordinary = events.filter(|event| event.1 < 1_000);
-    by_key(ordinary).process(Witness::new).write(Sink::json("out"));
+    // Only a heartbeat can carry a watermark beyond the logged time.
+    let source = Source::new("left", |message| {
+        let event: Event = serde_json::from_slice(message.value.unwrap()).unwrap();
+        Ok(if event.1 < 1_000 {
+            Decoded::Event(event, event.1)
+        } else {
+            Decoded::Heartbeat(event.1)
+        })
+    });
+    by_key(job.read(source)).process(Witness::new).write(Sink::json("out"));
 }
 
 /// Every partition leaps to `time`, has events of one key in turn, and then ends.
@@ -22,7 +29,6 @@ fn rows_after_a_leap(time: Time, is_live: bool) -> Vec<Vec<u8>> {
             job.run();
         }
     }
-    job.run();
     let mut rows = Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value));
     rows.sort();
     assert!(rows.len() >= 30, "only {} rows", rows.len());
