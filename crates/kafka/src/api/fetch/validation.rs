@@ -259,7 +259,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "it reads on unchecked")]
     fn known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore() {
-        let fetches = [0, 11].map(|second| (second, EPOCH + 2, Some(EPOCH)));
+        let fetches = Vec::from_iter((0..=11).map(|second| (second, EPOCH + 2, Some(EPOCH))));
         assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
     }
 
