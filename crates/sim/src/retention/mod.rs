@@ -57,7 +57,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         world.client(run.controller).is_settled() && world.client(run.writer).is_settled()
     })?;
     // The limits that are in force at the end must be met.
-    let (mut quiet_from, mut kept) = (world.now(), None);
+    let (mut quiet_from, mut kept, mut is_within) = (world.now(), None, false);
     let catalog = world.client(run.controller).catalog().clone();
     let mut next_look = world.now();
     expect(world, "every stream to come within its limits", |world| {
@@ -65,9 +65,10 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
             next_look = world.now() + ms(100);
             run.tell_agents(world);
             kept = world.client(run.writer).survey(&catalog);
-            if !kept.as_ref().is_some_and(|kept| check::is_within_limits(&catalog, kept)) {
-                quiet_from = world.now();
-            }
+            is_within = kept.as_ref().is_some_and(|kept| check::is_within_limits(&catalog, kept));
+        }
+        if !is_within {
+            quiet_from = world.now();
         }
         // An agent that is out of date must have had time to do harm.
         world.now() >= quiet_from + ms(2500)
