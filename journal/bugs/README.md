@@ -133,6 +133,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
 - [Consumers skipped records after a restore that took less than a second](restore-within-a-second.md)
+- [A run of `simulate retention` could end before it had seen what the streams keep](retention-run-ends-before-its-survey.md)
 - [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
 - [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
@@ -157,6 +158,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A thread that was given a task stalled its other tasks for a quarter of a second](taking-a-task-stalled-its-thread.md)
 - [A task that was stuck while it restored its state was never replaced.](task-stuck-in-restoring.md)
 - [Ten thousand dead workers kept new ones out of the catalog for good](ten-thousand-dead-workers-keep-new-ones-out.md)
+- [A test of a move set its scene only if the newcomer caught up at the right moment](test-of-a-move-depended-on-its-timing.md)
 - [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
 - [The simulator's time checker missed that time had been set far back between two records](the-time-checker-missed-a-low-between-two-records.md)
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)

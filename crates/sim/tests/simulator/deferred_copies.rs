@@ -60,16 +60,26 @@ fn a_follower_asks_nobody_for_the_records_that_are_in_its_own_log() {
 /// The newcomer is cut off a moment before it gets its vote, so it lacks the last records.
 #[test]
 fn a_move_does_not_end_on_the_word_of_a_follower_that_deferred_its_copy() {
-    let mut stage = cluster();
-    stage.disk(SMALL).set_capacity(SMALL_BYTES);
-    let user = stage.user();
-    pour(&mut stage, user, &[bulk(1)], 600);
-    let operator = stage.operator.clone();
-    operator.move_shard(&mut stage, SHARD, vec![LEADER, SPARE, SMALL]);
-    stage.wait_for("the newcomer to catch up", |it| is_level(it, SHARD, SPARE));
+    let begin_move = || {
+        let mut stage = cluster();
+        stage.disk(SMALL).set_capacity(SMALL_BYTES);
+        let user = stage.user();
+        pour(&mut stage, user, &[bulk(1)], 600);
+        let operator = stage.operator.clone();
+        operator.move_shard(&mut stage, SHARD, vec![LEADER, SPARE, SMALL]);
+        (stage, user)
+    };
+    let has_vote = |it: &mut Stage| it.replica(LEADER, SHARD).unwrap().voters.contains(&SPARE);
+    // Runs are deterministic, so an undisturbed one tells when the vote comes.
+    let (mut trial, _) = begin_move();
+    trial.wait_for("its vote", has_vote);
+    let (mut stage, user) = begin_move();
+    stage.wait_for("the moment before", |it| it.now() + ms(30) >= trial.now());
+    assert!(is_level(&stage, SHARD, SPARE), "the newcomer has not caught up");
     stage.cut(LEADER, SPARE);
     pour(&mut stage, user, &[bulk(1)], 1);
-    stage.wait_for("its vote", |it| it.replica(LEADER, SHARD).unwrap().voters.contains(&SPARE));
+    assert!(!has_vote(&mut stage), "the record came after the vote");
+    stage.wait_for("its vote", has_vote);
     stage.stop(LARGE, Stop::PowerCut);
     stage.wait_for("the deferral", |it| it.replica(SMALL, SHARD).unwrap().damaged > 0);
     stage.start(LARGE).unwrap();
