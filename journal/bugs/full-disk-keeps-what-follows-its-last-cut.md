@@ -2,9 +2,10 @@
 
 **How it showed.** About one seed of `simulate room` in a few thousand ends with a node that stays full although everything is trimmed, so that a move or a commit that needs it waits. No record is lost.
 Which seeds do changes with every change to the store. Seeds 373 and 3397 each have.
+At `27585ac`, seeds [373](wiped-follower-has-no-room-for-its-copy.md) and [9373274](room-run-ends-on-full-disks.md) fail for other reasons.
 
 **Cause.** Segments are released when a cut is saved, and a cut waits until the write-ahead log is synced up to it. If the disk refuses that write, trims free only what an earlier cut covers.
-The test shows this. That it is what holds up those seeds is likely, but was not confirmed, and neither was what used up their reserve of 96 KiB.
+The test shows this. No seed has been confirmed to fail because of it.
 
 **What was tried.** Two ways to use up the reserve are closed: [unsynced writes](unsynced-writes-not-counted-against-room.md) and [copied pages](pages-of-many-copies-fill-a-follower.md).
 With real sizes the simulator came nowhere near the end of the reserve, but another program can take it. Making room on the disk ends the wait.

@@ -285,3 +285,58 @@ fn a_follower_that_copies_many_shards_at_once_keeps_the_room_that_trims_need() {
     stage.start(NODES[1]).unwrap();
     stage.finish();
 }
+
+/// Whether a trim commits within a minute, when one follower is left behind and the other is harmed.
+fn does_trim_commit(is_wiped: bool, harm: impl FnOnce(&mut Stage, NodeId)) -> bool {
+    let (mut stage, other, small) = (cluster(), NODES[2], NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    if is_wiped {
+        stage.restart(small, |disk| disk.wipe());
+    }
+    stage.run_for(ms(5000));
+    harm(&mut stage, other);
+    // This entry is larger than what is left of the segment that is being filled.
+    stage.client(user).call(ShardId(1), Command::Trim(vec![(bulk(1), Stamp::ZERO); 1000]));
+    stage.run_for(ms(1000));
+    stage.client(user).call(ShardId(1), Command::Trim(vec![(bulk(1), Stamp::MAX)]));
+    stage.run_for(ms(60_000));
+    let has_committed = stage.client(user).is_settled();
+
+    stage.disk(other).set_capacity(100 * SMALL_BYTES);
+    stage.resume(other);
+    stage.wait_for("the trim, once the other follower is well", |it| it.client(user).is_settled());
+    stage.finish();
+    has_committed
+}
+
+#[test]
+#[should_panic(expected = "the trim that would make room cannot commit")]
+fn known_issue_a_trim_waits_for_a_wiped_follower_that_has_no_room_for_its_copy() {
+    let pause = |stage: &mut Stage, node| stage.pause(node);
+    assert!(does_trim_commit(false, pause), "a follower that has lost nothing defers its copy");
+    assert!(does_trim_commit(true, pause), "the trim that would make room cannot commit");
+}
+
+#[test]
+#[should_panic(expected = "the leader counts on a follower that cannot write")]
+fn known_issue_a_trim_waits_for_a_follower_with_no_byte_left_although_another_could_serve() {
+    let fill = |stage: &mut Stage, node| stage.disk(node).set_capacity(SMALL_BYTES);
+    assert!(does_trim_commit(false, fill), "the leader counts on a follower that cannot write");
+}
+
+/// The refusal is right. It is the audit that asks too much, when `simulate room` ends like this.
+#[test]
+#[should_panic(expected = "for every shard to take a record")]
+fn known_issue_the_audit_demands_a_record_of_disks_that_kept_records_fill() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, None);
+    NODES[1..3].iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
+    let user = stage.user();
+    // A full node first frees its waste.
+    for _ in 0..10 {
+        stage.wait_for("the producer to be refused", |it| !is_taken(it, user, bulk(0)));
+        stage.run_for(ms(5000));
+    }
+    stage.finish();
+}
