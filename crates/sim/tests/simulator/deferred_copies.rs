@@ -139,3 +139,21 @@ fn a_repair_of_a_deferred_copy_leaves_the_room_for_markers_after_a_restart() {
     stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
     stage.finish();
 }
+
+/// The large follower still sends, so it is never silent.
+#[test]
+#[should_panic(expected = "waited in vain for a commit")]
+fn known_issue_a_shard_commits_beside_a_full_follower_although_the_other_hears_nothing() {
+    let mut stage = cluster();
+    stage.disk(SMALL).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.run_for(ms(4000));
+    stage.cut(LEADER, LARGE);
+    stage.client(user).call(SHARD, Command::Trim(vec![(bulk(1), Stamp::MAX)]));
+    stage.wait_for("a commit", |it| it.client(user).is_settled());
+    stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
+
+    stage.mend(LEADER, LARGE);
+    stage.finish();
+}
