@@ -14,7 +14,7 @@ use super::awaited_input::{AwaitedInput, LeftOut};
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
 use super::follower_lag::FollowerLag;
-use super::room::takes_room;
+use super::room::{UnansweredTicks, takes_room};
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
@@ -42,6 +42,7 @@ pub(super) struct Leadership {
     awaited_input: AwaitedInput,
     pub steering: Steering,
     pub follower_lag: FollowerLag,
+    pub unanswered_ticks: UnansweredTicks,
     pub clock_reader: ClockReader,
 }
 
@@ -71,6 +72,7 @@ impl Leadership {
             awaited_input: AwaitedInput::default(),
             steering: Steering::default(),
             follower_lag: FollowerLag::default(),
+            unanswered_ticks: UnansweredTicks::default(),
             clock_reader: ClockReader::default(),
         }
     }

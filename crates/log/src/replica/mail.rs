@@ -68,7 +68,10 @@ impl Replica {
             _ if !self.standing.is_cleared() => {}
             Message::Stopping { record, token } => self.record_stop(from, record, token, cx),
             Message::StopToken(_) | Message::StopRecorded => {}
-            Message::Receiving => self.note_presence(from),
+            Message::Receiving => {
+                self.note_presence(from);
+                self.note_answer(from);
+            }
             Message::Straining => self.handle_straining(from, cx),
             Message::Snapshot { term, checkpoint } => {
                 self.handle_snapshot(from, Some(term), checkpoint, cx)
@@ -92,6 +95,12 @@ impl Replica {
                     self.drop_backlog_if_full(&mut message, cx);
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
                         self.thrift.note_heartbeat_answer(from, cx);
+                    }
+                    if matches!(
+                        message.msg_type,
+                        MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse
+                    ) {
+                        self.note_answer(from);
                     }
                     self.step(message, cx);
                 }

@@ -232,6 +232,7 @@ impl Replica {
         self.skip_needless_repairs(cx);
         self.search_damage(cx);
         self.shrink_tail(cx);
+        self.count_unanswered_tick(cx);
         self.remind_needed(cx);
         self.tick_relief(cx);
         self.tick_wholeness(cx);

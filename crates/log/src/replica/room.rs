@@ -9,7 +9,7 @@
 //!
 //! To Raft all of this is only a link that loses entries, so safety does not depend on it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb;
 
@@ -20,7 +20,7 @@ use crate::node::Context;
 use crate::store::Space;
 use crate::{Command, NodeId, ShardId, WriterId};
 
-/// A voter that owes an answer is no longer counted on after so long a silence.
+/// A voter that owes an answer is no longer counted on after so long without one.
 const ABSENCE_TICKS: u64 = 100;
 /// How often a leader tells a full follower that it is needed, and for how long that holds.
 const REMINDER_TICKS: u64 = 10;
@@ -33,6 +33,11 @@ pub(super) struct Room {
     /// Until this tick, the leader's commits wait for this follower.
     needed_until_tick: u64,
 }
+
+/// For how many ticks a leader has been sending heartbeats to each voter since its last answer. A
+/// follower answers them without its disk, so one that is only slow stays near zero.
+#[derive(Default)]
+pub(super) struct UnansweredTicks(BTreeMap<NodeId, u64>);
 
 /// Whether a command is refused when there is no room. The catalog is not, since it decides what is
 /// deleted.
@@ -51,8 +56,7 @@ impl Replica {
         let mut followers = Vec::from_iter(voters.iter().copied().filter(|&it| it != cx.me));
         followers.sort_by_key(|&node| {
             let matched = raft.prs().get(node.0.into()).map_or(0, |it| it.matched);
-            let is_absent =
-                cx.silence_ticks(node) > ABSENCE_TICKS && matched < raft.raft_log.last_index();
+            let is_absent = self.is_out_of_reach(node, cx) && matched < raft.raft_log.last_index();
             let (space, lacking) =
                 (cx.space_of(node), raft.raft_log.committed.saturating_sub(matched));
             (is_absent, if space >= Space::VeryLow { lacking } else { 0 }, space)
@@ -65,6 +69,31 @@ impl Replica {
             }
         }
         followers
+    }
+
+    /// Whether a follower is silent, or still sends but does not answer this leader.
+    fn is_out_of_reach(&self, node: NodeId, cx: &Context) -> bool {
+        let unanswered = self.leadership.as_ref().and_then(|it| it.unanswered_ticks.0.get(&node));
+        cx.silence_ticks(node).max(unanswered.copied().unwrap_or(0)) > ABSENCE_TICKS
+    }
+
+    /// A quiescent leader sends no heartbeats, so its ticks do not count.
+    pub(super) fn count_unanswered_tick(&mut self, cx: &Context) {
+        let is_awake = !self.is_quiescent();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_awake) else { return };
+        let (UnansweredTicks(ticks), voters) =
+            (&mut leadership.unanswered_ticks, &self.state.members.voters);
+        ticks.retain(|node, _| voters.contains(node));
+        for &follower in voters.iter().filter(|&&it| it != cx.me) {
+            *ticks.entry(follower).or_default() += 1;
+        }
+    }
+
+    /// Notes a message that shows that a follower hears this leader.
+    pub(super) fn note_answer(&mut self, follower: NodeId) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.unanswered_ticks.0.remove(&follower);
+        }
     }
 
     /// How much room there is for an append at this leader.

@@ -142,8 +142,7 @@ fn a_repair_of_a_deferred_copy_leaves_the_room_for_markers_after_a_restart() {
 
 /// The large follower still sends, so it is never silent.
 #[test]
-#[should_panic(expected = "waited in vain for a commit")]
-fn known_issue_a_shard_commits_beside_a_full_follower_although_the_other_hears_nothing() {
+fn a_shard_commits_beside_a_full_follower_although_the_other_hears_nothing() {
     let mut stage = cluster();
     stage.disk(SMALL).set_capacity(SMALL_BYTES);
     let user = stage.user();
@@ -155,5 +154,21 @@ fn known_issue_a_shard_commits_beside_a_full_follower_although_the_other_hears_n
     stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
 
     stage.mend(LEADER, LARGE);
+    stage.finish();
+}
+
+#[test]
+fn a_full_follower_is_not_called_on_because_the_shard_was_quiet_or_the_other_is_slow() {
+    let mut stage = cluster();
+    stage.disk(SMALL).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.run_for(ms(15_000));
+    stage.slow_disk(LARGE, ms(1500));
+    pour(&mut stage, user, &[bulk(1)], 5);
+    assert_eq!(stage.replica(SMALL, SHARD).unwrap().damaged, 0, "it has deferred its copy");
+
+    stage.slow_disk(LARGE, ms(1));
+    give_room(&stage);
     stage.finish();
 }
