@@ -76,6 +76,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
+- [A leader counts on a follower that cannot write, although another could serve (open)](leader-counts-on-a-follower-that-cannot-write.md)
 - [A librdkafka consumer deadlocks if it loses every node while it checks its position](librdkafka-deadlocks-in-a-check.md)
 - [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
@@ -102,6 +103,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A group of three stops if one replica is gone and another crashes](one-replica-gone-and-another-crashed.md)
 - [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
 - [All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
+- [A shard stopped if one follower was full and the other could not hear the leader](one-way-cut-beside-a-full-follower.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
 - [Older Sarama, and a few other retries, can have a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md)
@@ -137,10 +139,12 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
 - [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
+- [A run of `simulate room` can demand a record of disks that kept records fill (open)](room-run-ends-on-full-disks.md)
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
+- [A follower with a slow disk was taken for absent in a new term](slow-follower-taken-for-absent-in-a-new-term.md)
 - [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
 - [After a takeover, `split_late` behind another operator took late events to be on time.](split-late-forgets-its-watermark.md)
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
@@ -182,6 +186,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
+- [A trim cannot commit if it needs a wiped follower that has no room for its copy (open)](wiped-follower-has-no-room-for-its-copy.md)
 - [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
 - [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)

@@ -8,6 +8,7 @@ and never told the full follower that it was [needed](full-follower-is-needed.md
 
 **Fix.** A follower that lacks entries is also absent once it has answered no heartbeat or append for a second. The leader counts only the ticks of its present term in which the shard is not quiescent.
 Heartbeats are answered without the disk, so a slow follower is still counted on. So is one that says that a long message is arriving.
+The first answer in a term [does need the disk](slow-follower-taken-for-absent-in-a-new-term.md), and may take four seconds.
 
 **Test.** `a_shard_commits_beside_a_full_follower_although_the_other_hears_nothing`, in `crates/sim/tests/simulator/deferred_copies.rs`, waited in vain before the fix.
 `a_full_follower_is_not_called_on_because_the_shard_was_quiet_or_the_other_is_slow` guards against a fix that goes too far.

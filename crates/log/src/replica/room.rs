@@ -22,6 +22,8 @@ use crate::{Command, NodeId, ShardId, WriterId};
 
 /// A voter that owes an answer is no longer counted on after so long without one.
 const ABSENCE_TICKS: u64 = 100;
+/// The same for its first answer in a term, which waits until its disk has that term.
+const FIRST_ANSWER_TICKS: u64 = 400;
 /// How often a leader tells a full follower that it is needed, and for how long that holds.
 const REMINDER_TICKS: u64 = 10;
 const NEEDED_TICKS: u64 = 50;
@@ -34,10 +36,21 @@ pub(super) struct Room {
     needed_until_tick: u64,
 }
 
-/// For how many ticks a leader has been sending heartbeats to each voter since its last answer. A
-/// follower answers them without its disk, so one that is only slow stays near zero.
+/// For how many ticks a leader has been sending heartbeats to each voter since its last answer. After
+/// the first, a follower answers them without its disk, so one that is only slow stays near zero.
 #[derive(Default)]
-pub(super) struct UnansweredTicks(BTreeMap<NodeId, u64>);
+pub(super) struct UnansweredTicks {
+    ticks: BTreeMap<NodeId, u64>,
+    /// The peers that have answered in this term.
+    answered: BTreeSet<NodeId>,
+}
+
+impl UnansweredTicks {
+    fn is_overdue(&self, node: NodeId) -> bool {
+        let limit = if self.answered.contains(&node) { ABSENCE_TICKS } else { FIRST_ANSWER_TICKS };
+        self.ticks.get(&node).is_some_and(|&ticks| ticks > limit)
+    }
+}
 
 /// Whether a command is refused when there is no room. The catalog is not, since it decides what is
 /// deleted.
@@ -73,16 +86,15 @@ impl Replica {
 
     /// Whether a follower is silent, or still sends but does not answer this leader.
     fn is_out_of_reach(&self, node: NodeId, cx: &Context) -> bool {
-        let unanswered = self.leadership.as_ref().and_then(|it| it.unanswered_ticks.0.get(&node));
-        cx.silence_ticks(node).max(unanswered.copied().unwrap_or(0)) > ABSENCE_TICKS
+        cx.silence_ticks(node) > ABSENCE_TICKS
+            || self.leadership.as_ref().is_some_and(|it| it.unanswered_ticks.is_overdue(node))
     }
 
     /// A quiescent leader sends no heartbeats, so its ticks do not count.
     pub(super) fn count_unanswered_tick(&mut self, cx: &Context) {
         let is_awake = !self.is_quiescent();
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_awake) else { return };
-        let (UnansweredTicks(ticks), voters) =
-            (&mut leadership.unanswered_ticks, &self.state.members.voters);
+        let (ticks, voters) = (&mut leadership.unanswered_ticks.ticks, &self.state.members.voters);
         ticks.retain(|node, _| voters.contains(node));
         for &follower in voters.iter().filter(|&&it| it != cx.me) {
             *ticks.entry(follower).or_default() += 1;
@@ -92,7 +104,8 @@ impl Replica {
     /// Notes a message that shows that a follower hears this leader.
     pub(super) fn note_answer(&mut self, follower: NodeId) {
         if let Some(leadership) = &mut self.leadership {
-            leadership.unanswered_ticks.0.remove(&follower);
+            leadership.unanswered_ticks.ticks.remove(&follower);
+            leadership.unanswered_ticks.answered.insert(follower);
         }
     }
 

@@ -12,6 +12,7 @@ mod lagging;
 mod lasting_faults;
 mod majorities;
 mod moves;
+mod one_way_cuts;
 mod overload;
 mod packets;
 mod planted;
