@@ -1,6 +1,6 @@
 //! A leader calls on a full follower when the others do not answer it, and at no other time.
 
-use tagline_log::{Command, NodeId, ShardId, Stamp, Tag};
+use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag};
 use tagline_sim::{ClientId, Shape, Stop, User, ms};
 
 use crate::full_disks::{SMALL_BYTES, bulk, cluster, is_level, is_taken, pour, trim};
@@ -190,10 +190,15 @@ fn a_slow_follower_is_still_counted_on_in_a_new_term() {
 #[test]
 fn a_trim_commits_although_a_follower_has_never_heard_the_new_leader() {
     let (mut stage, user) = fill(cluster(), &[SMALL]);
-    stage.pause(LEADER);
+    let term = stage.replica(LEADER, SHARD).unwrap().term;
+    let operator = stage.operator.clone();
+    operator.move_shard(&mut stage, SHARD, vec![LARGE, LEADER, SMALL]);
+    stage.offer_topology(LEADER);
+    stage.step_until(|it| it.replica(LARGE, SHARD).unwrap().term > term);
     stage.cut(LARGE, LEADER);
-    stage.wait_for("a new leader", |it| it.leader(SHARD) == Some(LARGE));
-    stage.resume(LEADER);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.replica(LARGE, SHARD).unwrap().role, Role::Leader);
+    assert!(!has_deferred(&stage, SMALL), "it did not wait for the first answer");
     trim(&mut stage, user, bulk(1));
     finish(stage);
 }
