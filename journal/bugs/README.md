@@ -23,6 +23,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
 - [A user could undo the change that was to lock that user out](changed-user-undoes-the-change.md)
+- [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
 - [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
 - [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
