@@ -9,6 +9,17 @@
 - In this run the newcomer catches up at 4.495 s and gets its vote at 4.6 s. After a cut at 4.495 s the vote is rightly withheld, and it comes once the link is mended. After a cut 20, 40, 60 or 80 ms later it comes although the link is cut.
 - The seed, the load, the faults after the cut and the final check are unchanged, and two new assertions guard the scene. With `can_spare_old_voters` bypassed, the test fails with "waited in vain for the cluster to recover".
 
+## The checker of time (`84f8a85`)
+
+**The checker was wrong, and the new one is as strict as the promise.** See [its page](../bugs/checker-misses-a-jump-before-an-acceptance.md). This review replayed the failing seed before the change, and judged the change by reading.
+
+- The trace bears out the cause. At 1.115 s, after the monotonic jump at 1.100 s, the leader still showed a logged time of 0.962 s. Its next records were logged at 84,799 s, which is the wall clock's leap of 84,798 s
+  and not the monotonic one of 582,947 s, as the page first said. The doubt ended at 1.197 s, and the logged time was then the accepted 68,049 s. Acceptances at 1.58 s and, after a restore, at 3.48 s explain the rest of the step.
+- The promise is that logged time never goes back unless an operator sets it back, and that a minority of clocks cannot move it. An operator did, and both clocks of the only replica had jumped.
+- The new excuse still needs an acceptance between the two records, a step of over ten seconds, and an end no more than ten seconds before the accepted time. It drops only the demand that the operator had seen the time
+  from which the step began, which no document promises. The check against the true time while at most one clock is wrong is unchanged.
+- The second that it allows is shorter than the slowest simulated disk. That can fail a right run, but cannot pass a wrong one. No test pins the seed or the allowance.
+
 ## The expected failures
 
 | test | verdict |

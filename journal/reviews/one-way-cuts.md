@@ -24,4 +24,5 @@ A quiet shard that wakes was checked only by reading and by the fix's own test: 
 
 - If a follower's node sends nothing for a second while its disk stores a new term, the older rule on silence takes it for absent. With syncs of 0.8 to 3 s, the full follower then deferred its copy
   and producers were refused for some seconds, with and without the fix. At 400 ms that did not happen.
+  This is a limit, and breaks no guarantee: it takes a full disk and a stalled one at once, P5 allows refusals during faults, Kafka clients retry this one, and it ends by itself. A leader cannot tell such a follower from a dead one.
 - The scenes check that no copy is deferred without need. They do not measure the bytes left in the reserve, and none ran on real processes.
