@@ -855,3 +855,15 @@ The results were also compared with the README at that commit. Now 53 promises h
 | L4 | While [records that were given up](bugs/job-starts-after-lost-records.md) directly follow a trim, a consumer at an expired offset is moved on without an error. The README at that commit does not list this. |
 | L12 | Trims [cannot always cure](bugs/full-disk-keeps-what-follows-its-last-cut.md) a disk with no byte left. |
 | O4 | A replica is not rebuilt while its shard [outgrows the copy](bugs/replica-never-catches-up.md). |
+
+### The repeat after the last fixes
+
+An auditor who wrote none of the product made runs 505, 652, 808, 809, 810, 812, 901, 902, 904, 905, 907, 908, 910 and 913 once each, side by side, on a release build of `0a6de32`.
+The folders were in memory, and the load was about 35 to 75 on 32 cores. All fourteen were right. Of 1,080,782 acknowledged records, none was lost or stored twice, and no row of billing was wrong.
+That leaves out the records that the restores in 810, 907, 908 and 913 undo on purpose.
+
+These runs have the same gaps as those above, and no `test_*` module or case was repeated. None cuts a link in one direction while a disk is full, so they do not show that [the fix for that](bugs/one-way-cut-beside-a-full-follower.md) works.
+
+The known issues that the README has gained since `2af2a1d` were compared with the results, by reading. Each that breaks a promise breaks one that was already broken, so still 53 held, 28 are broken, and 4 were not checked.
+A [wiped follower with no room](bugs/wiped-follower-has-no-room-for-its-copy.md) and a [follower that cannot write](bugs/leader-counts-on-a-follower-that-cannot-write.md) count against B10, L12 and O4, and [events after the end of time](bugs/events-after-the-end-of-time.md) against J2.
+The README now lists what breaks L4. The [seed that ends on full disks](bugs/room-run-ends-on-full-disks.md) is a fault of its test, and breaks no promise.
