@@ -10,4 +10,4 @@ unused, and deletes the group a week of uptime later. A commit or a new roster u
 **Test.** `a_commit_starts_the_week_afresh_and_a_takeover_does_not` in `crates/kafka/src/groups/tests.rs`.
 
 **Cost.** The groups' journal has a new kind of change, and the log a new query. A takeover takes one more commit, and an idle shard is woken every ten minutes
-besides its clock readings. Downtime does not count, and offsets can last ten minutes longer than a week.
+besides its clock readings. Downtime and [pauses](one-monotonic-clock-jumps.md) do not count, and offsets can last ten minutes longer than a week.

@@ -30,10 +30,22 @@ which demanded the early deletion, and keeps its check that producers are accept
 **Cost.** Records are kept longer by as long as their leader was suspended or stalled, and by up to ten seconds after a jump of its monotonic clock alone.
 Each proposal and each snapshot has one more number, which changed format 17. The fix was [reviewed](../reviews/clock-gaps.md).
 
+## Both clocks jump, and offsets and producers expire
+
+**How it showed.** That fix left the pause out of records' ages alone. The uptime still leapt, so groups' offsets lapsed, and a crowded shard forgot producers that had just written.
+
+**Fix.** The uptime itself leaves out pauses, and the second count that records aged by is gone. A pause [no longer moves the steady time](a-pause-carries-watermarks-ahead.md) either.
+
+**Tests.** `a_jump_of_both_clocks_on_most_nodes_adds_no_uptime_and_an_idle_time_after_it_does` in the simulator, which was the expected failure, and `a_jump_of_both_clocks_has_no_producer_forgotten`.
+
+**Cases that had to change.** Five cases let time pass by just such a jump: `old-groups-never-lapse`, the two that start with `forgotten-producer`, and the two that end with `-numbering` and wait for a producer to be forgotten.
+The first demanded that offsets lapse seconds after their commit, which is this bug, so its old version now fails. Their lengths of time and their verdicts are unchanged.
+`pass_time` in `idle_producers.py` now moves the clocks by two seconds each time that the node reads them, so the node runs through all of that time. Two months take some minutes.
+
+**Cost.** Offsets and idle producers are kept longer by as long as their leader was suspended or stalled, as they already were after downtime. If a limit on groups or producers has been reached,
+newcomers wait that much longer. A snapshot has one number less, which changed format 17.
+
 ## What remains
 
 A jump still ends the sessions of that coordinator's consumers, which costs a rebalance. Clocks that all run fast, or jump by under three seconds at a time, are believed.
-
-A jump of both clocks on most replicas still counts for the uptime, so groups' offsets can lapse and idle producers can be forgotten early
-(`known_issue_a_jump_of_both_clocks_ages_the_offsets_of_groups`). A fix is left to try: `Clock::advance` could leave the pause out of the uptime itself. But `old-groups-never-lapse` and the cases about
-forgotten producers let time pass by just such a jump, and the first demands that offsets then lapse. They would first need another way to let weeks pass.
+The logged time follows a jump of both clocks, since that is what a suspension looks like. If the wall clocks are then put back by over 30 minutes, producers are refused until an operator accepts them.

@@ -5,8 +5,8 @@ With ten proposals in each millisecond, that delayed expiry by a hundred seconds
 
 **Cause.** Each proposal's share of the pause was rounded up to a millisecond, and added to every sample of the shard's ages.
 
-**Fix.** The shard's clock sums the pauses in nanoseconds, and ages are measured by the uptime less that sum. Samples are no longer rewritten.
+**Fix.** The shard's clock leaves each pause out of the uptime, to the nanosecond. Samples are no longer rewritten.
 
 **Test.** `a_pause_that_many_proposals_share_delays_expiry_by_its_own_length`.
 
-**Cost.** A snapshot has one more number, which changed format 17.
+**Cost.** None.

@@ -27,3 +27,15 @@ All but the first were made by reading.
 | Cases that let time pass by a jump of both clocks | They wait for producers, groups or workers to be forgotten, and none waits for retention. The audit jumps one kind of clock at a time, and demands that nothing is deleted. |
 
 A node on which every turn of the driver takes over three seconds ages no records for as long as that lasts. Clocks that all run fast are still believed.
+
+## A second review
+
+This one asked what else goes by the time that a leader counts.
+
+| Attack | Result |
+| --- | --- |
+| The steady time, which caps watermarks | It followed a jump of both clocks at once. [Fixed](../bugs/a-pause-carries-watermarks-ahead.md). |
+| Groups' offsets and idle producers | They aged by the jump, as was known. [Fixed](../bugs/one-monotonic-clock-jumps.md#both-clocks-jump-and-offsets-and-producers-expire). |
+| Several leaps of either clock, some backwards, within and across the ten seconds of grace | In none of 7,776 runs is more time counted outside pauses than the node has run (`no_run_of_leaps_counts_more_outside_pauses_than_the_node_has_run`). |
+| A suspension between the driver's readings of its two clocks | By reading, it is a leap of one clock and then the other, within the grace. |
+| The coordinator's own clock, a job's `history`, and dead workers | By reading, the first drops only groups without offsets, the second leaves out gaps, and forgetting a dead worker loses nothing. |

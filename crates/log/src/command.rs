@@ -334,7 +334,7 @@ pub enum Answer {
     Aged(Stamp),
     /// Who has just committed the question.
     Leader(Leader),
-    /// For how many milliseconds the shard has had a leader. No change of clocks makes it run fast.
+    /// For how many milliseconds the shard has had a running leader. No jump of clocks adds to it.
     Uptime(u64),
 }
 

@@ -4,7 +4,7 @@
 //! can the wall clocks of most nodes. Time counts only as far as both have advanced.
 //!
 //! If both leap, the nodes were suspended or both clocks are wrong, and nothing tells which. That
-//! time counts, but is reported as a pause, which ages no record.
+//! time counts, but is reported as a pause, which ages nothing.
 
 use std::time::Duration;
 
@@ -110,6 +110,20 @@ mod tests {
         }
         assert_eq!(run((1..=100).map(|second| (0, second % 2 * 2))).paused_ns, 0);
         assert!(run([(WEEK, 0); 100]).paused_ns <= 11_000_000_000);
+    }
+
+    #[test]
+    fn no_run_of_leaps_counts_more_outside_pauses_than_the_node_has_run() {
+        let leaps = [(0, 0), (4, 0), (WEEK, 0), (0, 4), (0, WEEK), (0, WEEK.wrapping_neg())];
+        for number in 0..leaps.len().pow(5) {
+            let mut lead = (0, 5 * WEEK);
+            let stopwatch = run((0..5).flat_map(|at| {
+                let (monotonic, wall) = leaps[number / leaps.len().pow(at) % leaps.len()];
+                lead = (lead.0 + monotonic, lead.1.wrapping_add(wall));
+                [lead; 4]
+            }));
+            assert!(stopwatch.elapsed_ns - stopwatch.paused_ns <= 20_000_000_000, "run {number}");
+        }
     }
 
     #[test]

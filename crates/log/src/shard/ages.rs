@@ -1,4 +1,4 @@
-//! How old a shard's records are, by its [uptime](super::clock) less its leaders' pauses.
+//! How old a shard's records are, by its [uptime](super::clock).
 //!
 //! The shard notes its last stamp now and then, and thins these samples out as they grow old. A
 //! record may therefore seem a few percent younger than it is, and never seems older.
@@ -17,7 +17,7 @@ pub(crate) struct Ages {
     samples: Vec<Sample>,
 }
 
-/// Every record at or below `stamp` was logged before the uptime, less pauses, reached `uptime_ms`.
+/// Every record at or below `stamp` was logged before the uptime reached `uptime_ms`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Sample {
     uptime_ms: u64,

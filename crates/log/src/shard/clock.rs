@@ -6,12 +6,12 @@
 //! producers are refused, until the wall clocks come back or an operator accepts them.
 //!
 //! The *steady time* caps watermarks, which can never be taken back. It is like the logged time, but
-//! believes no outage: clocks that are wrong at a boot or an election look just like one. It catches
-//! up at double speed, so wrong clocks move it only by as long as they stay wrong.
+//! believes no outage or pause: clocks that are wrong at a boot, or that all jump, look just like one.
+//! It catches up at double speed, so wrong clocks move it only by as long as they stay wrong.
 //!
 //! The *uptime* is the sum of what the leaders measured between their proposals, as far as their
-//! monotonic clocks and most wall clocks agreed. Everything that expires is aged by it. It outruns
-//! real time only if both kinds of clock jump, so records' [ages](super::ages) leave out such leaps.
+//! monotonic clocks and most wall clocks agreed. It leaves out the leaders' pauses, since a jump of
+//! both kinds of clock looks just like one. Everything that expires is aged by it.
 
 use std::fmt;
 use std::ops::Range;
@@ -133,8 +133,6 @@ pub(crate) struct Clock {
     /// Goes back only when an operator accepts an earlier time.
     logged_ns: u64,
     uptime_ns: u64,
-    /// The part of the uptime in which the leaders did not run.
-    paused_ns: u64,
     /// The last reading of the wall clocks, if it was not believed.
     doubted_ns: Option<u64>,
     /// Whether time may have passed unmeasured since the wall clocks were last believed.
@@ -163,11 +161,6 @@ impl Clock {
 
     pub fn uptime_ms(&self) -> u64 {
         self.uptime_ns / MILLISECOND_NS
-    }
-
-    /// The uptime less the leaders' pauses.
-    pub fn running_ms(&self) -> u64 {
-        self.uptime_ns.saturating_sub(self.paused_ns) / MILLISECOND_NS
     }
 
     pub fn skew(&self) -> Option<ClockSkew> {
@@ -215,22 +208,22 @@ impl Clock {
         // An election or a restart does not make clocks plausible that were already in doubt.
         self.has_gap |= elapsed_ns.is_none() && self.doubted_ns.is_none();
         let elapsed_ns = elapsed_ns.unwrap_or(0);
-        self.uptime_ns = self.uptime_ns.saturating_add(elapsed_ns);
-        self.paused_ns = self.paused_ns.saturating_add(paused_ns);
+        let running_ns = elapsed_ns.saturating_sub(paused_ns);
+        self.uptime_ns = self.uptime_ns.saturating_add(running_ns);
         let expected_ns = self.logged_ns.saturating_add(elapsed_ns);
         if self.is_plausible(wall_ns, expected_ns) {
             let slowest =
-                |from_ns: u64| from_ns.saturating_add(elapsed_ns - elapsed_ns / SLEW_DIVISOR);
+                |from_ns: u64, by_ns: u64| from_ns.saturating_add(by_ns - by_ns / SLEW_DIVISOR);
             let jump_ns = if self.has_gap { MAX_STEADY_GAP_NS } else { MAX_JUMP_NS };
             // The idle time before a leap was seen is not time spent catching up with it.
             let (from_ns, doubled_ns) = match self.wall_lead_ns {
-                0 if self.steady_ns > 0 => (self.steady_ns.saturating_add(elapsed_ns), 0),
-                _ => (self.steady_ns, elapsed_ns),
+                0 if self.steady_ns > 0 => (self.steady_ns.saturating_add(running_ns), 0),
+                _ => (self.steady_ns, running_ns),
             };
-            self.steady_ns =
-                approach(from_ns, wall_ns, doubled_ns, jump_ns).max(slowest(self.steady_ns));
+            let least_ns = slowest(self.steady_ns, running_ns);
+            self.steady_ns = approach(from_ns, wall_ns, doubled_ns, jump_ns).max(least_ns);
             self.wall_lead_ns = wall_ns.saturating_sub(self.steady_ns);
-            self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns)));
+            self.set(self.approach(wall_ns, elapsed_ns).max(slowest(self.logged_ns, elapsed_ns)));
             // The steady time is ahead by as long as the clocks were.
             if self.steady_ns > wall_ns.saturating_add(HARMLESS_LEAP_DURATION_NS) {
                 self.peak_ns = self.peak_ns.max(self.logged_ns.min(self.wall_ns));
@@ -238,7 +231,7 @@ impl Clock {
             self.wall_ns = wall_ns;
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
-            self.steady_ns = self.steady_ns.saturating_add(elapsed_ns);
+            self.steady_ns = self.steady_ns.saturating_add(running_ns);
         }
     }
 

@@ -202,13 +202,13 @@ impl ShardState {
             effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
         }
         effects.appended.drain(&mut self.tags, &self.clock, &mut take);
-        self.ages.note(self.clock.running_ms(), self.last_stamp);
+        self.ages.note(self.clock.uptime_ms(), self.last_stamp);
         (outcomes, effects.others)
     }
 
     /// See [`Query::OlderThan`](crate::Query::OlderThan).
     pub fn older_than(&self, age_ms: u64) -> Stamp {
-        self.ages.older_than(age_ms, self.clock.running_ms())
+        self.ages.older_than(age_ms, self.clock.uptime_ms())
     }
 
     fn execute<'a>(

@@ -54,6 +54,14 @@ impl Stage {
         }
     }
 
+    /// How far the logged time and the wall clocks were ahead of the steady time, at each record.
+    fn leads_in_minutes(&mut self, records: usize) -> Vec<[u32; 2]> {
+        let read = self.read(ReadSpec::new([ORDERS]));
+        self.wait_for("the records", |it| it.history.borrow()[read].slices().count() == records);
+        let leads = |it: &Slice| [it.mark.lead.logged_s, it.mark.lead.wall_s];
+        self.history.borrow()[read].slices().map(|it| leads(it).map(|s| s.div_ceil(60))).collect()
+    }
+
     #[track_caller]
     fn assert_nothing_has_aged(&mut self) {
         let lifetime_ms = self.now().as_millis() as u64;
@@ -204,11 +212,22 @@ fn a_jump_of_both_clocks_on_most_nodes_ages_no_record_and_an_idle_time_after_it_
 
 /// Groups' offsets and idle producers age by the uptime.
 #[test]
-#[should_panic(expected = "a week of uptime has passed at once")]
-fn known_issue_a_jump_of_both_clocks_ages_the_offsets_of_groups() {
-    let (mut stage, _) = after_a_jump_of_both_clocks(1, 1, 8 * DAY_MS);
-    let Answer::Uptime(uptime_ms) = stage.ask_home(Query::Uptime) else { panic!("no uptime") };
-    assert!(uptime_ms < 7 * DAY_MS as u64, "a week of uptime has passed at once");
+fn a_jump_of_both_clocks_on_most_nodes_adds_no_uptime_and_an_idle_time_after_it_does() {
+    for (replicas, jumping) in [(1, 1), (3, 2), (3, 3)] {
+        let (mut stage, _) = after_a_jump_of_both_clocks(replicas, jumping, 8 * DAY_MS);
+        stage.run_for(ms(70_000));
+        let Answer::Uptime(uptime_ms) = stage.ask_home(Query::Uptime) else { panic!("no uptime") };
+        assert!((55_000..=stage.now().as_millis() as u64).contains(&uptime_ms), "{uptime_ms}");
+    }
+}
+
+#[test]
+fn a_jump_of_both_clocks_on_most_nodes_is_noted_in_later_records_as_a_leap() {
+    for (replicas, jumping) in [(1, 1), (3, 2), (3, 3)] {
+        let (mut stage, _) = after_a_jump_of_both_clocks(replicas, jumping, 25 * 60_000);
+        stage.produce().unwrap();
+        assert_eq!(stage.leads_in_minutes(3), [[0, 0], [0, 0], [25, 25]]);
+    }
 }
 
 #[test]
@@ -222,12 +241,7 @@ fn a_leap_at_a_boot_is_noted_in_each_record_for_good() {
         stage.save(writer, ORDERS);
     }
     stage.reboot_all(0);
-    let reader = stage.user();
-    let read = stage.client(reader).read(ReadSpec::new([ORDERS]));
-    stage.wait_for("the records", |stage| stage.history.borrow()[read].slices().count() == 5);
-    let minutes = |it: &Slice| [it.mark.lead.logged_s, it.mark.lead.wall_s].map(|s| s.div_ceil(60));
-    let leads = Vec::from_iter(stage.history.borrow()[read].slices().map(minutes));
-    assert_eq!(leads, [[0, 0], [25, 25], [25, 25], [25, 0], [25, 0]]);
+    assert_eq!(stage.leads_in_minutes(5), [[0, 0], [25, 25], [25, 25], [25, 0], [25, 0]]);
     stage.history.borrow_mut().clocks_were_wild = true;
     stage.finish();
 }

@@ -92,6 +92,19 @@ fn the_steady_time_makes_no_leap_whether_or_not_there_was_an_election() {
     }
 }
 
+/// Both clocks leap 25 minutes after an idle minute, and the wall clocks are then put right.
+#[test]
+fn the_steady_time_makes_no_leap_over_a_pause_whatever_the_wall_clocks_show() {
+    for wall in [START + 26, START + DAY] {
+        let mut clock = started();
+        let (elapsed_ns, paused_ns) = (Some(26 * MINUTE_NS), 25 * MINUTE_NS);
+        clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns });
+        assert_eq!((clock.logged_ns / MINUTE_NS, leads(&clock)[0]), (START + 26, 25));
+        read(&mut clock, START + 1, Some(0));
+        assert_eq!(clock.steady_ns, (START + 1) * MINUTE_NS);
+    }
+}
+
 #[test]
 fn a_step_after_an_idle_minute_does_not_move_the_steady_time() {
     let mut clock = started();

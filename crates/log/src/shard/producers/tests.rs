@@ -169,6 +169,17 @@ fn a_step_of_the_clocks_has_no_producer_forgotten() {
 }
 
 #[test]
+fn a_jump_of_both_clocks_has_no_producer_forgotten() {
+    let mut shard = Shard::small(HERE);
+    shard.serve(0..90, 1);
+    let wall_ns = 2 * IDLE_MS * 1_000_000;
+    let clock = ClockReading { wall_ns, elapsed_ns: Some(wall_ns), paused_ns: wall_ns };
+    let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
+    shard.state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
+    assert_eq!(shard.state.producers.producers(), 90);
+}
+
+#[test]
 fn a_full_table_says_so_and_refuses_newcomers_rather_than_forget_one_that_may_still_retry() {
     let (mut shard, full) = (Shard::new(HERE), MAX_PRODUCERS as u64);
     shard.serve(0..full, 1);

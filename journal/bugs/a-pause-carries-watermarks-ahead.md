@@ -1,0 +1,14 @@
+# A jump of both clocks lifted the cap on watermarks at once
+
+**How it showed.** It was found in [a review](../reviews/clock-gaps.md#a-second-review), and has no case. In the simulator, both clocks of most of a shard's nodes jumped by 25 minutes, and the next record
+was marked as if nothing had leapt. An event from a producer that shared the error would have carried a watermark along for good, however soon the clocks were put right.
+That is how clicks [went unbilled](clock-step-during-failover.md) before there was a steady time. `status` gave no warning of the leap.
+
+**Cause.** The steady time believes no outage, but it advanced by all the time that the leader had counted. That includes a pause, which looks the same as a jump of both clocks.
+
+**Fix.** The steady time advances only by the time in which the leader ran. It takes a pause for a step of the clocks: it jumps over one of up to a minute, and catches up with a longer one at double speed.
+
+**Tests.** `the_steady_time_makes_no_leap_over_a_pause_whatever_the_wall_clocks_show`, and `a_jump_of_both_clocks_on_most_nodes_is_noted_in_later_records_as_a_leap` in the simulator.
+What jobs do with such a mark is tested in `crates/billing/tests/clocks.rs`.
+
+**Cost.** After a real suspension of over a minute, billing's windows are late for about as long again unless an operator accepts the clocks, and other jobs pause for up to 30 s. An outage already cost the same.
