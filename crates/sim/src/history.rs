@@ -19,8 +19,7 @@ pub struct Acceptance {
     pub skew: ClockSkew,
     /// When the command was given.
     pub when: Duration,
-    /// Whether that leader had yet to apply its log, or a jump of its monotonic clock. Either may
-    /// bring a later logged time.
+    /// Whether that leader had yet to apply its log, which may hold a later logged time.
     pub may_be_outdated: bool,
 }
 

@@ -74,7 +74,12 @@ fn unexcused_step_back(
         let is_excused = |to_ms, until| {
             let between =
                 accepted.iter().filter(|it| (earlier.earliest..=until).contains(&it.when));
-            was_set_back(earlier.logged_ms, to_ms, between.copied())
+            // A leader shows the time of what it has applied, and a record in flight may have a later one.
+            let mark = |it: &Acceptance| Acceptance {
+                may_be_outdated: it.may_be_outdated || it.when < earlier.latest,
+                ..*it
+            };
+            was_set_back(earlier.logged_ms, to_ms, between.map(mark))
         };
         let mut passed = lows.iter().filter(|it| it.0 <= later.logged_ms && it.1 <= later.latest);
         let is_low_excused = |&(low_ms, when): &(u64, Duration)| is_excused(low_ms, when);
@@ -174,6 +179,19 @@ mod tests {
         assert!(!passes(false, NOW - HOUR, NOW - HOUR));
         assert!(!passes(true, NOW - HOUR, NOW - 2 * HOUR));
         assert!(!passes(true, NOW - 1000, NOW - 900));
+    }
+
+    #[test]
+    fn only_a_record_in_flight_may_have_a_later_time_than_the_operator_was_shown() {
+        let passes = |sent_ms, wall_ms, to_ms| {
+            let timeline = [record(sent_ms, STORED, NOW), record(600, STORED, to_ms)];
+            passes(&timeline, NOW - 2 * HOUR, wall_ms)
+        };
+        assert!(passes(495, NOW - HOUR, NOW - HOUR));
+        assert!(!passes(490, NOW - HOUR, NOW - HOUR), "it was acknowledged before");
+        assert!(!passes(501, NOW - HOUR, NOW - HOUR), "it was sent afterwards");
+        assert!(!passes(495, NOW - HOUR, NOW - 2 * HOUR));
+        assert!(!passes(495, NOW - 1000, NOW - 900));
     }
 
     #[test]

@@ -8,20 +8,12 @@ use tagline_log::{Command, Node, Role, ShardId};
 use super::hosts::CONSOLE;
 use crate::history::Acceptance;
 
-/// How long a jump of a leader's monotonic clock may take to show in its status, behind a slow disk.
-const JUMP_DELAY: Duration = Duration::from_secs(1);
-
 /// Does what `tagline clock accept` does, for the shards that `node` leads.
-pub(super) fn accept_clocks(
-    node: &mut Node,
-    now: Duration,
-    last_jump: Option<Duration>,
-) -> Vec<(ShardId, Acceptance)> {
+pub(super) fn accept_clocks(node: &mut Node, now: Duration) -> Vec<(ShardId, Acceptance)> {
     let mut accepted = Vec::new();
     for led in node.status().replicas.into_iter().filter(|it| it.role == Role::Leader) {
         let (shard, Some(skew)) = (led.shard, led.clock_skew) else { continue };
-        let has_just_jumped = last_jump.is_some_and(|at| now < at + JUMP_DELAY);
-        let may_be_outdated = has_just_jumped || node.leading().all(|(it, _)| it != shard);
+        let may_be_outdated = node.leading().all(|(it, _)| it != shard);
         accepted.push((shard, Acceptance { skew, when: now, may_be_outdated }));
         let call = Request::Call(RequestId(0), shard, Command::AcceptClocks(skew.wall_ms).into());
         node.handle_request(CONSOLE, call).expect("the command is well formed");

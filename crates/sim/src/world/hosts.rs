@@ -53,7 +53,6 @@ pub(super) struct Process {
     started: Duration,
     /// By how much its monotonic clock has jumped since.
     jumped: Duration,
-    last_jump: Option<Duration>,
     inbox: Vec<Input>,
     jobs: BTreeMap<u64, Job>,
 }
@@ -130,7 +129,6 @@ impl World {
             node,
             started,
             jumped,
-            last_jump: None,
             inbox,
             jobs,
         });
@@ -215,9 +213,7 @@ impl World {
 
     /// Has a running node's monotonic clock jump ahead, and not its wall clock.
     pub fn jump_monotonic_clock(&mut self, id: NodeId, by: Duration) {
-        let now = self.now;
-        let Some(process) = self.process(id) else { return };
-        (process.jumped, process.last_jump) = (process.jumped + by, Some(now));
+        self.process(id).into_iter().for_each(|process| process.jumped += by);
     }
 
     /// Has an operator accept the clocks of any shard that doubts them, now or later.
@@ -321,8 +317,7 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
-        let Some(Process { node, started, jumped, last_jump, inbox, .. }) = &mut host.process
-        else {
+        let Some(Process { node, started, jumped, inbox, .. }) = &mut host.process else {
             return;
         };
         node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
@@ -345,7 +340,7 @@ impl World {
         if is_tick {
             node.handle_tick();
             if let Some(accepted) = &mut self.accepted_clocks {
-                accepted.extend(accept_clocks(node, self.now, *last_jump));
+                accepted.extend(accept_clocks(node, self.now));
             }
         }
         node.flush();

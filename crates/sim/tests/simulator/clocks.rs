@@ -230,6 +230,54 @@ fn a_jump_of_both_clocks_on_most_nodes_is_noted_in_later_records_as_a_leap() {
     }
 }
 
+/// A leap of the wall clock counts once the monotonic clock has made it too. The shard's time then
+/// passes that of the clock, and is set back by an operator who has yet to be shown any of that.
+#[test]
+fn clocks_may_be_accepted_while_a_leap_of_the_logged_time_waits_for_a_slow_disk() {
+    for wait_ms in [100, 1200, 2200] {
+        let mut stage = Stage::group(1);
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+        for error_ms in [-DAY_MS / 4, DAY_MS / 2] {
+            stage.set_clock(NODES[0], error_ms);
+            stage.run_for(ms(500));
+        }
+        stage.slow_disk(NODES[0], ms(2500));
+        stage.jump_monotonic_clock(NODES[0], ms(DAY_MS as u64));
+        let record = stage.append(writer, ORDERS);
+        stage.run_for(ms(wait_ms));
+        stage.slow_disk(NODES[0], ms(0));
+        stage.accept_clocks_from_now_on();
+        stage.outcome(record);
+        stage.wait_for("the clocks to be accepted", |stage| stage.skew().is_none());
+        stage.save(writer, ORDERS);
+        stage.history.borrow_mut().clocks_were_wild = true;
+        stage.finish();
+    }
+}
+
+/// The same without a jump of the monotonic clock: after a boot, a step ahead passes for an outage.
+#[test]
+fn clocks_may_be_accepted_while_an_outage_that_was_believed_waits_for_a_slow_disk() {
+    let mut stage = Stage::group(1);
+    stage.produce().unwrap();
+    stage.set_clock(NODES[0], -DAY_MS / 4);
+    stage.restart(NODES[0], |_| {});
+    let writer = stage.writer(HOME);
+    stage.slow_disk(NODES[0], ms(500));
+    stage.set_clock(NODES[0], DAY_MS / 4);
+    let record = stage.append(writer, ORDERS);
+    stage.run_for(ms(100));
+    stage.set_clock(NODES[0], -DAY_MS / 4);
+    stage.slow_disk(NODES[0], ms(0));
+    stage.accept_clocks_from_now_on();
+    stage.outcome(record);
+    stage.wait_for("the clocks to be accepted", |stage| stage.skew().is_none());
+    stage.save(writer, ORDERS);
+    stage.history.borrow_mut().clocks_were_wild = true;
+    stage.finish();
+}
+
 #[test]
 fn a_leap_at_a_boot_is_noted_in_each_record_for_good() {
     let mut stage = Stage::group(3);
