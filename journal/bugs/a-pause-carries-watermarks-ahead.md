@@ -1,8 +1,7 @@
-# A jump of both clocks lifted the cap on watermarks at once
+# A jump of both clocks for two seconds left all later clicks unbilled
 
-**How it showed.** It was found in [a review](../reviews/clock-gaps.md#a-second-review), and has no case. In the simulator, both clocks of most of a shard's nodes jumped by 25 minutes, and the next record
-was marked as if nothing had leapt. An event from a producer that shared the error would have carried a watermark along for good, however soon the clocks were put right.
-That is how clicks [went unbilled](clock-step-during-failover.md) before there was a steady time. `status` gave no warning of the leap.
+**How it showed.** It was found in [a review](../reviews/clock-gaps.md#a-second-review). In `a-pause-carries-watermarks-ahead`, both clocks of the only node jumped by 25 minutes, and a producer shared the error.
+The wall clock was put right after two seconds, and yet 0 of 100 later clicks were charged. Clicks [went unbilled](clock-step-during-failover.md) in the same way before there was a steady time.
 
 **Cause.** The steady time believes no outage, but it advanced by all the time that the leader had counted. That includes a pause, which looks the same as a jump of both clocks.
 
