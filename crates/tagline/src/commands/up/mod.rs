@@ -12,7 +12,7 @@ use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use futures::future::{join_all, try_join_all};
 use tagline_control::Admin;
-use tagline_control::status::Status;
+use tagline_control::status::{NodeStatus, ShardStatus, Status};
 use tagline_log::{Client, Contact, Membership};
 use tagline_monitor::{flush_stderr, print_to_stderr};
 use tokio::net::TcpStream;
@@ -173,7 +173,8 @@ async fn connect(contact: &Contact) -> Admin {
     }
 }
 
-/// Waits until these processes are all in the catalog and answering, and every replica is whole.
+/// Waits until these processes are all in the catalog and answering, and every replica that has room
+/// is whole.
 async fn wait_until_usable(admin: &Admin, pids: &[u32]) {
     let mut usable_since = None;
     let mut explain_at = Instant::now() + 3 * SETTLE;
@@ -201,11 +202,15 @@ async fn wait_until_usable(admin: &Admin, pids: &[u32]) {
 fn is_usable(status: &Status, pids: &[u32]) -> bool {
     status.controller.is_some()
         && status.nodes.iter().filter(|it| it.up && pids.contains(&it.pid)).count() == pids.len()
-        && status.shards.iter().all(|shard| {
-            let is_up = |id: u32| status.nodes.iter().any(|node| node.id == id && node.up);
-            let mut present = shard.replicas.iter().filter(|id| is_up(id.0));
-            shard.leader.is_some() && present.all(|id| shard.in_sync.contains(id))
-        })
+        && status.shards.iter().all(|shard| is_shard_usable(shard, &status.nodes))
+}
+
+/// A replica on a full disk may be left behind until there is room, which it may take a job to make.
+fn is_shard_usable(shard: &ShardStatus, nodes: &[NodeStatus]) -> bool {
+    let can_catch_up =
+        |id: u32| nodes.iter().any(|node| node.id == id && node.up && !node.disk_full);
+    let mut awaited = shard.replicas.iter().filter(|id| can_catch_up(id.0));
+    shard.leader.is_some() && awaited.all(|id| shard.in_sync.contains(id))
 }
 
 async fn patiently<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
@@ -215,5 +220,52 @@ async fn patiently<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
             Err(_) if Instant::now() < deadline => sleep(POLL).await,
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_control::status::Role;
+    use tagline_log::{NodeId, ShardId};
+
+    use super::*;
+
+    fn nodes(full: u32) -> [NodeStatus; 3] {
+        [1, 2, 3].map(|id| NodeStatus {
+            id,
+            role: Role::Log,
+            pid: id,
+            address: String::new(),
+            rack: String::new(),
+            dir: String::new(),
+            up: true,
+            draining: false,
+            codes: Vec::new(),
+            disk_bytes: 0,
+            written_bytes: 0,
+            disk_full: id == full,
+        })
+    }
+
+    #[test]
+    fn a_replica_that_is_behind_is_waited_for_unless_its_disk_is_full() {
+        let replicas = [1, 2, 3].map(NodeId).to_vec();
+        let shard = ShardStatus {
+            id: ShardId(1),
+            leader: Some(NodeId(1)),
+            in_sync: replicas[..2].to_vec(),
+            wanted: replicas.clone(),
+            replicas,
+            term: 1,
+            records: 0,
+            bytes: 0,
+            fenced_appends: 0,
+            clock_skew: None,
+            clock_notice: None,
+            mended: Vec::new(),
+        };
+        assert!(!is_shard_usable(&shard, &nodes(2)));
+        assert!(is_shard_usable(&shard, &nodes(3)));
+        assert!(!is_shard_usable(&ShardStatus { leader: None, ..shard }, &nodes(3)));
     }
 }
