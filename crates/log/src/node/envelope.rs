@@ -140,7 +140,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             match route {
                 Route::Live => replica.handle_trickle(peer, &mut self.context),
-                Route::Bulk => replica.await_copy(),
+                Route::Bulk => replica.await_copy(peer, &self.context),
             }
         }
     }

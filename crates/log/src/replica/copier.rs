@@ -8,6 +8,8 @@
 //! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
 //! and pages are made larger while the copy hardly gains on its shard.
 
+mod slow_links;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
@@ -37,8 +39,9 @@ pub(super) struct Copier {
     pub wants: VecDeque<Want>,
     /// The request for the first want, if one is out.
     pub request: Option<u64>,
-    /// The peer that the last request went to.
+    /// The peer that the last request went to, and when.
     asked: Option<NodeId>,
+    asked_tick: u64,
     last_id: u64,
     /// Ticks until that request is given up, or until the next may be sent.
     wait_ticks: u32,
@@ -171,13 +174,6 @@ impl Replica {
     pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp) {
         tracing::warn!(shard = %self.shard, %tag, %after, %through, "slices are damaged; asking peers");
         self.copier.wants.push_back(Want::new(vec![(tag, after)], through, Some(after)));
-    }
-
-    /// Something long is arriving, which may be the page that was asked for.
-    pub fn await_copy(&mut self) {
-        if self.copier.request.is_some() {
-            self.copier.wait_ticks = self.copier.wait_ticks.max(PATIENCE_TICKS);
-        }
     }
 
     pub(super) fn handle_snapshot(
@@ -327,7 +323,7 @@ impl Replica {
             let request = Message::Copy { id, tags, through, past: self.past, doublings };
             let peer = peers[copier.turn % peers.len()];
             self.send(peer, request, cx);
-            self.copier.asked = Some(peer);
+            (self.copier.asked, self.copier.asked_tick) = (Some(peer), cx.ticks);
             self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
             (self.copier.request, self.copier.last_id) = (Some(id), id);
         }

@@ -88,6 +88,7 @@ impl Replica {
             Message::Behind(index) => self.handle_behind(from, index),
             Message::Whole(changes) => self.wholeness.handle_whole(from, changes, cx),
             Message::Deferring => self.wholeness.handle_deferring(from, cx),
+            Message::HasSnapshot(term) => self.handle_has_snapshot(from, term, cx),
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {

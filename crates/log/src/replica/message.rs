@@ -125,6 +125,8 @@ pub(crate) enum Message {
     Whole(u64),
     /// From a follower that has yet to make up for a copy that it deferred.
     Deferring,
+    /// From a follower that has the snapshot of the leader of this term, and is copying its slices.
+    HasSnapshot(u64),
 }
 
 impl Letter {
@@ -138,6 +140,7 @@ impl Letter {
                 other,
                 Message::Wake
                     | Message::Deferring
+                    | Message::HasSnapshot(_)
                     | Message::Digest { .. }
                     | Message::Conflict
                     | Message::LifeOf(..)

@@ -229,6 +229,7 @@ impl Replica {
         }
         self.time_followers(cx);
         self.copier.handle_tick();
+        self.confirm_snapshot(cx);
         self.skip_needless_repairs(cx);
         self.search_damage(cx);
         self.shrink_tail(cx);

@@ -26,6 +26,8 @@ const SICK_DRAIN_TICKS: u64 = 12;
 const SICK_RETRY_TICKS: u64 = 50;
 /// A snapshot may have been lost, so it is offered again this often.
 const SNAPSHOT_TICKS: u64 = 50;
+/// A follower's word that it has the snapshot holds for this long.
+const CONFIRMED_TICKS: u64 = 30;
 
 #[derive(Default)]
 pub(super) struct Steering {
@@ -39,6 +41,8 @@ pub(super) struct Steering {
     /// When the heir takes over although proposals are in flight.
     drain_deadline: Option<u64>,
     sick_retry_tick: u64,
+    /// Until when each follower is taken to have a snapshot, and so is not sent another.
+    snapshot_confirmed_until: BTreeMap<NodeId, u64>,
     pub standstills: Standstills,
 }
 
@@ -53,7 +57,9 @@ impl Replica {
             leadership.steering = Steering { sick_retry_tick, ..Steering::default() };
         }
         if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
-            for peer in self.state.members.all() {
+            let confirmed = &mut leadership.steering.snapshot_confirmed_until;
+            confirmed.retain(|_, until| cx.ticks < *until);
+            for peer in self.state.members.all().filter(|peer| !confirmed.contains_key(peer)) {
                 self.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
             }
         }
@@ -65,6 +71,13 @@ impl Replica {
                 None if self.leave_if_cut_off(cx) => {}
                 None => self.change_members(cx),
             }
+        }
+    }
+
+    pub(super) fn handle_has_snapshot(&mut self, follower: NodeId, term: u64, cx: &Context) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == term) {
+            let until = cx.ticks + CONFIRMED_TICKS;
+            leadership.steering.snapshot_confirmed_until.insert(follower, until);
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Trio {
     disks: BTreeMap<NodeId, MemoryDisk>,
     responses: Vec<Response>,
     pub network: Network,
+    /// If set, what takes a bulk connection is put here with its two ends, for the test to deliver.
+    pub bulk: Option<Vec<(NodeId, NodeId, Envelope)>>,
     tick: u32,
     last_id: u64,
 }
@@ -39,7 +41,7 @@ impl Trio {
         let disks = NODES.map(|node| (node, MemoryDisk::new(node.0.into()))).into();
         let (nodes, responses, network) =
             (BTreeMap::new(), Vec::new(), Box::new(|_, _: &mut _| true));
-        let mut trio = Self { nodes, disks, responses, network, tick: 0, last_id: 0 };
+        let mut trio = Self { nodes, disks, responses, network, bulk: None, tick: 0, last_id: 0 };
         NODES.into_iter().for_each(|node| trio.start(node));
         trio.wait_for("the first node to lead", |trio| trio.leader() == Some(NODES[0]));
         trio
@@ -124,6 +126,11 @@ impl Trio {
         }) {
             match output {
                 Output::Job(job) => self.nodes.get_mut(&from).unwrap().handle_done(job.run()),
+                Output::Send { to, route: Route::Bulk, envelope }
+                    if let Some(bulk) = &mut self.bulk =>
+                {
+                    bulk.push((from, to, envelope))
+                }
                 Output::Send { to, mut envelope, .. } => {
                     if let Some(node) = self.nodes.get_mut(&to)
                         && (self.network)(to, &mut envelope)
