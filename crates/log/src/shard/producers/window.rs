@@ -78,7 +78,9 @@ impl Window {
             recent += u64::from(batch.count);
             if behind == recent && count == batch.count {
                 let differs = batch.checksum.zip(checksum).is_some_and(|(old, new)| old != new);
-                let was_answered = may_restart && serial.first == 0 && recent > u64::from(count);
+                // A batch that comes after others starts at zero only because the numbers wrapped.
+                let is_first = serial.first == 0 && recent >= u64::from(self.stored);
+                let was_answered = may_restart && is_first && recent > u64::from(count);
                 let repeat = Verdict::Repeat(Some(batch.at));
                 return if differs || was_answered { Err(Refusal::OutOfOrder) } else { Ok(repeat) };
             }

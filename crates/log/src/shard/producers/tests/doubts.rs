@@ -96,6 +96,21 @@ fn a_retry_is_recognised_across_the_wrap_and_a_batch_that_is_ahead_is_not_taken_
 }
 
 #[test]
+fn a_batch_that_starts_at_zero_because_the_numbers_have_wrapped_is_not_taken_for_a_new_count() {
+    let part = |first, count| {
+        let serial = Serial { source: 0, epoch: 0, first, owner: 0 };
+        Part { checksum: NonZeroU32::new(count), may_restart: true, ..Part::new(serial, count) }
+    };
+    let (mut window, at) = (Window::EMPTY, Published { offset: 0, logged_ms: 0 });
+    for (first, count) in [(0, 1 << 30), (1 << 30, 1 << 30), (0, 10), (10, 5)] {
+        window.record(part(first, count), 0, at);
+    }
+    assert!(matches!(window.check(part(0, 10), 0), Ok(Verdict::Repeat(Some(_)))));
+    let other_contents = Part { checksum: NonZeroU32::new(1), ..part(0, 10) };
+    assert!(matches!(window.check(other_contents, 0), Err(Refusal::OutOfOrder)));
+}
+
+#[test]
 fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
     let mut shard = Shard::small(HERE);
     shard.serve(0..100, 1);
