@@ -67,15 +67,22 @@ fn no_peer_can(
     replicas: &[(NodeId, &ReplicaStatus)],
 ) -> String {
     let command = format!("tagline shard skip {shard} {index}");
-    match place.holders().find(|&holder| replicas.iter().all(|&(node, _)| node != holder)) {
-        None => format!(
+    let silent = place.holders().find(|&holder| replicas.iter().all(|&(node, _)| node != holder));
+    let behind = replicas.iter().find(|(_, it)| it.halt != Some(Halt::Undecodable { index }));
+    match (silent, behind) {
+        (None, None) => format!(
             "No replica has got past it, so the shard has stopped. To go on without that entry, \
              whose appends were never acknowledged, run `{command}`"
         ),
-        Some(silent) => format!(
+        (None, Some((node, _))) => format!(
+            "No replica has got past it, so the shard has stopped. If the disk of node {node} is \
+             empty or old, put its latest disk back. Otherwise `{command} --force` goes on without \
+             that entry, and can lose whatever that node acknowledged from there on"
+        ),
+        (Some(silent), _) => format!(
             "No replica that answers has got past it, so the shard has stopped. Bring back node \
              {silent}, which may have. If you cannot, `{command} --force` goes on without that \
-             entry, and loses whatever a silent node acknowledged from it"
+             entry, and can lose whatever a silent node acknowledged from there on"
         ),
     }
 }

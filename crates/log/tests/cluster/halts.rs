@@ -29,7 +29,7 @@ pub fn is_a(kind: &str, envelope: &Envelope) -> bool {
 
 /// Damages the entry that holds "poison" on its way to `victims`. Unless `allows_mending`, no
 /// peer's state reaches anyone.
-fn poisoning(victims: &'static [NodeId], allows_mending: bool) -> Network {
+pub fn poisoning(victims: &'static [NodeId], allows_mending: bool) -> Network {
     Box::new(move |to, envelope| {
         let mut bytes = postcard::to_stdvec(envelope).unwrap();
         if victims.contains(&to) && is_a("Raft", envelope) && flip(&mut bytes, b"poison") {
@@ -39,7 +39,7 @@ fn poisoning(victims: &'static [NodeId], allows_mending: bool) -> Network {
     })
 }
 
-fn halted_at(trio: &Trio, node: NodeId) -> Option<u64> {
+pub fn halted_at(trio: &Trio, node: NodeId) -> Option<u64> {
     match trio.replica(node).halt? {
         Halt::Undecodable { index } => Some(index),
         Halt::Diverged { .. } => None,

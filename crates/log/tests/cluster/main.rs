@@ -10,6 +10,7 @@ mod links;
 mod lost_records;
 mod reads_and_writes;
 mod rediscovery;
+mod skips;
 mod slow_copies;
 mod trio;
 mod twins;

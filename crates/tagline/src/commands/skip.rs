@@ -22,8 +22,8 @@ pub struct Args {
     shard: u16,
     /// The entry's index, as `tagline status` gives it
     index: u64,
-    /// Go ahead although a replica does not answer. If that one applied the entry, what it
-    /// acknowledged from it is lost, and it is copied anew when it returns
+    /// Go ahead although a replica does not answer, or has not stopped at the entry. If that one had
+    /// applied it, what it acknowledged from that entry on can be lost
     #[arg(long)]
     force: bool,
 }
@@ -35,24 +35,8 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
         Vec::from_iter(place.with_context(|| format!("there is no shard {shard}"))?.holders());
     let replicas = survey(&client, shard, &holders).await;
 
-    let is_halted = |replica: &ReplicaStatus| replica.halt == Some(Halt::Undecodable { index });
-    let halted = replicas.iter().filter(|(_, replica)| is_halted(replica));
-    let halted = Vec::from_iter(halted.map(|&(node, _)| node));
-    ensure!(
-        !halted.is_empty(),
-        "no replica of shard {shard} has stopped at entry {index}; see `tagline status`"
-    );
-    if let Some((node, _)) = replicas.iter().find(|(_, replica)| replica.applied >= index) {
-        bail!("node {node} is past entry {index}, and the others are being mended from it; wait");
-    }
-    let silent = holders.iter().filter(|&&it| replicas.iter().all(|&(node, _)| node != it));
-    let silent = Vec::from_iter(silent);
-    ensure!(
-        silent.is_empty() || force,
-        "node {} does not answer, and may be able to decode entry {index}. Bring it back, or add \
-         --force to lose whatever it acknowledged from that entry",
-        list(silent)
-    );
+    let progress = Vec::from_iter(replicas.iter().map(|(node, it)| (*node, it.applied, it.halt)));
+    let halted = halted_nodes(shard, index, &holders, &progress, force)?;
 
     // Only one with the longest log can be elected, so all are told.
     for &node in &halted {
@@ -73,6 +57,43 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
     )
 }
 
+/// The nodes that have stopped at the entry, if it may be skipped. `progress` has the last applied
+/// index of each that answered, and its halt.
+fn halted_nodes(
+    shard: ShardId,
+    index: u64,
+    holders: &[NodeId],
+    progress: &[(NodeId, u64, Option<Halt>)],
+    force: bool,
+) -> anyhow::Result<Vec<NodeId>> {
+    let halted = progress.iter().filter(|it| it.2 == Some(Halt::Undecodable { index }));
+    let halted = Vec::from_iter(halted.map(|it| it.0));
+    ensure!(
+        !halted.is_empty(),
+        "no replica of shard {shard} has stopped at entry {index}; see `tagline status`"
+    );
+    if let Some((node, ..)) = progress.iter().find(|it| it.1 >= index) {
+        bail!("node {node} is past entry {index}, and the others are being mended from it; wait");
+    }
+    let others = holders.iter().filter(|node| !halted.contains(node));
+    let (behind, silent): (Vec<&NodeId>, _) =
+        others.partition(|&&node| progress.iter().any(|it| it.0 == node));
+    ensure!(
+        silent.is_empty() || force,
+        "node {} does not answer, and may be able to decode entry {index}. Bring it back, or add \
+         --force to risk whatever it acknowledged from that entry on",
+        list(silent)
+    );
+    ensure!(
+        behind.is_empty() || force,
+        "node {} has not come as far as entry {index}. If its disk is empty or old, it may have \
+         applied that entry before. Put its latest disk back, or add --force to risk whatever it \
+         acknowledged from that entry on",
+        list(behind)
+    );
+    Ok(halted)
+}
+
 /// The replicas of `shard` on those of `nodes` that answer.
 async fn survey(client: &Client, shard: ShardId, nodes: &[NodeId]) -> Vec<(NodeId, ReplicaStatus)> {
     let answers = join_all(nodes.iter().map(|&node| client.status(node))).await;
@@ -80,4 +101,24 @@ async fn survey(client: &Client, shard: ShardId, nodes: &[NodeId]) -> Vec<(NodeI
         Some((status.id, status.replicas.into_iter().find(|replica| replica.shard == shard)?))
     });
     replicas.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_answers_from_an_empty_disk_does_not_show_that_nothing_was_acknowledged() {
+        let (holders, halt) = ([1, 2, 3].map(NodeId), Some(Halt::Undecodable { index: 9 }));
+        let skip = |(applied, first_halt), force| {
+            let progress =
+                [(holders[0], applied, first_halt), (holders[1], 8, halt), (holders[2], 8, halt)];
+            halted_nodes(ShardId(1), 9, &holders, &progress, force)
+        };
+        assert_eq!(skip((8, halt), false).unwrap(), holders);
+        let refusal = skip((0, None), false).unwrap_err().to_string();
+        assert!(refusal.contains("node 1 has not come as far as entry 9"), "{refusal}");
+        assert_eq!(skip((0, None), true).unwrap(), holders[1..]);
+        assert!(skip((9, None), true).is_err());
+    }
 }
