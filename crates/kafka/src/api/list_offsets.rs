@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
-use futures::future::join_all;
 use kafka_protocol::ResponseError::{self, InvalidRequest, NotLeaderOrFollower};
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
@@ -15,7 +14,7 @@ use tagline_log::{Tag, TagInfo};
 
 use super::{Call, code_of};
 use crate::door::{Door, tag_of};
-use crate::partitions::{by_shard, first_offset};
+use crate::partitions::{ask_in_lots, first_offset};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -58,8 +57,8 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 
 /// The state of those tags whose shards answer.
 pub async fn describe(door: &Door, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
-    let lots = by_shard(tags.into_iter(), |&tag| door.home(tag));
-    let answers = join_all(lots.iter().map(|(_, tags)| door.host.client.survey(tags)));
+    let survey = |_, lot: Vec<Tag>| async move { door.host.client.survey(&lot).await };
+    let answers = ask_in_lots(Vec::from_iter(tags), |&tag| door.home(tag), survey);
     answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()
 }
 

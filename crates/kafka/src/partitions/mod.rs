@@ -7,6 +7,7 @@ mod time_search;
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 pub use history::{end_of_epoch, first_offset, read_from};
 use tagline_batch::{set_base_offset, set_leader_epoch};
 use tagline_log::{Mark, ShardId};
@@ -24,8 +25,29 @@ fn label(batch: &mut [u8], mark: &Mark) {
     set_leader_epoch(batch, batch_epoch(mark.stamp));
 }
 
+/// Asks each shard about its items, one lot at a time, and gives the answers. Lots that reached a
+/// leader together would be answered in one step, in which it sends no heartbeat.
+pub async fn ask_in_lots<T, F: Future>(
+    items: Vec<T>,
+    home: impl Fn(&T) -> ShardId,
+    ask: impl Fn(ShardId, Vec<T>) -> F,
+) -> Vec<F::Output> {
+    let (mut queues, ask) = (BTreeMap::<_, Vec<_>>::new(), &ask);
+    for (shard, lot) in by_shard(items.into_iter(), home) {
+        queues.entry(shard).or_default().push(lot);
+    }
+    let in_turn = queues.into_iter().map(|(shard, lots)| async move {
+        let mut answers = Vec::new();
+        for lot in lots {
+            answers.push(ask(shard, lot).await);
+        }
+        answers
+    });
+    join_all(in_turn).await.into_iter().flatten().collect()
+}
+
 /// Sorts items into lots whose tags one question to one shard can cover.
-pub fn by_shard<T>(
+fn by_shard<T>(
     items: impl Iterator<Item = T>,
     home: impl Fn(&T) -> ShardId,
 ) -> Vec<(ShardId, Vec<T>)> {
@@ -55,5 +77,38 @@ impl Allowance {
     /// Whether a batch of `len` bytes may follow `taken` bytes.
     pub fn admits(self, taken: usize, len: usize) -> bool {
         taken + len <= if taken == 0 { self.first_batch_bytes } else { self.bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::pin::pin;
+
+    use futures::FutureExt;
+    use futures::channel::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn shards_are_asked_side_by_side_but_none_has_two_questions_at_once() {
+        let (items, unanswered) = (0..5 * TAGS_PER_QUESTION, RefCell::new(Vec::new()));
+        let ask = |shard, lot| {
+            let (reply, answer) = oneshot::channel();
+            unanswered.borrow_mut().push((shard, lot, reply));
+            answer
+        };
+        let mut asking =
+            pin!(ask_in_lots(items.clone().collect(), |it| ShardId(*it as u16 % 2), ask));
+        for lot_len in [TAGS_PER_QUESTION, TAGS_PER_QUESTION, TAGS_PER_QUESTION / 2] {
+            assert!(asking.as_mut().now_or_never().is_none());
+            let asked = Vec::from_iter(unanswered.borrow().iter().map(|it| (it.0, it.1.len())));
+            assert_eq!(asked, [(ShardId(0), lot_len), (ShardId(1), lot_len)]);
+            unanswered.take().into_iter().for_each(|(_, lot, reply)| reply.send(lot).unwrap());
+        }
+        let answers = asking.now_or_never().unwrap().into_iter().flat_map(Result::unwrap);
+        let mut answered = Vec::from_iter(answers);
+        answered.sort_unstable();
+        assert!(answered.into_iter().eq(items));
     }
 }

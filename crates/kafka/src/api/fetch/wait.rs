@@ -4,10 +4,8 @@
 //! "there is nothing new" and "that offset is out of range" are said only once the shard's true
 //! leader has agreed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
 use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_log::{ShardId, Tag};
 use tokio::time::sleep;
@@ -15,7 +13,7 @@ use tokio::time::sleep;
 use super::Want;
 use crate::Door;
 use crate::api::Call;
-use crate::partitions::by_shard;
+use crate::partitions::ask_in_lots;
 
 /// Returns once there is something to tell: enough data, an error, or that time is up.
 pub async fn until_ready(
@@ -75,17 +73,8 @@ pub async fn until_ready(
 /// Asks each shard's leader where the chosen partitions end.
 async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
     let chosen = wants.iter_mut().filter(|want| is_chosen(want));
-    let lots =
-        by_shard(chosen.filter_map(|want| Some((want.tag.ok()?, want))), |it| door.home(it.0));
-    let mut queues = BTreeMap::<_, Vec<_>>::new();
-    lots.into_iter().for_each(|(shard, lot)| queues.entry(shard).or_default().push(lot));
-    // Lots that reach a leader together are answered in one step, in which it sends no heartbeat.
-    let in_turn = queues.into_iter().map(|(shard, lots)| async move {
-        for lot in lots {
-            confirm_on(door, shard, lot).await;
-        }
-    });
-    join_all(in_turn).await;
+    let tagged = Vec::from_iter(chosen.filter_map(|want| Some((want.tag.ok()?, want))));
+    ask_in_lots(tagged, |it| door.home(it.0), |shard, lot| confirm_on(door, shard, lot)).await;
 }
 
 async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
