@@ -182,7 +182,8 @@ pub struct Item<B = Bytes> {
     pub data: B,
     /// Set if a job will judge its events by the logged time: see [`Refusal::AheadOfLog`].
     pub is_input: bool,
-    /// Set if its only part begins an epoch, and may hold records that were sent in other parts before.
+    /// Set if its only part may hold records that were sent in other parts before, and either begins
+    /// an epoch or [only asks](Item::is_repeat).
     pub opening: Option<Box<Opening>>,
     /// If set, its only part is told from a retry by this time and not by `time_ms`, which is absurd.
     /// A retry must give the same.

@@ -37,16 +37,19 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    pub fn new(batch: Batch, library: Library) -> Self {
+    /// A batch that its topic objects to may be refused for good wherever it comes in an epoch, so it
+    /// lists its records as the first one does.
+    pub fn new(batch: Batch, library: Library, has_objection: bool) -> Self {
         let producer = batch.producer();
         let is_whole = producer.is_some() && library.renumbers_whole_batches();
         let is_by_record = producer.is_some() && library.is_librdkafka();
         let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
+        let is_listed = begins_epoch || has_objection && producer.is_some_and(|it| it.epoch > 0);
         let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });
         Self {
             checksum: is_whole.then(|| non_zero(batch.content_checksum())),
             middle_checksum: None,
-            opening: (is_by_record && begins_epoch).then(empty),
+            opening: (is_by_record && is_listed).then(empty),
             latest_ms: 0,
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
@@ -84,4 +87,24 @@ fn plausible(timestamp_ms: i64) -> u64 {
 
 fn non_zero(checksum: u32) -> NonZeroU32 {
     NonZeroU32::new(checksum).unwrap_or(NonZeroU32::MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_batch::{BatchBuilder, Compression, Producer};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_that_its_topic_objects_to_lists_its_records_wherever_it_comes_in_a_new_epoch() {
+        let is_listed = |epoch, sequence, has_objection| {
+            let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
+            builder.push(0, None, None);
+            builder.finish(Some(Producer { id: 1, epoch, sequence }), &mut data);
+            let library = Library::Librdkafka { knows_epochs: true };
+            Fingerprint::new(Batch::parse(&data).unwrap(), library, has_objection).opening.is_some()
+        };
+        assert!(is_listed(1, 3, true), "stored records among its own would be called refused");
+        assert!(is_listed(1, 0, false) && !is_listed(1, 3, false) && !is_listed(0, 3, true));
+    }
 }

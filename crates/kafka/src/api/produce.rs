@@ -242,7 +242,7 @@ fn admit(
     } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        let batch = validate(tag, data, library, work_bytes)?;
+        let batch = validate(tag, data, library, objection.is_some(), work_bytes)?;
         let question = |batch| ProducedBatch {
             is_repeat: true,
             data: Bytes::new(),
@@ -276,10 +276,11 @@ fn validate(
     tag: Tag,
     data: Bytes,
     library: Library,
+    has_objection: bool,
     work_bytes: &mut usize,
 ) -> Result<ProducedBatch, Complaint> {
     let batch = Batch::parse(&data).map_err(invalid)?;
-    let mut fingerprint = Fingerprint::new(batch, library);
+    let mut fingerprint = Fingerprint::new(batch, library, has_objection);
     let validated = UNPACKER
         .with_borrow_mut(|unpacker| unpacker.validate_with(batch, |it| fingerprint.add(it)));
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
@@ -376,7 +377,7 @@ mod tests {
         builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
         let (tag, library) =
             (Tag::local(ShardId(1), 100, 0), Library::Librdkafka { knows_epochs: true });
-        let item = validate(tag, data.into(), library, &mut 0).ok().unwrap().to_item();
+        let item = validate(tag, data.into(), library, false, &mut 0).ok().unwrap().to_item();
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
         [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
             .map(|it| it as i64)

@@ -26,15 +26,22 @@ impl ShardState {
                     let now_ms = self.clock.uptime_ms();
                     let opening = item.opening.as_deref();
                     let time_ms = item.plausible_ms.unwrap_or(item.time_ms);
-                    // A question, or an item for a closed tag, is refused for good even if it is out
-                    // of order, so it must be recognised wherever it comes in a new epoch.
-                    let is_doomed = item.is_repeat || self.enforced.closed.has(item.tag);
+                    // A question is refused for good even if it is out of order, so it must be
+                    // recognised wherever it comes in a new epoch.
                     let overlaps = opening
                         .is_some_and(|it| producers.may_overlap(item.tag, part, it))
-                        || is_doomed && producers.may_be_renumbered(item.tag, part, time_ms);
-                    producers.judge((item.tag, part, time_ms), now_ms, |verdict| {
-                        let verdict = if overlaps { Err(Refusal::MayBeStored) } else { verdict };
-                        self.settle(&item, verdict, effects)
+                        || item.is_repeat && producers.may_be_renumbered(item.tag, part, time_ms);
+                    // Any other item brings its records' checksums only if it begins its epoch. So a
+                    // later one is not told that its tag is closed, and has to come again.
+                    let must_retry = !item.is_repeat
+                        && self.enforced.closed.has(item.tag)
+                        && producers.follows_opening(item.tag, part);
+                    producers.judge((item.tag, part, time_ms), now_ms, |verdict| match verdict {
+                        Err(refusal) if must_retry => {
+                            self.tags.check_write(item.tag, self.shard).and(Err(refusal))
+                        }
+                        _ if overlaps => self.settle(&item, Err(Refusal::MayBeStored), effects),
+                        _ => self.settle(&item, verdict, effects),
                     })
                 }
                 _ if self.admit_merged(&item, &mut producers) => {

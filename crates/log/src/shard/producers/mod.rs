@@ -28,7 +28,7 @@ use owners::{Forgotten, Key, Owners, Usage, has_room};
 pub(super) use window::Verdict;
 use window::{CHUNK_WINDOWS, Summary, Window};
 
-use crate::{Capacity, Opening, Part, Published, Refusal, Spaces, Tag};
+use crate::{Capacity, Opening, Part, Published, Refusal, Serial, Spaces, Tag};
 
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
@@ -175,6 +175,16 @@ impl Producers {
     /// Whether a part may have been stored whole under an earlier epoch.
     pub fn may_be_renumbered(&self, tag: Tag, part: Part, time_ms: u64) -> bool {
         self.window(key_of(part), tag).is_some_and(|it| it.may_be_renumbered(part, time_ms))
+    }
+
+    /// Whether a part comes behind the first of an epoch in which nothing is known to be stored.
+    pub fn follows_opening(&self, tag: Tag, part: Part) -> bool {
+        let (key, Serial { epoch, first, .. }) = (key_of(part), part.serial);
+        let is_later = match self.window(key, tag) {
+            Some(window) => epoch > window.epoch,
+            None => epoch > 0 && self.doubt_ms(key).is_some(),
+        };
+        is_later && first > 0 && part.checksum.is_some()
     }
 
     fn window(&self, key: Key, tag: Tag) -> Option<Window> {

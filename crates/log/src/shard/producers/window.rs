@@ -26,7 +26,7 @@ pub(in crate::shard) enum Verdict {
 /// What one producer has stored in one tag, in its present epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Window {
-    epoch: u16,
+    pub epoch: u16,
     /// The sequence number that the next batch must start with.
     next: u32,
     /// So many sequence numbers just before `next` are known to be stored.

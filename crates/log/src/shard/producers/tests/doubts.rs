@@ -179,13 +179,52 @@ fn a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_closed()
     let mut shard = Shard::new(HERE);
     assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
     assert_eq!(send_records(&mut shard, (0, 3), 4..7), Ok(3));
-    let space = item_of((0, 0), 1..4).tag.space();
+    close(&mut shard);
+    assert_eq!(send_records(&mut shard, (1, 0), 1..4), Err(Refusal::MayBeStored));
+    assert_eq!(send_records(&mut shard, (1, 3), 4..7), Err(Refusal::OutOfOrder));
+    assert_eq!(send_records(&mut shard, (2, 0), 4..7), Err(Refusal::MayBeStored));
+    assert_eq!(send_records(&mut shard, (3, 0), 7..9), Err(Refusal::Closed));
+}
+
+/// librdkafka groups its records afresh, so no checksum of a later batch need be a stored one's.
+#[test]
+fn stored_records_that_are_regrouped_under_a_new_epoch_are_not_refused_as_closed() {
+    for (is_forgotten, retry) in [(false, Refusal::OutOfOrder), (true, Refusal::UnknownProducer)] {
+        let shard = &mut Shard::small(HERE);
+        assert_eq!(send_records(shard, (0, 0), 1..4), Ok(0));
+        assert_eq!(send_records(shard, (0, 3), 4..7), Ok(3));
+        if is_forgotten {
+            shard.forget();
+        }
+        close(shard);
+        // The first record has timed out, and the last is new.
+        let mut send = |serial, records| {
+            publish(shard, Item { time_ms: u64::MAX, ..item_of(serial, records) })
+        };
+        assert_eq!(send((1, 0), 2..5), Err(Refusal::MayBeStored));
+        assert_eq!(send((1, 3), 5..8), Err(retry), "two of its records can be read");
+        assert_eq!(send((2, 0), 5..8), Err(Refusal::MayBeStored));
+    }
+}
+
+#[test]
+fn a_question_behind_the_first_of_an_epoch_is_compared_record_by_record() {
+    let shard = &mut Shard::new(HERE);
+    assert_eq!(send_records(shard, (0, 0), 1..4), Ok(0));
+    assert_eq!(send_records(shard, (0, 3), 4..7), Ok(3));
+    let mut ask = |first, records: Range<u32>| {
+        let opening = item_of((1, 0), records.clone()).opening;
+        publish(shard, Item { is_repeat: true, opening, ..item_of((1, first), records) })
+    };
+    assert_eq!(ask(3, 5..8), Err(Refusal::MayBeStored));
+    assert_eq!(ask(6, 8..11), Err(Refusal::Forbidden));
+}
+
+fn close(shard: &mut Shard) {
+    let space = tag(0).space();
     let closed = Vec::from_iter(std::iter::once(space..space + 1)).into();
     let policy = crate::Policy { version: 1, closed, ..Default::default() };
     shard.run(Command::Enforce(policy.into())).unwrap();
-    assert_eq!(send_records(&mut shard, (1, 0), 1..4), Err(Refusal::MayBeStored));
-    assert_eq!(send_records(&mut shard, (1, 3), 4..7), Err(Refusal::MayBeStored));
-    assert_eq!(send_records(&mut shard, (1, 6), 7..9), Err(Refusal::Closed));
 }
 
 /// Has a small shard summarise producer 0.
