@@ -24,7 +24,7 @@ The measurement of lag asks it of changelogs, and takes nothing for a failure. `
 
 **Cost, and what remains.** The description of a tag has one more field. A task that starts on a trimmed partition waits for one more answer from each of its homes.
 No new job gets past a loss until it has been trimmed, even if the damaged range turns out to have had no record of that partition.
-While a loss directly follows a trim, a consumer at an offset that has really expired is moved to the oldest sound record without an error, and the earliest offset is that record's.
+While a loss directly follows a trim, the earliest offset is that of the oldest sound record. A consumer at an offset that had really expired [got no error](expired-offset-before-a-loss-gives-no-error.md) then, which had its own fix.
 A trim that follows a search by age is usually followed by a second, which removes no record. On an idle shard that is one more round and one more Raft entry.
 A trim by size takes up to one more search for each partition, and a bisection of the offsets when it ends at a loss.
 The sizes of lost records are not known, so a loss that is over the limit on size stays until the next sound record is over it too. None of these three costs has been measured.

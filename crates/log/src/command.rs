@@ -99,8 +99,9 @@ pub enum Command<B = Bytes> {
         /// The version of the catalog whose limits call for it. It is refused if the shard's
         /// [`Policy`] has a higher one.
         version: u64,
-        /// Each tag, and the last stamp that is to go.
-        trims: Vec<(Tag, Stamp)>,
+        /// Each tag, the last stamp that is to go, and an offset below which no slice has a later
+        /// stamp. That becomes its [`TagInfo::expired_below`], unless a hold keeps the trim back.
+        trims: Vec<(Tag, Stamp, u64)>,
     },
     /// Gives up slices, so that reads pass over them. The leader takes it only for ranges that it
     /// reports as [lost](crate::ReplicaStatus::lost). Gives [`Answer::Done`].
@@ -397,6 +398,9 @@ pub struct TagInfo {
     pub moved_to: Option<ShardId>,
     /// The lowest stamp above `trimmed` that an operator has [given up](Command::AcceptLoss).
     pub first_lost: Option<Stamp>,
+    /// All offsets below this have been trimmed, and later ones may have been too. It tells them
+    /// from those of a loss that follows the trim, for which no search finds a slice either.
+    pub expired_below: u64,
 }
 
 impl TagInfo {

@@ -105,7 +105,8 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Hold(holds) => (holds.len(), Stamp::ZERO),
             Self::AcceptLoss(ranges) => (ranges.len(), Stamp::ZERO),
             Self::Release(holds) => (holds.len(), Stamp::ZERO),
-            Self::Trim(trims) | Self::Expire { trims, .. } => (trims.len(), Stamp::ZERO),
+            Self::Trim(trims) => (trims.len(), Stamp::ZERO),
+            Self::Expire { trims, .. } => (trims.len(), Stamp::ZERO),
             Self::Enforce(policy) => {
                 let is_sound = !policy.retired_writers.contains(0);
                 require(is_sound, Violation::Malformed)?;

@@ -36,6 +36,9 @@ pub(super) struct Round<'a, C> {
     pub expired: BTreeMap<u64, Stamp>,
 }
 
+/// As in [`Command::Expire`].
+type Trim = (Tag, Stamp, u64);
+
 /// A partition that has slices.
 struct Partition<'a> {
     stream: &'a Stream,
@@ -92,12 +95,11 @@ impl<C: Cluster> Round<'_, C> {
         for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
             let cap = self.size_cap(stream, usage);
             for some in stream.chunks_mut(SEEKS_AT_ONCE) {
-                let ends = join_all(some.iter_mut().map(|it| self.raise_floor(it, cap))).await;
-                outcome = outcome.and(self.first_failure(&ends).await?);
-                trims.extend(some.iter().zip(ends).filter_map(|(it, end)| match end {
-                    Ok(end) => self.trim(it.stream, it.info, end),
-                    Err(_) => self.trim_by_age(it.info),
-                }));
+                let found = join_all(some.iter_mut().map(|it| self.find_trim(it, cap))).await;
+                outcome = outcome.and(self.first_failure(&found).await?);
+                for (partition, found) in some.iter().zip(found) {
+                    trims.extend(found.unwrap_or_else(|_| self.trim_by_age(partition.info)));
+                }
             }
         }
         usage.note_trimmed(self.sizes(&partitions));
@@ -126,9 +128,10 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     /// The trim that needs no search.
-    fn trim_by_age(&self, info: &TagInfo) -> Option<(Tag, Stamp)> {
+    fn trim_by_age(&self, info: &TagInfo) -> Option<Trim> {
         let stream = self.catalog.stream_in(info.tag.space())?;
-        self.trim(stream, info, self.expired[&stream.retention.ms?].min(info.last?.stamp))
+        let end = self.expired[&stream.retention.ms?].min(info.last?.stamp);
+        Some((info.tag, self.allowed_end(stream, info, end)?, 0))
     }
 
     async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<Mark>, Failure> {
@@ -148,13 +151,13 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     /// The trims for tags that have left, and have been trimmed since on their later homes.
-    async fn remnants(&self, tags: &[TagInfo]) -> Vec<(Tag, Stamp)> {
+    async fn remnants(&self, tags: &[TagInfo]) -> Vec<Trim> {
         let left = Vec::from_iter(tags.iter().filter(|it| it.moved_to.is_some()).map(|it| it.tag));
         // Another shard's trouble must not keep this one from trimming the rest.
         let wholes = self.cluster.survey(&left).await.unwrap_or_default();
         let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
         let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
-        overtaken.map(|it| (it.tag, it.trimmed)).collect()
+        overtaken.map(|it| (it.tag, it.trimmed, 0)).collect()
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
@@ -225,6 +228,43 @@ impl<C: Cluster> Round<'_, C> {
     /// Whether the shard and the catalog agree that a partition lives here.
     fn is_resident(&self, info: &TagInfo) -> bool {
         info.moved_to.is_none() && self.catalog.home(info.tag) == self.shard
+    }
+
+    async fn find_trim(
+        &self,
+        partition: &mut Partition<'_>,
+        cap: u64,
+    ) -> Result<Option<Trim>, Failure> {
+        let due = self.raise_floor(partition, cap).await?;
+        let Partition { stream, info, last, floor, ends } = &*partition;
+        let Some(end) = self.allowed_end(stream, info, due) else { return Ok(None) };
+        let offset = match [last].into_iter().chain(ends.front()).find(|it| it.stamp == end) {
+            Some(mark) => mark.end_offset(),
+            None if floor.stamp == end.plus(1) => floor.offset,
+            // A hold may lie far before the floor, which is otherwise the first slice that is kept.
+            None if end < due => match self.seek(info.tag, Seek::Stamp(end.plus(1))).await {
+                Ok(next) => self.offset_after(info, end, next.unwrap_or(*last)).await,
+                Err(_) => 0,
+            },
+            None => self.offset_after(info, end, *floor).await,
+        };
+        Ok(Some((info.tag, end, offset)))
+    }
+
+    /// The offset after the last sound slice at or below `end`, which lies before `next`. One search
+    /// finds it unless a loss is in between. If a search fails, this gives an earlier offset.
+    async fn offset_after(&self, info: &TagInfo, end: Stamp, next: Mark) -> u64 {
+        let (mut low, mut high) = (info.expired_below.max(info.arrival_offset), next.offset);
+        let mut offset = high.saturating_sub(1);
+        while low < high {
+            match self.seek(info.tag, Seek::Offset(offset)).await {
+                Ok(Some(found)) if found.stamp <= end => low = found.end_offset(),
+                Ok(_) => high = offset,
+                Err(_) => break,
+            }
+            offset = low.midpoint(high);
+        }
+        low
     }
 
     /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
@@ -300,12 +340,12 @@ impl<C: Cluster> Round<'_, C> {
         Ok((before.end_offset() < next.offset).then_some(before.stamp.plus(1)))
     }
 
-    /// The trim to ask for, if it would change anything.
-    fn trim(&self, stream: &Stream, info: &TagInfo, end: Stamp) -> Option<(Tag, Stamp)> {
+    /// How far to trim, given the holds, if that would change anything.
+    fn allowed_end(&self, stream: &Stream, info: &TagInfo, end: Stamp) -> Option<Stamp> {
         let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
         let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
         let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
-        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some((info.tag, end))
+        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some(end)
     }
 }
 

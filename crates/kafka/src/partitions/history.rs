@@ -26,11 +26,11 @@ pub async fn read_from(
     if first.is_none_or(|mark| mark.offset > offset) {
         let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
         let oldest = first_offset(client, &infos[0]).await?;
-        // Nothing says at which offset a trim ends and a loss just after it begins. A consumer that
-        // is out of range may reset to the end, and so skip sound records.
+        // A consumer that is out of range may reset to the end, and so skip sound records. Where a
+        // loss follows the trim, it is told so only if its offset is known to have expired.
         let follows_loss =
             infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
-        if offset < oldest && !follows_loss {
+        if offset < if follows_loss { infos[0].expired_below } else { oldest } {
             return Err(OffsetOutOfRange);
         }
     }

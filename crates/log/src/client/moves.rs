@@ -53,6 +53,7 @@ impl Client {
             last: later.last.or(earlier.last),
             total_bytes: later.total_bytes.max(earlier.total_bytes),
             trimmed: later.trimmed.max(earlier.trimmed),
+            expired_below: later.expired_below.max(earlier.expired_below),
             first_lost: later.first_lost_since(earlier.first_lost),
             ..later
         };

@@ -251,10 +251,7 @@ impl ShardState {
                 holds.into_iter().for_each(|(holder, tag)| self.tags.release(tag, holder));
             }
             Command::Trim(trims) => self.trim(trims, effects),
-            Command::Expire { version, trims } => {
-                self.enforced.check_version(version)?;
-                self.trim(trims, effects);
-            }
+            Command::Expire { version, trims } => self.expire(version, &trims, effects)?,
             Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
             Command::Expect(what) => self.expect(what)?,

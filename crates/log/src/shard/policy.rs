@@ -37,6 +37,20 @@ impl ShardState {
         Ok(())
     }
 
+    pub(super) fn expire(
+        &mut self,
+        version: u64,
+        trims: &[(Tag, Stamp, u64)],
+        effects: &mut Effects,
+    ) -> Result<(), Refusal> {
+        self.enforced.check_version(version)?;
+        self.trim(trims.iter().map(|&(tag, through, _)| (tag, through)).collect(), effects);
+        for &(tag, through, offset) in trims {
+            self.tags.note_expired(tag, through, offset);
+        }
+        Ok(())
+    }
+
     pub(super) fn trim(&mut self, trims: Vec<(Tag, Stamp)>, effects: &mut Effects) {
         for (tag, through) in trims {
             if let Some(through) = self.tags.trim(tag, through) {

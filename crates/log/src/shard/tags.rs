@@ -42,6 +42,8 @@ struct TagState {
     guests: Vec<ShardId>,
     /// If it was moved here: the stamp and the offset at which. Earlier slices are elsewhere.
     arrival: (Stamp, u64),
+    /// No slice below this offset has a stamp above `trimmed`.
+    expired_below: u64,
 }
 
 impl TagState {
@@ -149,6 +151,7 @@ impl Tags {
             holds: state.holds.clone(),
             guests: state.guests.clone(),
             is_joined: state.joined,
+            expired_below: state.expired_below,
             arrival_offset: state.arrival.1,
             moved_to: self.moved(tag).map(|it| it.to),
         }
@@ -299,6 +302,13 @@ impl Tags {
         moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
     }
 
+    /// Takes note that no slice below `offset` has a stamp above `through`, if that has been trimmed.
+    pub(super) fn note_expired(&mut self, tag: Tag, through: Stamp, offset: u64) {
+        if let Some(state) = self.states.get_mut(&tag).filter(|it| through <= it.trimmed) {
+            state.expired_below = state.expired_below.max(offset.min(state.last.end_offset()));
+        }
+    }
+
     /// The new trim point, if it has risen.
     pub(super) fn trim(&mut self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
         let state = self.states.get_mut(&tag)?;
@@ -330,5 +340,23 @@ mod tests {
             tags.extender(tag)(Mark { stamp: Stamp(3), count: 1, ..Mark::default() }, 1);
         }
         assert!(tags.is_sound(Stamp(3)), "no replica could start from this state");
+    }
+
+    #[test]
+    fn offsets_count_as_expired_only_once_their_trim_has_been_made() {
+        let (tag, mut tags) = (Tag::local(ShardId(1), 100, 0), Tags::default());
+        for stamp in 1..=9 {
+            tags.extender(tag)(Mark { stamp: Stamp(stamp), count: 10, ..Mark::default() }, 1);
+        }
+        tags.hold(tag, HolderId(1), Stamp(5));
+        let mut expire = |through, offset| {
+            tags.trim(tag, Stamp(through));
+            tags.note_expired(tag, Stamp(through), offset);
+            tags.describe(tag).expired_below
+        };
+        assert_eq!(expire(3, 30), 30);
+        assert_eq!(expire(7, 70), 30, "a hold keeps some of those");
+        assert_eq!(expire(5, 50), 50);
+        assert_eq!(expire(4, 40), 50, "a late trim has lowered it");
     }
 }

@@ -374,7 +374,7 @@ fn a_policy_refuses_older_expiries_and_policies_and_closes_a_space_to_all_but_wr
         let closed = Vec::from_iter(closed.iter().map(|it| it.space()..it.space() + 1)).into();
         Command::Enforce(crate::Policy { version, closed, ..Default::default() }.into())
     };
-    let expire = |version| Command::Expire { version, trims: vec![(LOCAL, Stamp::MAX)] };
+    let expire = |version| Command::Expire { version, trims: vec![(LOCAL, Stamp::MAX, 0)] };
     shard.publish(0, 0, 1).unwrap();
     shard.run(enforce(5, &[LOCAL])).unwrap();
     assert_eq!(shard.run(expire(4)), Err(Refusal::StalePolicy(5)));

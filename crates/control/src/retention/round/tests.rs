@@ -18,7 +18,7 @@ struct DamagedShard {
     sound: Option<Stamp>,
     /// The stamps that have no slice, since they were trimmed or given up.
     missing: Vec<RangeInclusive<u64>>,
-    trims: RefCell<Vec<(Tag, Stamp)>>,
+    trims: RefCell<Vec<Trim>>,
 }
 
 fn mark(stamp: Stamp) -> Mark {
@@ -73,6 +73,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
     };
     let info = |tag| TagInfo {
         first_lost: None,
+        expired_below: 0,
         tag,
         last: Some(mark(Stamp(100))),
         total_bytes: 100,
@@ -97,8 +98,24 @@ fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
         let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
         let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
         assert_eq!(outcome, Some(Err(Refusal::Busy.into())), "it must be tried again");
-        assert_eq!(cluster.trims.take(), [0, 1].map(|at| (tags[at].tag, Stamp(50))));
+        let trims = Vec::from_iter(cluster.trims.take().into_iter().map(|it| (it.0, it.1)));
+        assert_eq!(trims, [0, 1].map(|at| (tags[at].tag, Stamp(50))));
     }
+}
+
+/// The records from 51 on are damaged. Once they are given up, the first 50 pass for lost ones too.
+#[test]
+#[should_panic(expected = "a consumer at one of these would get no error")]
+fn known_issue_a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes() {
+    let (tags, catalog) = orders(Retention::DEFAULT);
+    let (sound, missing) = (Some(Stamp(50)), Vec::new());
+    let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
+    let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
+    let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+    round.run(&tags[..1], &mut Floors::new(), &mut Usage::default()).now_or_never();
+    let (_, end, offset) = cluster.trims.take()[0];
+    assert_eq!(end, Stamp(50));
+    assert_eq!(offset, 50, "a consumer at one of these would get no error");
 }
 
 /// On a later home, a trim would end all that the earlier homes have.

@@ -18,6 +18,8 @@ struct Model {
     slices: Vec<(Mark, bool)>,
     info: TagInfo,
     searches: usize,
+    /// Whether a call has failed in this round, or another leader has trimmed.
+    is_disturbed: bool,
 }
 
 impl Model {
@@ -61,12 +63,23 @@ impl Model {
         match self.rng.random_range(0..20) {
             0..8 => self.write(),
             8 => self.slices[at..].iter_mut().take(len).for_each(|it| it.1 = true),
-            9 if self.is_due(&mark) => self.info.trimmed = self.info.trimmed.max(mark.stamp),
+            9 if self.is_due(&mark) => {
+                self.info.trimmed = self.info.trimmed.max(mark.stamp);
+                self.is_disturbed = true;
+            }
+            10 => self.info.holds.iter_mut().for_each(|it| it.1 = it.1.max(mark.stamp)),
             _ => {}
         }
     }
 
-    fn trim(&mut self, end: Stamp) {
+    fn trim(&mut self, end: Stamp, offset: u64) {
+        let kept = self.slices.iter().map(|it| it.0).find(|it| it.stamp > end);
+        let first_kept = kept.map_or(self.info.end_offset(), |it| it.offset);
+        assert!(offset <= first_kept, "an offset that is kept is called expired");
+        let unnamed = self.retained(false).find(|it| it.stamp <= end && it.end_offset() > offset);
+        assert!(unnamed.is_none() || self.is_disturbed, "{unnamed:?} is not called expired");
+        self.info.expired_below = self.info.expired_below.max(offset);
+
         let is_early = |it: &Mark| it.stamp <= end && !self.is_due(it);
         let early = self.retained(false).chain(self.retained(true)).find(is_early);
         assert_eq!(early, None, "trimmed early");
@@ -85,6 +98,7 @@ impl Cluster for RefCell<Model> {
         if !model.is_calm {
             model.change();
             if model.rng.random_bool(0.1) {
+                model.is_disturbed = true;
                 return Err(Failure::Unknown);
             }
         }
@@ -95,7 +109,7 @@ impl Cluster for RefCell<Model> {
                 Ok(Answer::Found(model.retained(false).find(|it| seek.is_met_by(it))))
             }
             Operation::Command(Command::Expire { trims, .. }) => {
-                trims.into_iter().for_each(|(_, end)| model.trim(end));
+                trims.into_iter().for_each(|(_, end, offset)| model.trim(end, offset));
                 Ok(Answer::Done)
             }
             _ => Ok(Answer::Time(0)),
@@ -113,7 +127,7 @@ impl Cluster for RefCell<Model> {
 
 fn round(cluster: &RefCell<Model>, floors: &mut Floors) {
     let mut model = cluster.borrow_mut();
-    model.searches = 0;
+    (model.searches, model.is_disturbed) = (0, false);
     let first_lost = model.retained(true).next().map(|it| it.stamp);
     let info = TagInfo { first_lost, ..model.info.clone() };
     let tags = Vec::from_iter(model.info.last.filter(|it| it.stamp > info.trimmed).map(|_| info));
@@ -136,8 +150,10 @@ fn play(seed: u64) -> Model {
     let arrival_offset = rng.random_range(0..2) * 1000;
     let empty = orders(retention).0.remove(0);
     let info = TagInfo { last: None, total_bytes: arrival_offset, arrival_offset, ..empty };
-    let (expired, slices) = Default::default();
-    let mut model = Model { rng, is_calm: false, retention, expired, slices, info, searches: 0 };
+    let (expired, slices, searches, is_calm, is_disturbed) = Default::default();
+    let mut model =
+        Model { rng, is_calm, retention, expired, slices, info, searches, is_disturbed };
+    model.info.holds.extend(seed.is_multiple_of(4).then_some((HolderId(u64::MAX), ARRIVAL)));
     model.write();
     let (cluster, mut floors) = (RefCell::new(model), Floors::new());
     for _ in 0..40 {
@@ -154,6 +170,7 @@ fn play(seed: u64) -> Model {
         round(&cluster, &mut floors);
     }
     cluster.borrow_mut().is_calm = true;
+    cluster.borrow_mut().info.holds.clear();
     (0..3).for_each(|_| round(&cluster, &mut floors));
     cluster.into_inner()
 }
