@@ -22,7 +22,7 @@ from .ambushes import AMBUSHES, HASTES
 from .blackouts import BLACKOUTS, CONTROL_NODE_OFF
 from .changes import CHANGES
 from .clean_stops import CLEAN_STOPS
-from .clients import LOGIN, settings
+from .clients import FETCHING, LOGIN, settings
 from .clocks import CLOCK_FAULTS
 from .cluster import PASSWORD, Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
@@ -85,6 +85,7 @@ def arguments():
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
     add("--restored", action="store_true", help="first back up all nodes, go on under load, and restore them while the workers run")
     add("--read-through", action="store_true", help="with --restored, two consumers run through the restore, and one of them is paused")
+    add("--no-rebootstrap", action="store_true", help="the consumers of the job's streams and of remade topics keep the nodes that they know")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
     add("--seconds", type=int, default=60, help="at least; a round of faults is always finished")
     add("--rate", type=int, default=3000, help="records a second")
@@ -213,6 +214,8 @@ def report(history):
 
 def main():
     options = arguments()
+    if options.no_rebootstrap:
+        FETCHING["metadata.recovery.strategy"] = "none"
     if options.cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     if options.judge:

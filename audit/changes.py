@@ -7,7 +7,7 @@ import time
 
 from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 
-from .clients import settings
+from .clients import FETCHING, settings
 from .cluster import Hang, wait_for
 from .history import INPUTS, OUTPUTS
 
@@ -91,7 +91,7 @@ class Changes:
         if producer.flush(120):
             raise Hang("a new topic takes no records")
         own = {"group.id": "mayfly", "enable.auto.commit": False, "enable.partition.eof": True, "auto.offset.reset": "error"}
-        consumer = Consumer(settings(self.cluster.address) | own)
+        consumer = Consumer(settings(self.cluster.address) | own | FETCHING)
         consumer.assign([TopicPartition("mayfly", 0, 0)])
         while (message := consumer.poll(120)) is not None and not message.error():
             read.append((message.offset(), message.value()))

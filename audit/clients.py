@@ -21,6 +21,7 @@ PRODUCERS = [
     {"compression.type": "none", "linger.ms": 2, "message.timeout.ms": 2500},  # gives up, which leaves unknowns
 ]
 LOGIN = {}  # on a secured cluster, the settings by which every client logs in
+FETCHING = {}  # further settings for the consumers that fetch records during faults
 
 
 def settings(address):
@@ -105,7 +106,7 @@ class Reader(threading.Thread):
         self.places, self.stopping = [], False
         own = {"group.id": "audit", "enable.auto.commit": False, "isolation.level": "read_committed", "check.crcs": True,
                "auto.offset.reset": self.OFFSET_RESET, "fetch.error.backoff.ms": 50, "fetch.queue.backoff.ms": 10}
-        self.consumer = Consumer(settings(address) | own)
+        self.consumer = Consumer(settings(address) | own | FETCHING)
         self.asker = Consumer(settings(address) | own)  # a consumer serves one thread at a time
         self._take_new_partitions()
         self.start()

@@ -23,3 +23,6 @@ the nodes that can serve them. Without any of these the deadlock would be rarer,
 timing. The cases install one fixed release of the client. No deterministic test was found.
 
 **What a user can do.** With `metadata.recovery.strategy=none` the consumer does not bootstrap again, and the case held. By the report above, `close` can still meet the deadlock.
+
+**In the audit's short run.** Its consumer bootstrapped again about four times in a run, and in one traced run of eleven that failed its pending checks, which is how the deadlock begins. CI therefore makes that run with `--no-rebootstrap`,
+which gives its consumers this setting. In six traced runs they then never bootstrapped again, and no check failed in that way. The faults and the judges are the same.
