@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use super::following::Gap;
 use super::office::Office;
 use super::{Leading, offer, policies, recall};
 use crate::controller::{Asker, TICK};
@@ -113,13 +114,13 @@ impl Desk {
         }
     }
 
-    /// Runs until the log stops. `has_gap` says whether this node's read of the catalog has met an
+    /// Runs until the log stops. `gap` says whether this node's read of the catalog has met an
     /// entry that it cannot decode, and no snapshot since.
     pub async fn serve(
         mut self,
         mut questions: mpsc::Receiver<Question>,
         mut leading: Leading,
-        mut has_gap: watch::Receiver<bool>,
+        mut gap: watch::Receiver<Gap>,
     ) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -138,8 +139,8 @@ impl Desk {
                         takeover = self.start_over(term);
                     }
                 }
-                Ok(()) = has_gap.changed(), if self.office.is_some() => {
-                    if let (true, Some(office)) = (*has_gap.borrow_and_update(), &mut self.office) {
+                Ok(()) = gap.changed(), if self.office.is_some() => {
+                    if let (Some(_), Some(office)) = (*gap.borrow_and_update(), &mut self.office) {
                         office.controller.handle_undecodable();
                     }
                 }

@@ -26,11 +26,14 @@ const PEER_PAUSE: Duration = Duration::from_millis(500);
 /// The stamp of the last entry that was read from the log, and the catalog after it.
 pub(super) type Progress = (Stamp, Catalog);
 
+/// The stamp of the first entry since the last snapshot that could not be decoded, if there is one.
+pub(super) type Gap = Option<Stamp>;
+
 pub(super) async fn follow_log(
     client: Client,
     publisher: watch::Sender<Catalog>,
     progress: watch::Sender<Progress>,
-    has_gap: watch::Sender<bool>,
+    gap: watch::Sender<Gap>,
 ) {
     // A read that a trim overtakes starts again, and picks up at the next snapshot.
     loop {
@@ -42,8 +45,7 @@ pub(super) async fn follow_log(
         let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
         while let Ok(Some(batch)) = reader.next().await {
             batch.slices.iter().for_each(|slice| replay.follow(slice.mark.stamp, &slice.data));
-            // The controller answers each change with a snapshot, which may be undecodable too.
-            has_gap.send_if_modified(|it| std::mem::replace(it, replay.has_gap) != replay.has_gap);
+            replay.report(&gap);
             let Some(catalog) = replay.current() else { continue };
             progress.send_replace((replay.read, catalog.clone()));
             offer(&publisher, catalog);
@@ -58,32 +60,36 @@ struct Replay {
     read: Stamp,
     /// That of the tag's last entry when the read began.
     end: Stamp,
-    /// Whether an entry since the last snapshot could not be decoded.
-    has_gap: bool,
+    gap: Gap,
 }
 
 impl Replay {
     fn new(end: Stamp) -> Self {
-        Self { catalog: Catalog::default(), read: Stamp::ZERO, end, has_gap: false }
+        Self { catalog: Catalog::default(), read: Stamp::ZERO, end, gap: None }
     }
 
     fn follow(&mut self, stamp: Stamp, entry: &[u8]) {
         self.read = stamp;
         let Some(entry) = decode(entry) else {
-            self.has_gap = true;
+            self.gap.get_or_insert(stamp);
             return tracing::error!(
                 %stamp,
                 "a record of the catalog cannot be decoded; until the next snapshot, this node \
                  gets the catalog only from its peers"
             );
         };
-        self.has_gap &= !matches!(entry, Entry::Snapshot(_));
+        self.gap.take_if(|_| matches!(entry, Entry::Snapshot(_)));
         self.catalog.follow(entry);
+    }
+
+    /// Tells of each gap once. The controller answers with a snapshot, which may be undecodable too.
+    fn report(&self, gap: &watch::Sender<Gap>) {
+        gap.send_if_modified(|it| std::mem::replace(it, self.gap) != self.gap);
     }
 
     /// The catalog, once it has every change that was saved before the read began.
     fn current(&self) -> Option<&Catalog> {
-        (self.read >= self.end && !self.has_gap).then_some(&self.catalog)
+        (self.read >= self.end && self.gap.is_none()).then_some(&self.catalog)
     }
 }
 
@@ -94,14 +100,14 @@ pub(super) async fn follow_peers(
     client: Client,
     me: NodeId,
     mut is_in_touch: watch::Receiver<bool>,
-    mut has_gap: watch::Receiver<bool>,
+    mut gap: watch::Receiver<Gap>,
     publisher: watch::Sender<Catalog>,
 ) {
     let (admin, mut turn) = (Admin::new(client.with_patience(PEER_PATIENCE)), me.0 as usize);
     loop {
         tokio::select! {
             Ok(_) = is_in_touch.wait_for(|is_in_touch| !is_in_touch) => {}
-            Ok(_) = has_gap.wait_for(|&has_gap| has_gap) => {}
+            Ok(_) = gap.wait_for(Option::is_some) => {}
             else => return,
         }
         let peers = client.topology().await.nodes.into_keys().filter(|&node| node != me);
@@ -159,6 +165,19 @@ mod tests {
             replay.current().map(|catalog| catalog.version)
         });
         assert_eq!(Vec::from_iter(shown), [None, None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn a_new_gap_is_reported_even_if_it_is_read_together_with_the_snapshot_that_ends_the_last() {
+        let snapshot = encode(&Entry::Snapshot(Box::default()));
+        let reads: [&[&[u8]]; 3] = [&[b"nonsense"], &[b"nonsense"], &[&snapshot, b"nonsense"]];
+        let (mut replay, (sender, mut gap)) = (Replay::new(Stamp::ZERO), watch::channel(None));
+        let is_reported = reads.map(|entries| {
+            entries.iter().for_each(|entry| replay.follow(replay.read.plus(1), entry));
+            replay.report(&sender);
+            gap.has_changed().unwrap() && gap.borrow_and_update().is_some()
+        });
+        assert_eq!(is_reported, [true, false, true]);
     }
 
     #[test]

@@ -76,17 +76,22 @@ impl Agent {
             saver,
             router,
         ));
-        let (gap, has_gap) = watch::channel(false);
-        tasks.spawn(desk.serve(questions, leading.clone(), has_gap.clone()));
+        let (gap_reporter, gap) = watch::channel(None);
+        tasks.spawn(desk.serve(questions, leading.clone(), gap.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
         let (reporter, progress) = watch::channel(Default::default());
-        tasks.spawn(following::follow_log(client.clone(), publisher.clone(), reporter, gap));
+        tasks.spawn(following::follow_log(
+            client.clone(),
+            publisher.clone(),
+            reporter,
+            gap_reporter,
+        ));
         tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
         tasks.spawn(following::follow_peers(
             client.clone(),
             server.id(),
             is_in_touch,
-            has_gap,
+            gap,
             publisher,
         ));
         let admin = Admin::new(client.clone());
