@@ -32,7 +32,7 @@ pub use flow::{
 pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};
 pub use program::main;
-pub use rehearsal::{Rehearsal, Written};
+pub use rehearsal::{Rehearsal, Scheduler, Written};
 pub use state::{Budget, CacheFile, Expiring, Lookup, Memory, Queues, Sizes, Table};
 pub use tagline_control::Priority;
 pub use time::{Time, millis};

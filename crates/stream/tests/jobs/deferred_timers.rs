@@ -3,7 +3,8 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Budget, Job, Keyed, Memory, Out, Process, Sink, Sizes, Source, Stream, Table, Time, Timers,
+    Budget, Job, Keyed, Memory, Out, Process, Scheduler, Sink, Sizes, Source, Stream, Table, Time,
+    Timers,
 };
 
 use crate::rehearse;
@@ -107,6 +108,50 @@ fn takeovers_that_leave_state_in_the_log_change_no_result() {
         let (define, partitions) = (jobs[seed as usize % 2], 1 + seed as u32 % 3);
         let [calm, disturbed] = [false, true].map(|it| outcome(define, partitions, seed, it));
         assert!(calm.len() > 10_000, "seed {seed} made {} events", calm.len());
+        let difference = calm.iter().zip(&disturbed).find(|(one, other)| one != other);
+        assert_eq!((difference, calm.len()), (None, disturbed.len()), "seed {seed}");
+    }
+}
+
+/// Each key's output, in order, when the same records are cut into batches as the `schedule` decides. A
+/// job that has one is taken over after up to every commit. One that has none is left in peace.
+fn outcome_in(define: fn(&mut Job), seed: u64, schedule: Option<u64>) -> Vec<Event> {
+    let partitions = 1 + seed as u32 % 3;
+    let mut job = rehearse(define, partitions, 1 + seed as u32 / 6 % partitions);
+    let cuts = &mut SmallRng::seed_from_u64(schedule.unwrap_or_default());
+    if schedule.is_some() {
+        let sizes = Sizes { fingerprint_bits: [7, 32][cuts.random_range(0..2)], ..Sizes::TINY };
+        let budget = Budget::new([0, usize::MAX][cuts.random_range(0..2)]);
+        job = job.with_memory(Memory::new(budget, Box::<Pages>::default(), sizes, 7));
+    }
+    let mut cluster = Scheduler::new(job, cuts.random(), [200, 1000][cuts.random_range(0..2)]);
+    let (rng, mut time) = (&mut SmallRng::seed_from_u64(seed), 10_000);
+    for number in 0..60 {
+        let partition = rng.random_range(0..partitions);
+        let values = Vec::from_iter((0..rng.random_range(1..150)).map(|_| {
+            let leap = [1, 30, 400, 3_000][rng.random_range(0..4)];
+            time += if rng.random_ratio(1, 100) { leap } else { 0 };
+            let key = rng.random_range(0..KEYS / 3) * partitions + partition;
+            format!("[{key},{},{number}]", time - rng.random_range(0..20))
+        }));
+        for batch in values.chunks(1 << cuts.random_range(0..8)) {
+            let records = batch.iter().map(|it| (None, Some(it.as_bytes())));
+            cluster.job().send_batch("in", partition, records);
+        }
+        cluster.run(schedule.map_or(0, |_| cuts.random_range(0..400)));
+    }
+    let mut events = cluster.drained().take::<Event>("out");
+    events.sort_by_key(|event| event.0);
+    events
+}
+
+#[test]
+fn no_cut_into_batches_and_no_takeover_after_any_commit_changes_a_result() {
+    let jobs: [fn(&mut Job); 2] = [two_witnesses::<false>, two_witnesses::<true>];
+    for seed in 0..12 {
+        let define = jobs[seed as usize % 2];
+        let [calm, disturbed] = [None, Some(seed)].map(|it| outcome_in(define, seed, it));
+        assert!(calm.len() > 3_000, "seed {seed} made {} events", calm.len());
         let difference = calm.iter().zip(&disturbed).find(|(one, other)| one != other);
         assert_eq!((difference, calm.len()), (None, disturbed.len()), "seed {seed}");
     }

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
     Budget, Definition, Either, Expiring, Job, JobSpec, Keyed, Memory, Out, Process, Rehearsal,
-    Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
+    Scheduler, Side, Sink, Sizes, Source, State, Stream, Table, Time, Timers,
 };
 
 use crate::rehearse;
@@ -107,18 +107,23 @@ enum Timing {
     Live,
     Backlog,
     Takeovers,
+    Scheduled,
 }
 
+const TIMINGS: [Timing; 4] = [Timing::Live, Timing::Backlog, Timing::Takeovers, Timing::Scheduled];
+
 /// The job's rows, sorted. Events are up to `disorder_ms` behind the latest.
-fn play(mut job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
-    let (mut input, mut faults) = (SmallRng::seed_from_u64(5), SmallRng::seed_from_u64(6));
+fn play(job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
+    let (mut cluster, mut faults) = (Scheduler::new(job, 7, 20), SmallRng::seed_from_u64(6));
+    let mut input = SmallRng::seed_from_u64(5);
     let mut send = |stream, partition, event: Event| {
-        let value = serde_json::to_vec(&event).unwrap();
+        let (job, value) = (cluster.job(), serde_json::to_vec(&event).unwrap());
         job.send_batch(stream, partition, [(None, Some(&value[..]))]);
         match (timing, faults.random_range(0..100)) {
             (Timing::Live, _) => job.run(),
             (Timing::Takeovers, 0..2) => job.crash(),
             (Timing::Takeovers, 2..8) => _ = job.step(),
+            (Timing::Scheduled, 0..10) => cluster.run(50),
             _ => {}
         }
     };
@@ -134,19 +139,19 @@ fn play(mut job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing)
     for (stream, partitions) in STREAMS.into_iter().zip(widths) {
         (0..partitions).for_each(|partition| send(stream, partition, (1_000, 100_000)));
     }
-    let mut rows = Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value));
+    let rows = cluster.drained().take_records("out");
+    let mut rows = Vec::from_iter(rows.into_iter().map(|it| it.value));
     rows.sort();
     rows
 }
 
 fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut Job)) {
     for &(partitions, tasks) in layouts {
-        let [live, others @ ..] =
-            [Timing::Live, Timing::Backlog, Timing::Takeovers].map(|timing| {
-                let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
-                let job = rehearse(define, partitions, tasks).with_memory(memory);
-                (timing, play(job, [partitions; 2], disorder_ms, timing))
-            });
+        let [live, others @ ..] = TIMINGS.map(|timing| {
+            let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
+            let job = rehearse(define, partitions, tasks).with_memory(memory);
+            (timing, play(job, [partitions; 2], disorder_ms, timing))
+        });
         assert!(live.1.len() > 100, "only {} rows", live.1.len());
         for (timing, rows) in others {
             let layout = format!("{partitions} partitions and {tasks} tasks");
@@ -188,7 +193,7 @@ fn timers_and_expiry_of_connected_streams() {
 fn assert_timeless_with_widths(widths: [u32; 2], define: fn(&mut Job)) {
     let streams = [0, 1].map(|side| (STREAMS[side], widths[side]));
     let spec = JobSpec { partitions: Some(3), tasks: Some(5), ..JobSpec::default() };
-    let [live, others @ ..] = [Timing::Live, Timing::Backlog, Timing::Takeovers].map(|timing| {
+    let [live, others @ ..] = TIMINGS.map(|timing| {
         let job = Rehearsal::over(&streams, Definition::new("test", define), &spec).unwrap();
         play(job, widths, 150, timing)
     });

@@ -1,5 +1,7 @@
 //! Running a job in memory, for its unit tests.
 
+mod scheduler;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
@@ -11,10 +13,12 @@ use tagline_batch::{Batch, BatchBuilder, Unpacker};
 use tagline_control::{Catalog, Change, Edit, Settings};
 use tagline_log::{Lead, Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
 
+pub use scheduler::Scheduler;
+
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
-use crate::state::Unavailable;
+use crate::state::{Fetch, Unavailable};
 use crate::task::{Fault, Part, Task};
 use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
@@ -86,12 +90,25 @@ struct Tail {
 /// Gives a task all that it has asked for of its changelog.
 fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), Fault> {
     while let Some(fetch) = task.poll_fetch() {
-        let slices = &log[&task.changelog()].slices;
-        let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
-        let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
-        task.supply(fetch, &Vec::from_iter(wanted.cloned()))?;
+        answer(log, task, fetch)?;
     }
     Ok(())
+}
+
+fn answer(log: &BTreeMap<Tag, Tail>, task: &mut Task, fetch: Fetch) -> Result<(), Fault> {
+    let slices = &log[&task.changelog()].slices;
+    let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
+    let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
+    task.supply(fetch, &Vec::from_iter(wanted.cloned()))
+}
+
+/// Only changelogs are trimmed, so that a crash replays no more than on a cluster.
+fn trim(log: &mut BTreeMap<Tag, Tail>, task: &mut Task) {
+    let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
+    for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
+        let slices = &mut log.entry(tag).or_default().slices;
+        slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
+    }
 }
 
 impl Rehearsal {
@@ -257,12 +274,7 @@ impl Rehearsal {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });
             }
-            // Only changelogs are trimmed, so that a crash replays no more than on a cluster.
-            let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
-            for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
-                let slices = &mut self.log.entry(tag).or_default().slices;
-                slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
-            }
+            trim(&mut self.log, task);
             if task.poll_regrouped() {
                 reader.subscribe();
                 self.offer(reader);
@@ -279,23 +291,30 @@ impl Rehearsal {
 
     /// Loses all that the tasks have not committed, and restores them from their changelogs.
     pub fn crash(&mut self) {
-        let restore = |index| -> Result<Reader, Fault> {
-            let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
-            task.attach(&self.memory);
-            let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
-            let last = changelog.clone().next_back();
-            let start = last.map(|last| task.recent_start(last)).transpose()?.flatten();
-            let mut recent = changelog.filter(|slice| Some(slice.mark.stamp) >= start);
-            recent.try_for_each(|slice| task.replay(slice))?;
-            task.fetch_indexes();
-            supply(&self.log, &mut task)?;
-            task.resume(1, None)?;
-            let mut reader = Reader { task, feeds: Vec::new() };
-            reader.subscribe();
-            Ok(reader)
-        };
+        let restore = |index| self.take_over(self.follower(index)?);
         let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
+    }
+
+    /// A new task that has replayed its changelog, as a standby has.
+    fn follower(&self, index: u32) -> Result<Task, Fault> {
+        let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
+        task.attach(&self.memory);
+        let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+        let last = changelog.clone().next_back();
+        let start = last.map(|last| task.recent_start(last)).transpose()?.flatten();
+        let mut recent = changelog.filter(|slice| Some(slice.mark.stamp) >= start);
+        recent.try_for_each(|slice| task.replay(slice))?;
+        Ok(task)
+    }
+
+    fn take_over(&self, mut task: Task) -> Result<Reader, Fault> {
+        task.fetch_indexes();
+        supply(&self.log, &mut task)?;
+        task.resume(1, None)?;
+        let mut reader = Reader { task, feeds: Vec::new() };
+        reader.subscribe();
+        Ok(reader)
     }
 
     /// About how many bytes of state the tasks hold now.
