@@ -61,7 +61,8 @@ pub struct Join {
 impl Join {
     pub fn new(state: &mut State<Id>, attribution: Time) -> Self {
         Self {
-            attribution,
+            // An expiry must not saturate, since it stands for the impression's `ts` too.
+            attribution: attribution.min(Time::MAX / 2),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: state.expiring("impressions").without_read_back().on_demand(),
             waiting: WaitingClicks::new(state),
