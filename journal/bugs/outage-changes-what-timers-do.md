@@ -24,6 +24,10 @@ At first every shuffle before a window or a join was sorted too. That stopped or
 behind a `scan` made no pairs. Now an event carries its partition's watermark through such shuffles as a *stamp*, and does not wait. A pair has the greater stamp of its two events.
 Sessions, and whatever needs the rows of a window in order, still have earlier shuffles sorted, but only those whose events reach no sink without a window (`Graph::complete_groups`).
 
+Behind a shuffle that is left unsorted, timing still decided which session a late event joined, and where a window's further row came among later timers. Now only the late events are sorted there,
+in front of the window, so the other branch waits for nothing (`flow/late_events.rs`). They leave in the order of their stamps, and then of their keys, times and input records.
+Events that timers or windows made have no record. If two such late events from different tasks agree in all the rest, their order is still that of their arrival.
+
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
 layouts, and demands the same rows.
 
@@ -36,10 +40,10 @@ An event that is late only in its own partition now gets a further row, or misse
 their window closes. Sessions, and windows whose rows lead to timers or other windows, no longer spread the sending of their panes over time, and their late events wait
 for every partition. A pane takes one more byte, and an event in a join, or in a shuffle before a window or a join, up to ten.
 
-**What remains.** Behind a shuffle that is left unsorted for another branch's sake, timing decides which session a late event joins, and where a window's further row comes among
-later timers. Every event is still counted once, and a `known_issue_` test shows it. Sorting would make that branch's results wait for a quiet partition, which is worse.
+Behind a shuffle that is left unsorted, a late event waits in the task's state until every partition is beyond its stamp. Sessions, and windows after a shuffle, have one more store for that,
+and shuffles before sessions carry stamps.
 
-After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
+**What remains.** After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
 what it finds expired, and in its order among other timers, also those of a later process. And where timers follow only the narrower of two streams, an event of a partition
 that only the wider has may come before or after any of them. Three `known_issue_` tests show this. We tried refusing such jobs at their start, and undid that: it also
 refused billing's own join behind a shuffle, whose results do not depend on timing, and `timers_on` is promised to work.
@@ -48,3 +52,9 @@ Take two runs in which a partition's left watermark passes a timer. In the first
 been beyond the timer, but the task that reads it is down. The timer's task has received the same in both. In the first it must fire, since that is what `timers_on` is
 for, so it fires in the second too, with a right watermark that a live run would not have shown. Only the log could tell the two apart: each task would have to announce
 how far it has read in the log's order, and every such timer would wait for all of them. We did not build that.
+
+Nor can any other meaning of `timers_on` do without the log's order, not even one that differs from a live run. Let the left watermark pass a left timer first in partition 1, and the right watermark pass a right timer first in partition 2.
+Then each passes the other timer. If partition 1 never takes its second step, the left timer must fire alone. If partition 2 never does, the right one must. So when both steps are taken, whichever is heard first decides.
+
+**A fix is left to try.** One task could read all partitions of such a job in the log's order, and send every step of both watermarks to every receiver, in line with the events. Every stage before those timers would then
+have a single task, also for a join whose results do not depend on timing, and sources that read `ahead` would not be helped. That has not been built either.

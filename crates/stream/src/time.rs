@@ -50,6 +50,10 @@ struct Dial {
     needs_order: Cell<bool>,
     /// Whether only the results of late events depend on that.
     prefers_order: Cell<bool>,
+    /// Whether it is the clock of a shuffle that is left unsorted in spite of that.
+    is_denied_order: Cell<bool>,
+    /// Whether its events, or what is made of them, are sorted after a later shuffle.
+    leads_to_sorter: Cell<bool>,
     /// Whether a window or a join asks what its partition's watermark was at each event.
     needs_stamps: Cell<bool>,
     /// Whether its events reach a sink without waiting in a window.
@@ -72,6 +76,8 @@ impl Dial {
             is_awaited: Cell::new(false),
             needs_order: Cell::new(false),
             prefers_order: Cell::new(false),
+            is_denied_order: Cell::new(false),
+            leads_to_sorter: Cell::new(false),
             needs_stamps: Cell::new(false),
             is_prompt: Cell::new(false),
             owner: Owner::Other,
@@ -180,6 +186,27 @@ impl Clock {
                 .filter(|it| it.0.owner == Owner::Panes)
                 .for_each(Self::demand_order);
         }
+    }
+
+    /// Notes that the shuffle that has this clock will not be sorted for the sake of a preference.
+    pub fn deny_order(&self) {
+        self.0.is_denied_order.set(self.0.prefers_order.get());
+    }
+
+    /// Whether what it shows at each event depends on timing, because of such a shuffle.
+    pub fn lacks_order(&self) -> bool {
+        (self.0.is_denied_order.get() && !self.needs_order())
+            || self.0.parents.iter().any(Self::lacks_order)
+    }
+
+    /// Notes that its events go through a shuffle that is sorted if it has several senders.
+    pub fn lead_to_sorter(&self) {
+        self.0.leads_to_sorter.set(true);
+        self.0.parents.iter().for_each(Self::lead_to_sorter);
+    }
+
+    pub fn leads_to_sorter(&self) -> bool {
+        self.0.leads_to_sorter.get()
     }
 
     /// Asks that shuffled events bring the watermark that their own partition had. A window's rows have

@@ -11,6 +11,7 @@ mod hidden_parts;
 mod job;
 mod join;
 mod keyed;
+mod late_events;
 mod pane_folder;
 mod parcels;
 mod process;

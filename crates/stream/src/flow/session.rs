@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::window::LateEvent;
 use crate::time::floor;
 use crate::{Data, Key, Keyed, Out, Process, Stream, Table, Time, Timers, Window, millis};
 
@@ -43,7 +44,8 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
         self.keyed.stream.graph.borrow_mut().constants.push(span);
         let width = (gap / PANES_PER_GAP).max(1);
-        let panes = self.keyed.panes(name, width, false, move |run: &mut Run<A>, time, event| {
+        let late = LateEvent::JoinsItsPane;
+        let panes = self.keyed.panes(name, width, late, move |run: &mut Run<A>, time, event| {
             run.cover(time, time.saturating_add(gap));
             add(&mut run.value, event);
         });

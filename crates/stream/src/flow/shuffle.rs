@@ -144,13 +144,15 @@ impl Graph {
     /// Decides which groups are sorted, and has all of their shuffles send watermarks.
     pub(super) fn complete_groups(&self) {
         for shuffle in &self.shuffles {
-            if !self.members(shuffle.group).iter().any(|&it| self.shuffles[it].received.is_prompt())
-            {
-                shuffle.received.grant_order();
+            let members = self.members(shuffle.group);
+            match members.iter().any(|&it| self.shuffles[it].received.is_prompt()) {
+                true => shuffle.received.deny_order(),
+                false => shuffle.received.grant_order(),
             }
         }
         for shuffle in self.shuffles.iter().filter(|it| it.received.needs_order()) {
             self.members(shuffle.group).iter().for_each(|&it| self.shuffles[it].received.observe());
+            shuffle.sent.lead_to_sorter();
         }
     }
 }

@@ -41,6 +41,9 @@ pub enum Decoded<T> {
     /// An event, and when it happened.
     Event(T, Time),
     /// Word that event time has come this far, and nothing else.
+    ///
+    /// In a source without lateness, `Time::MAX` ends the partition. If the job's events wait for each
+    /// other after a shuffle, as those of a [`Process`](crate::Process) can, any later one is a [`Reject`].
     Heartbeat(Time),
 }
 
@@ -247,8 +250,18 @@ impl<T: 'static> Source<T> {
         });
         let uncapped = Clock::behind(Vec::new());
         let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
-        let push =
-            move |step: &mut Step, message: &Message<'_>, cap| match decode.borrow_mut()(message) {
+        let push = move |step: &mut Step, message: &Message<'_>, cap| {
+            let decoded = match decode.borrow_mut()(message) {
+                // It could not wait for other partitions' events, since no watermark is later.
+                Ok(Decoded::Event(..))
+                    if watermark.get() == Time::MAX && watermark.leads_to_sorter() =>
+                {
+                    Err("an event follows the heartbeat of Time::MAX that ended its partition"
+                        .into())
+                }
+                decoded => decoded,
+            };
+            match decoded {
                 Ok(decoded) => {
                     let timing = timing(&decoded, message, cap);
                     if timing.watermark < timing.time.saturating_sub(lateness) {
@@ -272,7 +285,8 @@ impl<T: 'static> Source<T> {
                         Reject { stream: name.clone(), partition, offset, error },
                     );
                 }
-            };
+            }
+        };
         Inlet {
             stream,
             feed,

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::deferred::MAX_DEFERRED_DUE;
 use super::graph::{Due, Operator, Outlet, Step};
+use super::late_events::LateEvents;
 use super::pane_folder::PaneFolder;
 use crate::state::Agenda;
 use crate::time::{Clock, Owner, floor, gcd};
@@ -53,6 +54,16 @@ pub struct Windowed<K, T> {
 /// A partial aggregate. That of one late event has the watermark that its partition had then.
 type Pane<A> = (A, Option<Time>);
 
+/// What becomes of an event whose pane has closed in its own partition.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LateEvent {
+    /// It is folded like any other, and timing may decide with which.
+    Merges,
+    /// It is folded like any other if that pane then closes at once, and otherwise goes alone.
+    JoinsItsPane,
+    GoesAlone,
+}
+
 impl<K: Key, T: 'static> Keyed<K, T> {
     /// Windows that follow each other without gap or overlap.
     pub fn tumbling(self, size: Duration) -> Windowed<K, T> {
@@ -71,15 +82,29 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         self,
         name: &str,
         width: Time,
-        marks_late_events: bool,
+        late_event: LateEvent,
         add: impl Fn(&mut A, Time, T) + 'static,
     ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
         let pace = self.shuffle.map(|_| Pace::default());
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
         let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
-        let panes = stream.emit_when_due(agenda.clone(), &name, width, Owner::Panes, pace);
+        if late_event != LateEvent::Merges {
+            stream.clock.demand_stamps();
+        }
+        let may_wait = late_event != LateEvent::Merges && stream.stage > 0;
+        let (waiting, released) =
+            may_wait.then(|| LateEvents::behind(&stream, &name, width)).unzip();
+        let input = released.as_ref().map_or_else(|| stream.sibling::<()>(), Stream::sibling);
+        let panes = input.emit_when_due(agenda.clone(), &name, width, Owner::Panes, pace);
         let panes = panes.map(|(key, partial)| (key, (partial, None)));
+        let end_of = move |time| floor(time, width).saturating_add(width);
+        if let Some(released) = released {
+            let late = panes.outlet.clone();
+            released.outlet.attach(move |step, (key, time, partial)| {
+                late.push_at(step, end_of(time) - 1, (key, (partial, Some(step.time))));
+            });
+        }
 
         let (add, output) = (Rc::new(add), panes.clock.clone());
         let add_late = add.clone();
@@ -87,15 +112,22 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let folder = PaneFolder::new(agenda, width, key_of.clone(), add, is_prompt, output);
         let folder = Rc::new(RefCell::new(folder));
         stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
-        let (clock, late) = (stream.clock.clone(), panes.outlet.clone());
+        let (clock, output, late) =
+            (stream.clock.clone(), panes.clock.clone(), panes.outlet.clone());
         stream.outlet.attach_in_order(move |step, event| {
-            let end = || floor(step.time, width).saturating_add(width);
-            if !(marks_late_events && end() <= step.stamp(&clock)) {
+            if late_event == LateEvent::Merges || end_of(step.time) > step.stamp(&clock) {
                 return folder.borrow_mut().push(step, event);
             }
-            let (last, key, mut partial) = (end() - 1, key_of(&event), A::default());
+            let waiting = waiting.as_ref().filter(|_| output.needs_order() && clock.lacks_order());
+            if waiting.is_none() && late_event == LateEvent::JoinsItsPane {
+                return folder.borrow_mut().push(step, event);
+            }
+            let (stamp, key, mut partial) = (step.stamp(&clock), key_of(&event), A::default());
             add_late(&mut partial, step.time, event);
-            late.push_at(step, last, (key, (partial, Some(step.stamp(&clock)))));
+            match waiting {
+                Some(waiting) => waiting.add(step, stamp, key, partial),
+                None => late.push_at(step, end_of(step.time) - 1, (key, (partial, Some(stamp)))),
+            }
         });
         match self.shuffle {
             Some(_) => panes.shuffle_panes(&name),
@@ -131,11 +163,9 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let span = (format!("window {name:?}"), format!("{size} ms, every {hop} ms"));
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
-        if !merges_late_events {
-            keyed.stream.clock.demand_stamps();
-        }
+        let late_event = if merges_late_events { LateEvent::Merges } else { LateEvent::GoesAlone };
         let add = move |partial: &mut A, _, event| add(partial, event);
-        let panes = keyed.panes(name, width, !merges_late_events, add);
+        let panes = keyed.panes(name, width, late_event, add);
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         let mut windows = panes.emit_when_due(agenda.clone(), name, width, Owner::Rows, None);
         let further = Rc::new(RefCell::new(FurtherRows::new()));
@@ -187,9 +217,9 @@ impl<K: Key, A: Data + Default> FurtherRows<K, A> {
 }
 
 impl<T: 'static> Stream<T> {
-    /// The entries of an agenda that is filled from this stream, each emitted when it is due. Entries
-    /// must be due at multiples of `width`.
-    fn emit_when_due<K: Data, A: Data + Default>(
+    /// The entries of an agenda that is filled from this stream, each emitted when it is due. The
+    /// watermark may come only in steps of `width`.
+    pub(super) fn emit_when_due<K: Data, A: Data + Default>(
         &self,
         agenda: Rc<RefCell<Agenda<K, A>>>,
         name: &str,
@@ -217,7 +247,7 @@ impl<T: 'static> Stream<T> {
 }
 
 #[derive(Default)]
-struct Pace {
+pub(super) struct Pace {
     /// When the next piece may start.
     next: Duration,
     /// What is left of the current one.

@@ -63,6 +63,12 @@ impl<K: Data, V: Data + Default> Agenda<K, V> {
         self.slots.value_mut(slot)
     }
 
+    pub fn contains(&mut self, due: Time, key: &K) -> bool {
+        self.key.clear();
+        put(&mut self.key, &(due, key));
+        self.slots.find_hashed(hash(&self.key), &self.key).is_some()
+    }
+
     /// Brings the entries of these keys into the cache.
     pub fn prefetch(&self, keys: &mut KeyBatch) {
         self.slots.prefetch(keys.hash_all());

@@ -1,21 +1,26 @@
 //! Events that come after their partition's watermark has reached the end of time.
 
-use tagline_stream::{Decoded, Job, Sink, Source, Time};
+use std::time::Duration;
+
+use tagline_stream::{Decoded, Job, Rehearsal, Reject, Sink, Source, Time};
 
 use super::{Event, Witness, by_key};
 use crate::rehearse;
 
-fn define(job: &mut Job) {
+fn source() -> Source<Event> {
     // Only a heartbeat can carry a watermark beyond the logged time.
-    let source = Source::new("left", |message| {
+    Source::new("left", |message| {
         let event: Event = serde_json::from_slice(message.value.unwrap()).unwrap();
         Ok(if event.1 < 1_000 {
             Decoded::Event(event, event.1)
         } else {
             Decoded::Heartbeat(event.1)
         })
-    });
-    by_key(job.read(source)).process(Witness::new).write(Sink::json("out"));
+    })
+}
+
+fn define(job: &mut Job) {
+    by_key(job.read(source())).process(Witness::new).write(Sink::json("out"));
 }
 
 /// Every partition leaps to `time`, has events of one key in turn, and then ends.
@@ -45,9 +50,40 @@ fn events_behind_a_watermark_near_the_end_of_time_keep_their_order() {
     assert_timeless_after_a_leap(Time::MAX - 1_000);
 }
 
-/// No watermark can be later, so such events cannot wait for those of other partitions.
+/// Sends an event, the end of its partition, and another event.
+fn end_too_early(define: fn(&mut Job)) -> Rehearsal {
+    let mut job = rehearse(define, 2, 3);
+    for (partition, time) in [(0, 1), (0, Time::MAX), (0, 2), (1, 3), (1, Time::MAX)] {
+        job.send_batch("left", partition, [(None, Some(format!("[0,{time}]").as_bytes()))]);
+        job.run();
+        job.crash();
+    }
+    job
+}
+
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_events_behind_a_watermark_at_the_end_of_time_depend_on_timing() {
-    assert_timeless_after_a_leap(Time::MAX);
+#[should_panic(expected = "an event follows the heartbeat of Time::MAX that ended its partition")]
+fn an_event_after_the_end_of_time_stops_a_job_that_would_have_to_sort_it() {
+    rows_after_a_leap(Time::MAX, false);
+}
+
+#[test]
+fn such_an_event_is_a_reject_in_a_job_that_takes_those() {
+    let mut job = end_too_early(|job| {
+        define(job);
+        job.rejects().write(Sink::json("rejects"));
+    });
+    let rejects = job.take::<Reject>("rejects");
+    assert_eq!(Vec::from_iter(rejects.iter().map(|it| (it.partition, it.offset))), [(0, 2)]);
+    // Each of the other two events has a row, and so has its timer.
+    assert_eq!(job.take::<Event>("out").len(), 4);
+}
+
+#[test]
+fn such_an_event_is_only_late_in_a_job_that_sorts_nothing() {
+    let mut job = end_too_early(|job| {
+        let windows = by_key(job.read(source())).tumbling(Duration::from_secs(1));
+        windows.count("n").map(|row| row.value).write(Sink::json("out"));
+    });
+    assert_eq!(job.take::<u64>("out"), [2, 1]);
 }

@@ -188,9 +188,42 @@ fn sessions_beside_a_prompt_branch(job: &mut Job) {
 }
 
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_after_a_shuffle_that_does_not_wait_the_session_of_a_late_event_depends_on_timing() {
+fn sessions_of_late_events_after_a_shuffle_that_does_not_wait() {
     assert_timeless(sessions_beside_a_prompt_branch);
+}
+
+#[test]
+fn the_same_with_no_shuffle_of_their_own() {
+    assert_timeless(|job| {
+        let (events, copies) = by_key(merged(job)).shuffled().branch(Event::clone);
+        copies.write(Sink::json("prompt"));
+        let sessions = by_key(events).already_partitioned().sessions(Duration::from_millis(50));
+        sessions.count("n").write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn the_same_with_another_shuffle_in_between() {
+    assert_timeless_in(&[(3, 1), (3, 8)], 150, |job| {
+        let events = also_written(job).shuffled().key_by(|event| event.0 % 3);
+        events.sessions(Duration::from_millis(20)).count("n").write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_behind_the_rows_of_late_events_after_a_shuffle_that_does_not_wait() {
+    assert_timeless_in(&[(3, 1), (3, 8)], 150, |job| {
+        // Each record makes two events with one key and time, which their rows tell apart.
+        let (events, copies) = by_key(merged(job)).shuffled().branch(Event::clone);
+        copies.write(Sink::json("prompt"));
+        let events = events.flat_map(|(key, _)| [(key % 7, key), (key % 7, key + 1)]);
+        let windows = events.key_by(|it| it.0).tumbling(Duration::from_millis(50));
+        let sums = windows.aggregate("n", |sum: &mut u32, it| *sum += it.1, |sum, it| *sum += it);
+        let rows = sums.key_by(|_| 0_u32).scan("none", |_: &mut u8, row, out| {
+            out.emit_at(out.time() + Time::from(row.value), row.key);
+        });
+        rows.key_by(|_| 0).already_partitioned().process(Witness::new).write(Sink::json("out"));
+    });
 }
 
 #[test]
