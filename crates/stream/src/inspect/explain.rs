@@ -124,15 +124,15 @@ async fn retrace(
     position: Position,
 ) -> Option<Explanation> {
     let changelog = wiring.changelog(index);
-    let (mut trail, mut marker) = (Trail::new(changelog), None);
-    let follow = replay(client, changelog, mark.stamp, |slice| {
+    let begin = || Ok((Trail::new(changelog), None));
+    let follow = replay(client, changelog, mark.stamp, begin, |(trail, marker), slice| {
         match slice.mark.stamp == mark.stamp {
-            true => marker = Some(slice.clone()),
+            true => *marker = Some(slice.clone()),
             false => trail.pass(slice)?,
         }
         Ok::<_, Fault>(())
     });
-    follow.await.ok()?;
+    let (trail, marker) = follow.await.ok()?;
     let (instance, stride) = trail.finish(&marker?).ok()?;
     let range = |((tag, shard), from, to)| {
         let (input, partition) = name_input(wiring, tag);

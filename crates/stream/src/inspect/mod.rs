@@ -6,6 +6,8 @@
 mod explain;
 mod outline;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use tagline_log::{Client, Failure, Position, ReadSpec, Slice, Stamp, Tag};
 
@@ -15,6 +17,9 @@ pub use state::{StateEntry, StateQuery, StateView, state};
 
 use crate::encoding::Misfit;
 use crate::task::Fault;
+
+/// How often a changelog is read, if trims keep overtaking the read.
+const READS: usize = 3;
 
 /// Why a question about a job has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,19 +58,25 @@ impl From<Misfit> for InspectError {
     }
 }
 
-/// Hands on what is retained of a changelog, up to a stamp. Fails if a trim overtakes it.
-async fn replay(
+/// Folds what is retained of a changelog, up to a stamp.
+///
+/// A trim that overtakes the read may have dropped nothing that is wanted, so the read begins again.
+async fn replay<T>(
     client: &Client,
     changelog: Tag,
     through: Stamp,
-    mut take: impl FnMut(&Slice) -> Result<(), Fault>,
-) -> Result<(), Fault> {
-    let mut reader =
-        client.reader(ReadSpec { through: Some(through), ..ReadSpec::new([changelog]) });
-    while let Some(batch) = reader.next().await.map_err(|_| Fault::Lost(changelog))? {
-        batch.slices.iter().try_for_each(&mut take)?;
+    begin: impl Fn() -> Result<T, Fault>,
+    take: impl Fn(&mut T, &Slice) -> Result<(), Fault>,
+) -> Result<T, Fault> {
+    for _ in 0..READS {
+        let spec = ReadSpec { through: Some(through), ..ReadSpec::new([changelog]) };
+        let (mut folded, mut reader) = (begin()?, client.reader(spec));
+        while let Ok(batch) = reader.next().await {
+            let Some(batch) = batch else { return Ok(folded) };
+            batch.slices.iter().try_for_each(|slice| take(&mut folded, slice))?;
+        }
     }
-    Ok(())
+    Err(Fault::Lost(changelog))
 }
 
 /// A position in the form that the command line takes.

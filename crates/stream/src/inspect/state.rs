@@ -129,22 +129,26 @@ async fn read_task(
     query: &StateQuery,
 ) -> Result<Vec<StateEntry>, InspectError> {
     let name = &wiring.job.plan.tasks[index as usize].name;
-    let mut task = Task::new(definition, wiring.clone(), index)?;
-    let (changelog, mut markers) = (task.changelog(), 0);
-    let replayed = replay(client, changelog, position.stamp, |slice| {
+    let changelog = wiring.changelog(index);
+    let begin = || Ok((Task::new(definition, wiring.clone(), index)?, 0));
+    let replayed = replay(client, changelog, position.stamp, begin, |(task, markers), slice| {
         if slice.position() > position {
             return Ok(());
         }
-        markers += 1;
+        *markers += 1;
         task.replay(slice)
     });
-    let restored = replayed.await.and_then(|()| task.resume(0, None));
+    let not_retained = || InspectError::NotRetained { position, task: name.clone() };
+    let explain = |fault| match fault {
+        Fault::Lost(_) => not_retained(),
+        other => other.into(),
+    };
+    let (mut task, markers) = replayed.await.map_err(explain)?;
     // With no marker to go by, the task either had made none yet, or has trimmed them all.
-    let is_gone = markers == 0 && has_trimmed(client, changelog).await?;
-    if is_gone || matches!(restored, Err(Fault::Lost(_))) {
-        return Err(InspectError::NotRetained { position, task: name.clone() });
+    if markers == 0 && has_trimmed(client, changelog).await? {
+        return Err(not_retained());
     }
-    restored?;
+    task.resume(0, None).map_err(explain)?;
     let entry = |(store, (key, until_ms, value))| StateEntry {
         store,
         task: name.clone(),
