@@ -79,6 +79,13 @@ impl Buffer {
         self.end.byte - self.batch_holding(offset).1
     }
 
+    /// Where the batch that holds `offset` starts. An offset that none here holds is left as it is.
+    pub fn batch_start(&self, offset: u64) -> u64 {
+        let (index, _) = self.batch_holding(offset);
+        let start = index.checked_sub(1).map_or(self.start, |before| self.ends[before]);
+        if offset < self.end_offset() { start.offset.min(offset) } else { offset }
+    }
+
     /// Whole batches, from the one that holds `offset` on. It must not be before the start.
     pub fn copy_from(&self, offset: u64, allowance: Allowance) -> Bytes {
         let (index, from) = self.batch_holding(offset);

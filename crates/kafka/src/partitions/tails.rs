@@ -224,11 +224,12 @@ impl Tail {
     /// Drops old batches, and says whether it is still wanted.
     fn sweep(&mut self) -> bool {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
-        let is_stuck = self.asked < self.swept_end && self.asked <= self.buffer.start_offset();
+        let asked = self.buffer.batch_start(self.asked);
+        let is_stuck = asked < self.swept_end && asked <= self.buffer.start_offset();
         self.stuck_sweeps = if is_stuck { self.stuck_sweeps.saturating_add(1) } else { 0 };
         // One that never moves on must not go on being served what retention has removed.
         let is_awaited = self.is_wanted() && self.stuck_sweeps < IDLE_SWEEPS;
-        let unread = if is_awaited { self.asked } else { u64::MAX };
+        let unread = if is_awaited { asked } else { u64::MAX };
         self.buffer.drop_before(self.swept_end.min(unread));
         self.swept_end = self.buffer.end_offset();
         self.waiters.retain(|waiter| waiter.strong_count() > 0);
@@ -262,5 +263,22 @@ mod tests {
         assert_eq!(start_after(&[0], IDLE_SWEEPS - 1), 0);
         assert_eq!(start_after(&[1, 3], 2), 1);
         assert_eq!((0..IDLE_SWEEPS).map(|_| start_after(&[1], 1)).max(), Some(3));
+    }
+
+    #[test]
+    fn a_batch_waits_as_long_for_a_reader_that_asks_for_its_middle() {
+        let mut tail = Tail::starting_at(0);
+        for offset in [0, 2, 4] {
+            let mark = Mark { offset, count: 2, ..Mark::default() };
+            let (tag, shard, data) = (Tag::from_bits(0), ShardId(0), vec![0; 100].into());
+            tail.buffer.push(&Slice { tag, shard, mark, data }, usize::MAX);
+        }
+        tail.sweep();
+        let starts = Vec::from_iter((0..=IDLE_SWEEPS).map(|_| {
+            tail.note_asked(3);
+            tail.sweep();
+            tail.buffer.start_offset()
+        }));
+        assert_eq!((starts[1], starts.last()), (2, Some(&6)), "{starts:?}");
     }
 }
