@@ -187,7 +187,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("The cluster printed:\n{}", self.output());
+            eprintln!("The cluster printed:\n{}\nIts logs have:\n{}", self.output(), self.logs());
         }
         // Waiting closes the janitor's input. `up` is reaped after it, so that the group's id
         // cannot have passed to a stranger.

@@ -12,6 +12,8 @@ use rustix::process::{Pid, Signal, kill_process};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
     pid: u32,
+    /// When it started, or none if it was gone already. Ids can come round within seconds.
+    start_ticks: Option<u64>,
 }
 
 /// The resources a process has used.
@@ -24,9 +26,9 @@ pub struct Usage {
 }
 
 impl Process {
-    /// The process with this id.
+    /// The process that has this id now, and no later one that is given it.
     pub fn new(pid: u32) -> Self {
-        Self { pid }
+        Self { pid, start_ticks: stat(&format!("/proc/{pid}/stat")).and_then(|it| start(&it)) }
     }
 
     /// The calling process.
@@ -105,11 +107,12 @@ impl Process {
 
     fn signal(self, signal: Signal) -> Result<()> {
         let pid = Pid::from_raw(self.pid.try_into()?).context("the process id is not known")?;
+        self.stat().with_context(|| format!("process {} is gone", self.pid))?;
         kill_process(pid, signal).with_context(|| format!("signalling process {}", self.pid))
     }
 
     fn stat(self) -> Option<Vec<String>> {
-        stat(&format!("/proc/{}/stat", self.pid))
+        stat(&format!("/proc/{}/stat", self.pid)).filter(|it| start(it) == self.start_ticks)
     }
 }
 
@@ -118,6 +121,10 @@ fn stat(path: &str) -> Option<Vec<String>> {
     let line = fs::read_to_string(path).ok()?;
     let fields: Vec<_> = line.rsplit_once(") ")?.1.split(' ').map(String::from).collect();
     (fields.len() > RESIDENT_PAGES).then_some(fields)
+}
+
+fn start(stat: &[String]) -> Option<u64> {
+    stat[START_TICKS].parse().ok()
 }
 
 fn cpu(stat: &[String]) -> Option<Duration> {
@@ -129,6 +136,7 @@ const STATE: usize = 0;
 const USER_TICKS: usize = 11;
 const SYSTEM_TICKS: usize = 12;
 const THREADS: usize = 17;
+const START_TICKS: usize = 19;
 const RESIDENT_PAGES: usize = 21;
 
 #[cfg(test)]
@@ -149,6 +157,14 @@ mod tests {
         child.wait().unwrap();
         assert!(process.has_ended());
         assert!(process.usage().is_none());
+    }
+
+    #[test]
+    fn a_process_whose_id_has_passed_to_another_has_ended_and_takes_no_signals() {
+        let heir = Process::this();
+        let earlier = Process { start_ticks: heir.start_ticks.map(|it| it - 1), ..heir };
+        assert!(earlier.has_ended() && earlier.resume().is_err());
+        assert!(!heir.has_ended() && heir.resume().is_ok());
     }
 
     #[test]
