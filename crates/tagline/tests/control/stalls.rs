@@ -13,7 +13,7 @@ use tagline_testbed::cluster::{Layout, LocalCluster, Role};
 
 use crate::jobs::{Line, tagline};
 use crate::monitoring::{get, total};
-use crate::rig::{TAGLINE, cluster, connect, kill, status_when};
+use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
 
 /// Longer than a stall takes to show.
 const A_WHILE: Duration = Duration::from_secs(7);
@@ -50,7 +50,20 @@ async fn start_picky() -> (LocalCluster, Admin) {
 }
 
 async fn await_stall(admin: &Admin) -> Status {
-    status_when(admin, "the job is stalled", |status| status.jobs[0].tasks_stalled > 0).await
+    status_when(admin, "the job is stalled", |it| it.jobs.iter().any(|job| job.tasks_stalled > 0))
+        .await
+}
+
+/// What a command prints once the log has answered it in time. It says so if the log has not.
+async fn confirmed(cluster: &LocalCluster, line: &str) -> String {
+    let print = async || Some(tagline(cluster, line)).filter(|it| !it.contains("(unconfirmed)"));
+    eventually("the log confirms the lag", print).await
+}
+
+async fn confirmed_json(print: impl Fn() -> String) -> Value {
+    let is_confirmed = |status: &Value| status["jobs"][0]["tasks_unconfirmed"] == 0;
+    let parse = async || Some(serde_json::from_str(&print()).unwrap()).filter(is_confirmed);
+    eventually("the log confirms the lag", parse).await
 }
 
 fn lags_and_stalls(status: &Status) -> Vec<(u64, bool)> {
@@ -64,14 +77,19 @@ async fn a_task_that_keeps_failing_in_its_last_batch_shows_everywhere() {
     let status = await_stall(&admin).await;
     assert_eq!(lags_and_stalls(&status), [(2, true), (0, false)]);
 
-    assert!(tagline(&cluster, "status").contains("job picky is stalled in 1 of its 2 tasks"));
-    assert!(tagline(&cluster, "job show picky").contains("STALLED for"));
-    let printed: Value = serde_json::from_str(&tagline(&cluster, "status --json")).unwrap();
-    let shown: Value = serde_json::from_str(&get(cluster.address(), "/api/overview").1).unwrap();
+    assert!(
+        confirmed(&cluster, "status").await.contains("job picky is stalled in 1 of its 2 tasks")
+    );
+    assert!(confirmed(&cluster, "job show picky").await.contains("STALLED for"));
+    let printed = confirmed_json(|| tagline(&cluster, "status --json")).await;
+    let shown = confirmed_json(|| get(cluster.address(), "/api/overview").1).await;
     for task in [&printed["tasks"][0], &shown["tasks"][0]] {
         assert_eq!((&task["lag"], &task["stalled"]), (&json!(2), &json!(true)));
     }
-    let metrics = get(cluster.address(), "/metrics").1;
+    // Only an answer from the log gives a waiting time.
+    let is_confirmed = |page: &String| total(page, "tagline_job_waiting_seconds") > 0.0;
+    let scrape = async || Some(get(cluster.address(), "/metrics").1).filter(is_confirmed);
+    let metrics = eventually("the log confirms the lag", scrape).await;
     assert_eq!(total(&metrics, "tagline_job_tasks_stalled"), 1.0);
     assert_eq!(total(&metrics, "tagline_job_lag_records"), 2.0);
     assert!(total(&metrics, "tagline_job_waiting_seconds") >= 5.0);
@@ -86,7 +104,7 @@ async fn a_task_that_hangs_behind_a_shuffle_is_stalled_although_it_says_that_it_
     assert_eq!(status.tasks[1].report.phase, Phase::Running);
 
     IS_RELEASED.store(true, Ordering::Relaxed);
-    let is_well = |status: &Status| status.jobs[0].lag == 0 && status.warnings.is_empty();
+    let is_well = |status: &Status| status.warnings.is_empty() && status.jobs[0].lag == 0;
     status_when(&admin, "the job has caught up", is_well).await;
 }
 
@@ -104,7 +122,8 @@ async fn an_idle_job_is_not_stalled_without_a_worker_until_input_comes() {
     tagline(&cluster, "stream write touches -K : a: a:");
     assert_eq!(await_stall(&admin).await.jobs[0].lag, 2);
     tagline(&cluster, "job stop tally");
-    let status = admin.status().await;
+    let is_confirmed = |it: &Status| it.jobs.iter().any(|job| job.tasks_unconfirmed == 0);
+    let status = status_when(&admin, "the log confirms the lag", is_confirmed).await;
     assert_eq!((status.jobs[0].lag, status.jobs[0].tasks_stalled), (2, 0));
 }
 
@@ -119,8 +138,9 @@ async fn input_that_pacing_holds_back_is_called_so_and_is_no_stall() {
     }
     tokio::time::sleep(A_WHILE).await;
     let admin = connect(&cluster).await;
-    let status = status_when(&admin, "input is paced", |status| status.jobs[0].paced > 0).await;
+    let is_paced = |it: &Status| it.jobs.iter().any(|job| job.paced > 0);
+    let status = status_when(&admin, "input is paced", is_paced).await;
     let job = &status.jobs[0];
     assert_eq!((job.lag, job.paced, job.waiting_ms, status.warnings.len()), (2, 2, 0, 0));
-    assert!(tagline(&cluster, "job list").contains("2 held back by pacing"));
+    assert!(confirmed(&cluster, "job list").await.contains("2 held back by pacing"));
 }

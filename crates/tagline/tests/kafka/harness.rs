@@ -75,6 +75,11 @@ impl Cluster {
         self.local.cli()
     }
 
+    /// The command line, pointed at the node with this index alone.
+    pub fn cli_of(&self, index: usize) -> Cli {
+        Cli::new(self.cli().executable(), &self.addresses[index])
+    }
+
     /// The processes of the nodes, in the order of their addresses.
     pub fn processes(&self) -> Vec<Process> {
         let all_up =
@@ -95,7 +100,7 @@ impl Cluster {
 
     /// Whether a restarted node waits for a silent peer, as the node with index `asked` tells it.
     pub fn has_restart_waiting(&self, asked: usize) -> bool {
-        let status = Cli::new(self.cli().executable(), &self.addresses[asked]).status();
+        let status = self.cli_of(asked).status();
         status.is_ok_and(|it| it.warnings.iter().any(|text| text.contains("cannot vote until")))
     }
 

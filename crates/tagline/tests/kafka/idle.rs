@@ -3,10 +3,11 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use kafka_protocol::ResponseError::LeaderNotAvailable;
 use tagline_log::{Client, NodeId, ShardId};
-use tagline_testbed::cluster::Role;
+use tagline_testbed::cluster::{Role, Status};
 
-use crate::harness::{Cluster, PATIENCE, freeze, until};
+use crate::harness::{Cluster, PATIENCE, freeze, persist, until};
 use crate::wire::*;
 
 /// The index of the data shard's last entry, according to the first node.
@@ -24,7 +25,7 @@ fn applied(cluster: &Cluster) -> u64 {
 fn an_idle_shard_is_left_alone_and_its_frozen_leader_is_still_replaced() {
     let cluster = Cluster::start(&[]);
     cluster.with_leader(|wire| wire.produce(batch(&["a"], None)));
-    let (processes, leader) = (cluster.processes(), cluster.leader_index());
+    let (processes, producer) = (cluster.processes(), cluster.with_leader(Wire::new_producer));
     until(|| {
         let before = applied(&cluster);
         sleep(Duration::from_secs(4));
@@ -32,14 +33,19 @@ fn an_idle_shard_is_left_alone_and_its_frozen_leader_is_still_replaced() {
     });
 
     // Asking for the status does not wake a shard.
-    let old = cluster.cli().status().unwrap().shards[1].leader;
+    let is_led = |status: &Status| status.shards[1].leader.is_some();
+    let old = cluster.cli().wait_until("a node leads", PATIENCE, is_led).unwrap().shards[1].leader;
+    let leader = old.unwrap() as usize - 1;
+    let witness = (leader + 1) % 3;
     freeze(processes[leader]);
-    let has_heir = |status: &tagline_testbed::cluster::Status| {
-        status.shards[1].leader.is_some_and(|new| Some(new) != old)
-    };
-    cluster.cli().wait_until("another node leads", PATIENCE, has_heir).unwrap();
-    let heir = cluster.leader_according_to((leader + 1) % 3).unwrap();
-    assert_eq!(cluster.connect(heir).produce(batch(&["b"], None)), Ok(1));
+    let has_heir = |status: &Status| status.shards[1].leader.is_some_and(|new| Some(new) != old);
+    cluster.cli_of(witness).wait_until("another node leads", PATIENCE, has_heir).unwrap();
+    // A new leader is named before it can serve. The batch is numbered, so it may be sent again.
+    let offset = persist(|| match cluster.leader_according_to(witness)? {
+        same if same == leader => Err(LeaderNotAvailable),
+        heir => cluster.connect(heir).produce(batch(&["b"], Some(producer))),
+    });
+    assert_eq!(offset, 1);
     processes[leader].resume().unwrap();
 }
 

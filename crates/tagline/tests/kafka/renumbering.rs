@@ -16,10 +16,13 @@ fn connect_as(cluster: &Cluster, software: &'static str) -> Wire {
 }
 
 /// Sends a batch through a new connection, until it has an answer that a client would not retry.
+///
+/// After an election, a gap is excused five times on each connection, so it keeps one for six tries.
 fn send_as(cluster: &Cluster, software: &'static str, batch: Vec<u8>) -> (Outcome<i64>, Wire) {
     persist(|| {
         let mut wire = connect_as(cluster, software);
-        match wire.produce(batch.clone()) {
+        let mut answers = (0..6).map(|_| wire.produce(batch.clone()));
+        match answers.find(|it| *it != Err(NotEnoughReplicas)).ok_or(NotEnoughReplicas)? {
             Err(error) if error.is_retriable() => Err(error),
             outcome => Ok((outcome, wire)),
         }
