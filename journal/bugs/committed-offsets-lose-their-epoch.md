@@ -22,7 +22,20 @@ and Java takes a committed epoch as the lowest that it accepts for a leader, so 
 The last row is new. Such a commit looks exactly like an undone one. Kafka treats it in the same way, but there an epoch lasts until the leader changes, and here for one second.
 Reading again after a wrong commit is the lesser harm than skipping after a right one.
 
-**What remains.** A successor that does not check still skips (`known_issue_a_successor_that_does_not_check_its_epoch_skips_after_a_restore`). That is kafka-python, and also a librdkafka that knew the leader's epoch
-before it was given the partition, since it checks only when that epoch rises. Both were seen to skip. Nothing can be checked if the commit names no epoch, or comes from a client whose epochs are [not kept](sarama-commits-an-inherited-epoch.md).
+**A second fix.** A successor that does not check still skipped. That is kafka-python, and also a librdkafka that knew the leader's epoch before it was given the partition.
+Now the coordinator checks for them. If a commit names an epoch from before its shard's last cold start, which every restore causes, it asks the partition's leader where that epoch ends,
+and saves the lower of that and the offset (`api/offset_commit.rs`). kafka-python's commits now keep their epochs too, since it names that of the last batch that it has read.
 
-**A fix is left to try.** OffsetFetch could itself return the lower of the offset and the end of its epoch. It would then wait for every partition's leader, or have to answer unchecked when one is down.
+The check is made at the commit. At OffsetFetch, one partition without a leader would keep a consumer from all its others, or the answer would have to go out unchecked.
+A commit that repeats the saved position is not checked, because a restore that undid that position would have undone its commit too.
+
+The tests are `a_position_that_a_restore_has_undone_is_committed_as_the_cut`, which takes the place of the expected failure, and `only_a_new_position_among_records_from_before_the_cold_start_is_checked`.
+The first restarts every node, as a restore does. The expected failure restarted none, and such a cluster cannot have an undone position.
+
+**Its cost.** After a full restart, commits among the records from before it, or from the minute after it, take up to two more questions to the log. This was not timed.
+If the partition has no leader for three seconds, its part of such a commit fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the rest is saved.
+Among those records, the last row of the table now holds for every successor. A fence names its cold start by a stamp and a token, which changed format 17.
+
+**What remains, and why no fix is possible.** Nothing can be checked if the commit names no epoch, or comes from a client whose epochs are [not kept](sarama-commits-an-inherited-epoch.md).
+A consumer that has read the undone log up to 200 then sends the same commit as one that has read the restored log up to 200, or as an operator who sets the offset to 200.
+See `known_issue_a_commit_that_names_no_epoch_makes_its_successor_skip_after_a_restore`.

@@ -10,6 +10,6 @@ It thus committed its own offset with its predecessor's epoch, which looks like 
 
 **Test.** `the_epoch_that_sarama_inherits_and_commits_again_does_not_send_its_successor_back` in `crates/tagline/tests/kafka/leaders.rs` failed before the fix.
 
-**Cost.** The door counts kafka-python with those clients, so its commits lose their epochs too, as all did before.
+**Cost.** Those clients' commits cannot be checked after a restore, as none could before.
 
 **What remains.** A library with an unknown name is believed, since it may be a renamed franz-go or librdkafka. So is an application that changes the offset in what OffsetFetch gave it, and commits that.

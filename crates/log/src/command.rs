@@ -363,7 +363,16 @@ pub struct Fence {
     /// Names the last time that all of the shard's replicas restarted together, as they do in a
     /// restore from a backup. Two restores from one backup have different names. A shard that was added
     /// to a running cluster has one from the start.
-    pub cold_start: Option<u64>,
+    pub cold_start: Option<ColdStart>,
+}
+
+/// See [`Fence::cold_start`]. It is named after the first fence that followed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColdStart {
+    /// That fence's stamp.
+    pub stamp: Stamp,
+    /// That fence's random token.
+    pub token: u64,
 }
 
 /// Where an [`Item`] is stored.

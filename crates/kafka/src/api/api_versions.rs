@@ -17,11 +17,13 @@ pub enum Library {
     },
     Java,
     FranzGo,
+    KafkaPython,
     /// It has given a name that is not known here. Applications can rename franz-go and librdkafka.
     Unknown {
         /// It has opened the connection in a way that franz-go never does.
         may_be_librdkafka: bool,
     },
+    /// Sarama, or a library that gives no name, as Sarama does by default.
     Other,
 }
 
@@ -37,9 +39,8 @@ impl Library {
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
-            // kafka-python renumbers nothing. Sarama 1.45 does, but gives every retry new timestamps,
-            // so that a checksum would miss those and fail its ordinary retries.
-            "" | "sarama" | "kafka-python" => Self::Other,
+            "kafka-python" => Self::KafkaPython,
+            "" | "sarama" => Self::Other,
             _ => Self::Unknown { may_be_librdkafka: !is_like_franz_go(header) },
         }
     }

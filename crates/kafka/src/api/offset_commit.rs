@@ -1,20 +1,32 @@
 //! OffsetCommit: answered once the offsets are on a majority of disks.
+//!
+//! A position that a restore has undone is saved as the offset at which the log was cut. Not every
+//! consumer checks a position that it takes over, and one that did not would skip records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kafka_protocol::ResponseError::{self, OffsetMetadataTooLarge};
+use futures::StreamExt;
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, OffsetMetadataTooLarge};
 use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use tagline_control::Right;
+use tagline_log::{Stamp, Tag};
 
+use super::list_offsets::describe;
 use super::{Call, code_of};
 use crate::door::tag_of;
-use crate::groups::{Committed, Identity, Partition};
-use crate::leader_epoch::is_a_batchs;
+use crate::groups::{Committed, Identity, Partition, Seat};
+use crate::leader_epoch::{batch_epoch, is_a_batchs};
+use crate::partitions::end_of_epoch;
 
 const MAX_METADATA_BYTES: usize = 4096;
+const CONCURRENT_SEARCHES: usize = 256;
+/// How far the stamps of a partition's shard may be ahead of those of the group's.
+const SKEW_S: i32 = 60;
+
+type Positions = BTreeMap<Partition, (Tag, Committed)>;
 
 pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
     // With too early an epoch, a successor would go back and read records again.
@@ -35,19 +47,26 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
                 let batch_epoch = Some(partition.committed_leader_epoch)
                     .filter(|&it| keeps_epochs && is_a_batchs(it));
                 let committed = Committed { space, offset, batch_epoch, metadata: metadata.into() };
-                offsets.insert((topic.name.to_string(), partition.partition_index), committed);
+                let key = (topic.name.to_string(), partition.partition_index);
+                offsets.insert(key, (tag, committed));
             }
             checks.push(tag);
         }
     }
-    let committed = commit(call, &request, Vec::from_iter(offsets)).await;
+    let committed = commit(call, &request, offsets).await;
+    let outcome = |tag: Tag| match &committed {
+        // Every client tries again after this, and stays with its coordinator.
+        Ok(unchecked) if unchecked.contains(&tag) => Err(CoordinatorLoadInProgress),
+        Ok(_) => Ok(()),
+        Err(error) => Err(*error),
+    };
 
     let mut checks = checks.into_iter();
     let topics = request.topics.into_iter().map(|topic| {
         let answers = topic.partitions.iter().zip(&mut checks).map(|(partition, check)| {
             OffsetCommitResponsePartition::default()
                 .with_partition_index(partition.partition_index)
-                .with_error_code(code_of(&check.and(committed)))
+                .with_error_code(code_of(&check.and_then(outcome)))
         });
         OffsetCommitResponseTopic::default()
             .with_partitions(answers.collect())
@@ -56,11 +75,12 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
     OffsetCommitResponse::default().with_topics(topics.collect())
 }
 
+/// Gives the partitions whose offsets were left out, because they could not be checked.
 async fn commit(
     call: &Call<'_>,
     request: &OffsetCommitRequest,
-    offsets: Vec<(Partition, Committed)>,
-) -> Result<(), ResponseError> {
+    mut offsets: Positions,
+) -> Result<BTreeSet<Tag>, ResponseError> {
     let who = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),
@@ -68,5 +88,70 @@ async fn commit(
     };
     let (group, user) = (&request.group_id, call.caller.user());
     let seat = call.caller.seat(group)?;
-    seat.surely(|coordinator, now| coordinator.commit(now, group, user, who, offsets)).await?
+    let unchecked = move_back_to_cuts(call, &seat, group, &mut offsets).await?;
+    let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
+    let offsets = checked.map(|(partition, (_, committed))| (partition, committed)).collect();
+    seat.surely(|coordinator, now| coordinator.commit(now, group, user, who, offsets)).await??;
+    Ok(unchecked)
+}
+
+/// Lowers each offset that a restore may have undone to the end of its epoch. Gives the partitions
+/// whose leaders did not say where that is.
+async fn move_back_to_cuts(
+    call: &Call<'_>,
+    seat: &Seat,
+    group: &str,
+    offsets: &mut Positions,
+) -> Result<BTreeSet<Tag>, ResponseError> {
+    let Some(cold_start) = seat.cold_start else { return Ok(BTreeSet::new()) };
+    let doubted: Vec<_> = seat.hastily(|coordinator, _| {
+        let saved = coordinator.ledger().offsets(group);
+        let doubted = offsets.iter_mut().filter_map(|(partition, (tag, new))| {
+            let epoch = epoch_in_doubt(new, saved.and_then(|it| it.get(partition)), cold_start)?;
+            Some((*tag, epoch, &mut new.offset))
+        });
+        doubted.collect()
+    })?;
+    let infos = &describe(call.door, doubted.iter().map(|it| it.0).collect()).await;
+    let questions = Vec::from_iter(doubted.iter().map(|&(tag, epoch, _)| (tag, epoch)));
+    let searches = questions.into_iter().map(|(tag, epoch)| async move {
+        end_of_epoch(&call.door.host.client, infos.get(&tag)?, epoch).await.ok()
+    });
+    let ends: Vec<_> =
+        futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES).collect().await;
+    let mut unchecked = BTreeSet::new();
+    for ((tag, _, offset), end) in doubted.into_iter().zip(ends) {
+        match end {
+            Some(end) => *offset = (*offset).min(end as i64),
+            None => _ = unchecked.insert(tag),
+        }
+    }
+    Ok(unchecked)
+}
+
+/// The epoch of a position, if a restore may have undone it. One that is saved already is sound,
+/// since a restore that undid it would have undone its commit too.
+fn epoch_in_doubt(new: &Committed, saved: Option<&Committed>, cold_start: Stamp) -> Option<i32> {
+    let position = |it: &Committed| (it.space, it.offset, it.batch_epoch);
+    let is_saved = saved.map(position) == Some(position(new));
+    new.batch_epoch.filter(|&epoch| !is_saved && epoch <= batch_epoch(cold_start) + SKEW_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Any other commit must not wait for its partition's leader, which may be down.
+    #[test]
+    fn only_a_new_position_among_records_from_before_the_cold_start_is_checked() {
+        let cold_start = Stamp(1_800_000_000 * 1_000_000_000);
+        let at = |offset, seconds_later: i32| {
+            let batch_epoch = Some(batch_epoch(cold_start) + seconds_later);
+            Committed { space: 70, offset, batch_epoch, metadata: String::new() }
+        };
+        let is_checked = |new| epoch_in_doubt(&new, Some(&at(5, -9)), cold_start).is_some();
+        assert_eq!([at(6, -9), at(5, -10), at(6, SKEW_S)].map(is_checked), [true; 3]);
+        let without_epoch = Committed { batch_epoch: None, ..at(6, 0) };
+        assert_eq!([at(5, -9), at(6, SKEW_S + 1), without_epoch].map(is_checked), [false; 3]);
+    }
 }

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::moves::{Register, Stay};
 use crate::command::RUNS_IN_FLIGHT;
 use crate::vetting::MAX_COUNT;
-use crate::{Append, Capacity, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId};
+use crate::{
+    Append, Capacity, ColdStart, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId,
+};
 
 /// Beyond this many writers, the idler half of those without a claim is forgotten.
 const MAX_WRITERS: usize = 50_000;
@@ -22,13 +24,13 @@ pub(super) struct Writers {
     forgotten_instance: u64,
     pub stays: Register<WriterId>,
     retired: Spaces,
-    last_cold_start: Option<ColdStart>,
+    last_cold_start: Option<LastColdStart>,
 }
 
 /// The first fence after a cold start names it, from its own stamp and its random token.
 #[derive(Default, Serialize, Deserialize)]
-struct ColdStart {
-    name: Option<u64>,
+struct LastColdStart {
+    name: Option<ColdStart>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +100,8 @@ impl Writers {
         };
         counters.fences += 1;
         let previous = self.writers.get(&id).map(|old| old.fence.position);
-        let name = |it: &mut ColdStart| *it.name.get_or_insert(token ^ position.stamp.0);
+        let own = ColdStart { stamp: position.stamp, token };
+        let name = |it: &mut LastColdStart| *it.name.get_or_insert(own);
         let cold_start = self.last_cold_start.as_mut().map(name);
         let fence = Fence { instance, position, last, previous, cold_start };
         let recent = VecDeque::new();
@@ -110,7 +113,7 @@ impl Writers {
 
     /// Takes no new [bound](Append::is_bound) run from any instance that there is now.
     pub fn interrupt_all(&mut self) {
-        self.last_cold_start = Some(ColdStart::default());
+        self.last_cold_start = Some(LastColdStart::default());
         self.writers.values_mut().for_each(|writer| writer.is_interrupted = true);
     }
 

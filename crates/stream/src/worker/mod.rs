@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use tagline_batch::Unpacker;
 use tagline_control::{Duties, JobId, TaskId, TaskReport};
-use tagline_log::{Event, Fence, Session, ShardId};
+use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
 
 use cpu::ThreadCpu;
 use janitor::Janitor;
@@ -71,7 +71,7 @@ pub struct Worker {
     /// The same for [`Session::shards_lost`].
     shards_lost: u64,
     /// Each shard's last [cold start](Fence::cold_start), and when a fence first told of it.
-    cold_starts: BTreeMap<ShardId, (u64, Duration)>,
+    cold_starts: BTreeMap<ShardId, (ColdStart, Duration)>,
     /// The last report that was queued for each task.
     reported: BTreeMap<TaskId, TaskReport>,
     reports: BTreeMap<TaskId, TaskReport>,
@@ -341,7 +341,7 @@ impl Worker {
 
 /// When the fence's cold start was first heard of, if it has one.
 fn note_cold_start(
-    known: &mut BTreeMap<ShardId, (u64, Duration)>,
+    known: &mut BTreeMap<ShardId, (ColdStart, Duration)>,
     now: Duration,
     fence: &Fence,
 ) -> Option<Duration> {

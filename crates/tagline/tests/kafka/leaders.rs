@@ -120,14 +120,33 @@ fn the_epoch_that_sarama_inherits_and_commits_again_does_not_send_its_successor_
     }
 }
 
-/// The epoch ends before the offset, as it does once a restore has undone the position.
+/// They are frozen first, so that none sees another come back.
+fn restart_all(cluster: &Cluster) {
+    let processes = cluster.processes();
+    processes.iter().copied().for_each(freeze);
+    processes.iter().for_each(|process| process.kill().unwrap());
+}
+
 #[test]
-#[should_panic(expected = "a successor that does not check starts beyond the cut")]
-fn known_issue_a_successor_that_does_not_check_its_epoch_skips_after_a_restore() {
+#[should_panic(expected = "its successor starts beyond the cut")]
+fn known_issue_a_commit_that_names_no_epoch_makes_its_successor_skip_after_a_restore() {
+    let cluster = Cluster::start(&[]);
+    let (_, end) = with_two_epochs(&cluster);
+    restart_all(&cluster);
+    assert!(handed_on(&cluster, end, -1).0 < end, "its successor starts beyond the cut");
+}
+
+/// Every node has restarted and the epoch ends before the offset, as when a restore has undone the position.
+#[test]
+fn a_position_that_a_restore_has_undone_is_committed_as_the_cut() {
     let cluster = Cluster::start(&[]);
     let (epoch, end) = with_two_epochs(&cluster);
-    let (offset, _) = handed_on(&cluster, end, epoch);
-    assert!(offset < end, "a successor that does not check starts beyond the cut");
+    restart_all(&cluster);
+    for library in ["apache-kafka-java", "kafka-python"] {
+        let handed_on = handed_on_by(&cluster, library, end, epoch);
+        assert_eq!(handed_on, (end - 1, epoch), "a successor that does not check skips");
+        assert_eq!(handed_on_by(&cluster, library, 1, epoch), (1, epoch));
+    }
 }
 
 #[test]

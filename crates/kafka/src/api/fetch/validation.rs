@@ -112,7 +112,7 @@ impl Validations {
             Library::Librdkafka { knows_epochs } => knows_epochs,
             Library::Java | Library::FranzGo => true,
             Library::Unknown { may_be_librdkafka } => has_epoch || may_be_librdkafka,
-            Library::Other => false,
+            Library::KafkaPython | Library::Other => false,
         };
         if !can_check || version < EPOCH_VERSION {
             return Ok(tag);
