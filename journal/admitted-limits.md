@@ -14,7 +14,7 @@ Each that is *open* still loses data, gives a wrong answer or stops work until a
 | 7 | Operators must be right | **Open**, and [no fix exists](bugs/one-replica-gone-and-another-crashed.md). |
 | 8 | A diverged replica serves | **Open**, with [a fix left to try](bugs/diverged-replica-serves.md). It takes bad memory or another bug. |
 | 9 | What cannot be decoded stops work | **[Open](bugs/undecodable-record-stops-work.md).** For a shard no fix exists. For a task, controller or coordinator one is left to try, and there is no test. |
-| 10 | Records stored twice, or though refused | Fixed for [librdkafka and franz-go](bugs/new-epoch-doubles-a-retry.md), [Java](bugs/java-doubles-behind-an-expired-batch.md), [forgotten producers](bugs/forgotten-producer-doubles.md) and [refusals](bugs/renumbered-retry-is-called-refused.md). **Open** for [older Sarama and a few other retries](bugs/other-libraries-double-under-a-new-epoch.md), with a fix left to try. |
+| 10 | Records stored twice, or though refused | Fixed for [librdkafka and franz-go](bugs/new-epoch-doubles-a-retry.md), [Java](bugs/java-doubles-behind-an-expired-batch.md), [forgotten producers](bugs/forgotten-producer-doubles.md) and [refusals](bugs/renumbered-retry-is-called-refused.md). Fixed for [older Sarama](bugs/other-libraries-double-under-a-new-epoch.md) too. **Open** for a few retries on that page, which no real library was seen to send. |
 | 11 | A silent partition stops billing | Room is kept for it. **Open** once that is spent, with [a fix left to try](bugs/silent-clicks-fill-the-disk.md). Events whose time stands still must all be held, by rule 6, so that memory stays a limit. |
 | 12 | A reused `impression_id` | [Fixed](bugs/reused-impression-id-depends-on-pacing.md). |
 | 13 | Order per key | [Fixed](bugs/connect-reorders-one-partitions-events.md) for branches. A producer that spreads a key over partitions has given its events no order to keep. |

@@ -26,5 +26,6 @@ since librdkafka regroups its records at a new epoch, and a shard is told only e
 and one that is years ahead would together cover all that lies between.
 
 A producer's own timestamp can shut it out too. Once it has been summarised, which takes over 200,000 pairs on the shard, a [new epoch](new-epoch-doubles-a-retry.md) must begin later than all that it has stored.
-If one of those times was in the future, each of its batches for that shard fails until then, or until it is restarted
+If one of those times was in the future, each of its batches for that shard fails until then, or until it is restarted. Java and franz-go now get past that
+[after a few refusals](equal-batches-are-refused-after-a-new-epoch.md), but librdkafka does not
 (`known_issue_one_time_in_the_future_shuts_a_summarised_producer_out_at_its_next_epoch`). Nothing is lost in silence or doubled.

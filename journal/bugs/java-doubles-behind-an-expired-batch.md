@@ -12,7 +12,7 @@ one of the last five is refused with `UNKNOWN_SERVER_ERROR`. Java fails that bat
 Its control shows that an ordinary retry still has the checksum of the first try.
 
 **Cost.** Those records fail with an unknown outcome although they are stored. Each batch of Java takes one more CRC, and about five more bytes in the log. This was not timed.
-A producer whose batches are all equal, timestamps included, is [refused after a new epoch](equal-batches-are-refused-after-a-new-epoch.md) until it sends another or is restarted. So is a summarised one whose timestamps are
+A producer whose batches are all equal, timestamps included, can have [some of them refused after a new epoch](equal-batches-are-refused-after-a-new-epoch.md). So can a summarised one whose timestamps are
 [no later than one that it has stored](future-timestamps-shut-producers-out.md).
 
-**What is left.** [A retry with five stored batches behind it](other-libraries-double-under-a-new-epoch.md) is not recognised.
+**What is left.** [A retry with five stored batches behind it](other-libraries-double-under-a-new-epoch.md) needed a fix of its own.

@@ -22,7 +22,7 @@ timestamps included, it fails with an unknown outcome.
 - A summarised producer has no checksums. Its batch at sequence 0 with old timestamps now fails with `MayBeStored`, where it was called stored
   (`a_summarised_producer_that_counts_again_with_old_times_loses_no_record`). librdkafka and Java never count again, so their retries are still acknowledged.
 - No client retries on the connection on which it was told that the batch is stored. So the door calls an equal first batch on that connection out of order
-  (`a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equals_the_first`). Under the new epoch it then fails with an unknown outcome.
+  (`a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equals_the_first`). Under the new epoch it is then [stored](equal-batches-are-refused-after-a-new-epoch.md).
 - An application can give franz-go another software name, so every unknown name is treated alike (`franz_go_under_another_name_loses_no_records_when_it_counts_again`).
   A [renamed librdkafka](renamed-librdkafka-dies-at-a-retry.md) is told apart by its batches.
   Clients that give none, Sarama and kafka-python are left out, because their retries may have new timestamps, or follow a second batch.

@@ -43,6 +43,11 @@ impl<'a> Record<'a> {
         digest.finalize() as u32
     }
 
+    /// A checksum of its key and its value alone.
+    pub fn payload_checksum(&self) -> u32 {
+        Self { timestamp_ms: 0, header_count: 0, headers: &[], ..*self }.checksum()
+    }
+
     pub(crate) fn has_sound_headers(&self) -> bool {
         let mut rest = self.headers;
         (0..self.header_count).all(|_| take_header(&mut rest).is_some()) && rest.is_empty()

@@ -238,12 +238,26 @@ pub struct Part {
     /// Set if its source may count from zero again within an epoch. Such a source must give
     /// checksums, and its first part is taken for a retry only while no later one is stored.
     pub may_restart: bool,
+    /// The node that it came through, if its source may go on through another before it has an
+    /// answer. The last five checksums are then kept for each node.
+    pub via: Option<NodeId>,
+    /// An epoch and a sequence number, such that its source will send nothing again that it had
+    /// numbered before those. Unless something later is stored, it is not taken for a renumbered part.
+    pub settled: Option<(u16, u32)>,
 }
 
 impl Part {
     /// One without a checksum.
     pub fn new(serial: Serial, count: u32) -> Self {
-        Self { serial, count, checksum: None, middle_checksum: None, may_restart: false }
+        Self {
+            serial,
+            count,
+            checksum: None,
+            middle_checksum: None,
+            may_restart: false,
+            via: None,
+            settled: None,
+        }
     }
 }
 

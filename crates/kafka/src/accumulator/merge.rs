@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
-use tagline_log::{Item, Opening, Part, Serial, Tag};
+use tagline_log::{Item, NodeId, Opening, Part, Serial, Tag};
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -34,6 +34,10 @@ pub struct ProducedBatch {
     pub middle_checksum: Option<NonZeroU32>,
     /// See [`Part::may_restart`].
     pub may_restart: bool,
+    /// See [`Part::via`].
+    pub via: Option<NodeId>,
+    /// See [`Part::settled`].
+    pub settled: Option<(u16, u32)>,
     /// See [`Item::opening`].
     pub opening: Option<Box<Opening>>,
     /// See [`Item::plausible_ms`].
@@ -61,8 +65,16 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<Part> {
-        let Self { count, checksum, middle_checksum, may_restart, .. } = *self;
-        self.serial.map(|serial| Part { serial, count, checksum, middle_checksum, may_restart })
+        let Self { count, checksum, middle_checksum, may_restart, via, settled, .. } = *self;
+        self.serial.map(|serial| Part {
+            serial,
+            count,
+            checksum,
+            middle_checksum,
+            may_restart,
+            via,
+            settled,
+        })
     }
 
     /// The item that stores it as it came.

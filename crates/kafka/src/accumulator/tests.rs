@@ -28,6 +28,8 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         checksum: None,
         middle_checksum: None,
         may_restart: false,
+        via: None,
+        settled: None,
         opening: None,
         plausible_ms: None,
         serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),

@@ -5,6 +5,7 @@ use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse, RequestHeader};
 use tagline_batch::Batch;
 
+use super::produce::CLIENT_WINDOW;
 use super::{APIS, Call};
 
 /// The client libraries whose ways [`metadata`](super::metadata) and [`produce`](super::produce)
@@ -75,6 +76,23 @@ impl Library {
     /// Whether it may send its unanswered batches again under a new epoch, and otherwise unchanged.
     pub fn renumbers_whole_batches(self) -> bool {
         matches!(self, Self::Java | Self::FranzGo | Self::Unknown { .. })
+    }
+
+    /// How many stored batches of a partition it may have left to send again under a new epoch, with
+    /// so many nodes. None if it renumbers none, or may retry one on a connection that has answered it.
+    pub fn most_renumbered(self, nodes: usize) -> Option<usize> {
+        match self {
+            Self::Java => Some(CLIENT_WINDOW * nodes),
+            Self::FranzGo | Self::Unknown { may_be_librdkafka: false } => Some(CLIENT_WINDOW),
+            Self::Other => Some(1),
+            // Unless `socket.max.fails` is 1, librdkafka keeps a connection on which requests time out.
+            Self::Librdkafka { .. } | Self::Unknown { .. } | Self::KafkaPython => None,
+        }
+    }
+
+    /// Whether it goes on at a new leader while its batches are unanswered at the old one.
+    pub fn overtakes_unanswered_batches(self) -> bool {
+        self == Self::Java
     }
 
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.

@@ -8,6 +8,10 @@
 //! What is left of a full batch may no longer fit in one, because times are written relative to the
 //! first record's. But no record then grows by as much as the smallest one takes. So the cut comes
 //! beyond the middle, and there is none if half of the records have timed out.
+//!
+//! Sarama 1.45 gives a retry the present epoch and new timestamps, and groups its records afresh, but
+//! keeps their sequence numbers. So only a batch at sequence 0 can be stored again, and the key and
+//! value of its first record stand for it. Headers do not, since tracing changes them at each try.
 
 use std::num::NonZeroU32;
 
@@ -34,6 +38,7 @@ pub struct Fingerprint {
     pub begins_epoch: bool,
     /// The index of the record that stands for the batch, if one does.
     last_index: Option<u32>,
+    is_by_first_record: bool,
 }
 
 impl Fingerprint {
@@ -53,6 +58,8 @@ impl Fingerprint {
             latest_ms: 0,
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
+            is_by_first_record: library == Library::Other
+                && producer.is_some_and(|it| it.sequence == 0),
         }
     }
 
@@ -64,6 +71,9 @@ impl Fingerprint {
             self.checksum = Some(non_zero(record.checksum()));
         } else if self.last_index.is_some_and(|last| last / 2 == record.index) {
             self.middle_checksum = Some(non_zero(record.checksum()));
+        }
+        if self.is_by_first_record && record.index == 0 {
+            self.checksum = Some(non_zero(record.payload_checksum()));
         }
         if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
             if record.index == 0 {

@@ -29,6 +29,7 @@ mod produce;
 mod rights;
 mod sasl;
 mod setbacks;
+mod settled;
 mod strays;
 mod sync_group;
 mod topics;
@@ -92,6 +93,7 @@ pub struct Caller<'a> {
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
     setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
+    settled: Arc<Mutex<settled::Settled>>,
 }
 
 impl<'a> Caller<'a> {
@@ -114,6 +116,7 @@ impl<'a> Caller<'a> {
             fetch_session,
             widths,
             setbacks,
+            settled: Arc::default(),
         }
     }
 

@@ -33,7 +33,7 @@ use crate::producer_ids::ANONYMOUS_OWNER;
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
 
 /// An idempotent producer sends nothing more on a connection while this many requests are open.
-const CLIENT_WINDOW: usize = 5;
+pub const CLIENT_WINDOW: usize = 5;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
@@ -82,6 +82,7 @@ pub async fn start(
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
     let library = *caller.library.lock();
     let (to_next, from_this) = oneshot::channel();
+    let (settled, nodes) = (caller.settled.clone(), door.host.catalog.borrow().nodes.len());
     let from_last = caller.setbacks.lock().replace(from_this);
 
     async move {
@@ -109,6 +110,7 @@ pub async fn start(
         );
         _ = to_next.send(setbacks);
         if wants_answer {
+            settled.lock().note(&response, &numbers, library.most_renumbered(nodes));
             return Ok(Some(response));
         }
         // Hanging up is the only way to make such a producer look for the leader.
@@ -120,12 +122,12 @@ pub async fn start(
 }
 
 /// Lays out the response, reports in it what is refused at once, and packs the rest. It also
-/// gives the numbers of each batch in the request.
+/// gives the numbers and the count of each batch in the request.
 async fn pack(
     caller: &Caller<'_>,
     request: &ProduceRequest,
     response: &mut ProduceResponse,
-) -> (Vec<(ShardId, Parcel)>, Vec<Option<Numbers>>) {
+) -> (Vec<(ShardId, Parcel)>, Vec<Option<(Numbers, u32)>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
     let library = library_of(caller, request);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
@@ -146,7 +148,11 @@ async fn pack(
             match admit(caller.door, library, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
                     batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
-                    numbers.push(batch.serial.map(|it| Numbers::new(batch.tag, it)));
+                    let own = batch.serial.map(|it| Numbers::new(batch.tag, it));
+                    numbers.push(own.map(|it| (it, batch.count)));
+                    batch.via =
+                        library.overtakes_unanswered_batches().then_some(caller.door.host.node);
+                    batch.settled = own.and_then(|it| caller.settled.lock().before(it));
                     let parcel = by_shard.entry(shard).or_insert_with(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
@@ -300,6 +306,8 @@ fn validate(
         checksum: fingerprint.checksum,
         middle_checksum: fingerprint.middle_checksum,
         may_restart: library.may_restart_numbering(),
+        via: None,
+        settled: None,
         opening: fingerprint.opening,
         plausible_ms,
         is_repeat: false,

@@ -35,10 +35,10 @@ const MAX_PARTITIONS: usize = 20_000;
 /// A batch's place in its producer's numbering.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Numbers {
-    tag: Tag,
+    pub tag: Tag,
     /// The producer and its epoch.
-    run: (u64, u16),
-    first: u32,
+    pub run: (u64, u16),
+    pub first: u32,
 }
 
 impl Numbers {
@@ -82,7 +82,7 @@ impl Setbacks {
     pub fn amend(
         &mut self,
         response: &mut ProduceResponse,
-        numbers: &[Option<Numbers>],
+        numbers: &[Option<(Numbers, u32)>],
         Circumstances { leading, moves, library }: Circumstances,
     ) {
         let has_changed = moves > 0 || leading.values().any(|&term| term > 1);
@@ -93,7 +93,7 @@ impl Setbacks {
                 partition.excuses = partition.excuses.max(excuses);
             }
         }
-        let mut numbers = numbers.iter().copied();
+        let mut numbers = numbers.iter().map(|it| it.map(|(numbers, _count)| numbers));
         for topic in &mut response.responses {
             // The name is as long as the client likes, so it is not hashed for each partition.
             let name = self.partitions.hasher().hash_one(&topic.name);
@@ -242,7 +242,7 @@ mod tests {
             let numbers = Numbers::new(Tag::local(ShardId(1), self.space, 0), serial);
             let leading = &BTreeMap::from([(ShardId::CONTROL, self.term)]);
             let now = Circumstances { leading, moves: 0, library: self.library };
-            self.setbacks.amend(&mut response, &[Some(numbers)], now);
+            self.setbacks.amend(&mut response, &[Some((numbers, 1))], now);
             response.responses.remove(0).partition_responses.remove(0)
         }
 

@@ -111,54 +111,75 @@ fn known_issue_a_new_count_loses_its_first_batch_if_that_is_the_same_and_the_con
     assert!(send() != send(), "it was called stored");
 }
 
-/// Sarama 1.45 keeps a retry's sequence number, but gives it the present epoch and time.
+/// Sarama 1.45 groups a retry's records afresh. They keep their sequence numbers, but get the present
+/// epoch and time.
 #[test]
-#[should_panic(expected = "it was stored twice")]
-fn known_issue_saramas_first_batch_is_stored_again_under_a_new_epoch() {
-    let (cluster, producer) = start();
-    for epoch in [0, 1] {
-        let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
-        builder.push(1000 + i64::from(epoch), None, Some(b"1"));
-        builder.finish(Some(Producer { epoch, ..producer }), &mut batch);
-        _ = send_as(&cluster, "sarama", batch);
+fn saramas_first_batch_is_not_stored_again_under_a_new_epoch() {
+    for software in ["sarama", ""] {
+        let (cluster, producer) = start();
+        let send = |epoch, values: &[&str]| {
+            let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
+            for value in values {
+                builder.push(1000 + i64::from(epoch), None, Some(value.as_bytes()));
+            }
+            builder.finish(Some(Producer { epoch, ..producer }), &mut batch);
+            send_as(&cluster, software, batch).0
+        };
+        assert_eq!(send(0, &["1", "2"]), Ok(0));
+        assert_eq!([send(1, &["1", "2"]), send(2, &["1"])], [Err(UnknownServerError); 2]);
+        assert_eq!(send(3, &["3"]), Ok(2));
+        assert_eq!(cluster.read_all(), rows(0, &["1", "2", "3"]));
     }
-    assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
 }
 
+/// Sarama 1.45 gives a retry the new epoch, and then gives a new record the same numbers.
 #[test]
-#[should_panic(expected = "it was stored twice")]
-fn known_issue_an_unnamed_librarys_batch_is_stored_again_under_a_new_epoch() {
+fn a_new_record_that_sarama_numbers_as_a_stored_one_is_not_acknowledged_unstored() {
     let (cluster, producer) = start();
-    for epoch in [0, 1] {
-        _ = send_as(&cluster, "", batch(&["1"], Some(Producer { epoch, ..producer })));
-    }
-    assert_eq!(cluster.read_all(), rows(0, &["1"]), "it was stored twice");
+    let send = |value| send_as(&cluster, "sarama", batch(&[value], Some(producer))).0;
+    assert_eq!([send("2"), send("2"), send("1")], [Ok(0), Ok(0), Err(OutOfOrderSequenceNumber)]);
 }
 
-/// Java can go on at a new leader while its earlier batches wait for an answer from the old one.
+/// No library is known to do this without giving its name.
 #[test]
 #[should_panic(expected = "it was stored twice")]
-fn known_issue_a_batch_with_five_stored_behind_it_is_stored_again_under_a_new_epoch() {
+fn known_issue_an_unnamed_librarys_later_batch_is_stored_again_under_a_new_epoch() {
     let (cluster, producer) = start();
-    let send = |epoch, sequence, value| {
-        let batch = batch(&[value], Some(Producer { epoch, sequence, ..producer }));
-        send_as(&cluster, "apache-kafka-java", batch).0
+    for (epoch, sequence, value) in [(0, 0, "1"), (0, 1, "2"), (1, 0, "2")] {
+        _ = send_as(&cluster, "", batch(&[value], Some(Producer { epoch, sequence, ..producer })));
+    }
+    assert_eq!(cluster.read_all(), rows(0, &["1", "2"]), "it was stored twice");
+}
+
+/// Stores five equal batches whose answers may be lost. Then sends one more of them under each new epoch,
+/// through a connection that is kept while it works. Gives how many were refused before one was stored.
+fn refusals_of_equal_batches(software: &'static str) -> usize {
+    let (cluster, producer) = start();
+    let tick = |epoch, sequence| batch(&["1"], Some(Producer { epoch, sequence, ..producer }));
+    for sequence in 0..5 {
+        assert_eq!(send_as(&cluster, software, tick(0, sequence)).0, Ok(sequence.into()));
+    }
+    let mut wire = connect_as(&cluster, software);
+    let is_stored = |epoch| {
+        let mut outcome = wire.produce(tick(epoch, 0));
+        if outcome.is_err_and(|error| error.is_retriable()) {
+            (outcome, wire) = send_as(&cluster, software, tick(epoch, 0));
+        }
+        assert!(matches!(outcome, Ok(5) | Err(UnknownServerError)), "{outcome:?}");
+        outcome.is_ok()
     };
-    let values = ["1", "2", "3", "4", "5", "6", "7"];
-    for (sequence, value) in (0..).zip(values) {
-        assert_eq!(send(0, sequence, value), Ok(sequence.into()));
-    }
-    _ = send(1, 0, "2");
-    assert_eq!(cluster.read_all(), rows(0, &values), "it was stored twice");
+    (1..100).position(is_stored).expect("it is refused for good")
 }
 
 /// Java takes a new epoch after any record fails, on any partition, and another after each refusal.
 #[test]
+fn a_producer_of_equal_batches_goes_on_once_all_that_could_be_retries_have_been_refused() {
+    assert!(refusals_of_equal_batches("apache-kafka-java") >= 5, "a retry was stored again");
+}
+
+/// It can be set to keep a connection on which requests time out, and to send them again on that.
+#[test]
 #[should_panic(expected = "it is refused for good")]
-fn known_issue_a_producer_of_equal_batches_is_refused_from_its_next_epoch_on() {
-    let (cluster, producer) = start();
-    let (stored, mut wire) = send_as(&cluster, "apache-kafka-java", batch(&["1"], Some(producer)));
-    assert_eq!(stored, Ok(0));
-    let mut later = (1..100).map(|epoch| batch(&["1"], Some(Producer { epoch, ..producer })));
-    assert!(later.any(|it| wire.produce(it).is_ok()), "it is refused for good");
+fn known_issue_a_librdkafka_producer_of_equal_batches_is_refused_from_its_next_epoch_on() {
+    refusals_of_equal_batches("librdkafka");
 }

@@ -6,10 +6,12 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Opening, Part, Published, Refusal, Tag};
+use crate::{NodeId, Opening, Part, Published, Refusal, Tag};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 const BATCHES: usize = 5;
+/// Enough for each replica of three to have led while a producer's batches are in flight.
+const RELAYED: usize = 3 * BATCHES;
 /// Sequence numbers wrap to zero after this.
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
 /// Half of all sequence numbers, so that one that is ahead never passes for one that is behind.
@@ -35,6 +37,8 @@ pub(super) struct Window {
     peak_ms: u64,
     /// The last of those, newest first and with no gap. A place that is unused has a count of zero.
     batches: [Batch; BATCHES],
+    /// The checksums of the last five batches through each node, newest first, if those name their nodes.
+    relayed: Option<[Option<(NodeId, NonZeroU32)>; RELAYED]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +57,14 @@ const UNUSED: Batch = Batch {
 };
 
 impl Window {
-    pub const EMPTY: Self =
-        Self { epoch: 0, next: 0, stored: 0, peak_ms: 0, batches: [UNUSED; BATCHES] };
+    pub const EMPTY: Self = Self {
+        epoch: 0,
+        next: 0,
+        stored: 0,
+        peak_ms: 0,
+        batches: [UNUSED; BATCHES],
+        relayed: None,
+    };
 
     pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
         let Part { serial, count, checksum, may_restart, .. } = part;
@@ -102,11 +112,15 @@ impl Window {
 
     /// Whether a part of a later epoch may be one of the stored batches.
     pub fn may_be_renumbered(&self, part: Part, time_ms: u64) -> bool {
-        let is_same = |batch: &Batch| (batch.count, batch.checksum) == (part.count, part.checksum);
+        let relayed = self.relayed.iter().flatten().flatten().map(|&(_, checksum)| checksum);
+        let mut checksums = self.batches.iter().filter_map(|batch| batch.checksum).chain(relayed);
+        let is_settled = part.settled.is_some_and(|(epoch, next)| {
+            self.epoch < epoch || (self.epoch, self.next) == (epoch, next)
+        });
         let is_unsure = self.has_lost_batches() && time_ms <= self.peak_ms;
         part.serial.epoch > self.epoch
-            && part.checksum.is_some()
-            && (self.batches.iter().any(is_same) || is_unsure)
+            && !is_settled
+            && part.checksum.is_some_and(|own| checksums.any(|it| it == own) || is_unsure)
     }
 
     /// Whether a part that would begin a new epoch may repeat some of the stored records.
@@ -134,6 +148,13 @@ impl Window {
         }
         self.batches.copy_within(..BATCHES - 1, 1);
         self.batches[0] = Batch { count, checksum, middle_checksum, at };
+        if let Some(newest @ (via, _)) = part.via.zip(checksum) {
+            let relayed = self.relayed.get_or_insert_default();
+            let mut alike = (0..RELAYED).filter(|&at| relayed[at].is_some_and(|it| it.0 == via));
+            let dropped = alike.nth(BATCHES - 1).unwrap_or(RELAYED - 1);
+            relayed.copy_within(..dropped, 1);
+            relayed[0] = Some(newest);
+        }
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
         self.stored = self.stored.saturating_add(count).min(MAX_STORED);
         self.peak_ms = self.peak_ms.max(time_ms);
