@@ -31,6 +31,7 @@ A commit that repeats the saved position is not checked, because a restore that 
 
 The tests are `a_position_that_a_restore_has_undone_is_committed_as_the_cut`, which takes the place of the expected failure, and `only_a_new_position_among_records_from_before_the_cold_start_is_checked`.
 The first restarts every node, as a restore does. The expected failure restarted none, and such a cluster cannot have an undone position.
+By hand, kafka-python 3.0 and librdkafka 2.16 each committed offset 200 after a real restore that cut the log at 100. A kafka-python successor began at 200 before the fix, and at 100 after it.
 
 **Its cost.** After a full restart, commits among the records from before it, or from the minute after it, take up to two more questions to the log. This was not timed.
 If the partition has no leader for three seconds, its part of such a commit fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the rest is saved.

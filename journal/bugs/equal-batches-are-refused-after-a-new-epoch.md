@@ -18,11 +18,12 @@ Counting alone would not do. With two such partitions, the refusals on each woul
 
 **Tests.** `a_producer_of_equal_batches_goes_on_once_all_that_could_be_retries_have_been_refused` in `crates/tagline/tests/kafka/renumbering.rs`,
 `an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_stored`, and those in `api/settled.rs`.
+By hand, the Java client sent ticks to two partitions of one node, and a record that was too large between them. Before the fix all later ticks failed. After it none did, or five on each partition if the node had been restarted.
 
 **Cost.** After a reconnection, such a producer's next epoch still fails that many batches on each partition, with an error. A part takes one more byte in the log, which changed format 17.
 A connection keeps about 50 bytes for each partition that it writes, up to 20,000. This was not timed.
 
 **What remains, and why no fix is possible.** librdkafka is refused as before. With `socket.max.fails=0` it lets a request time out, ignores its answer, and sends the records again on the same connection,
-under a new epoch if another record has timed out. It can do so any number of times, and nothing on the wire shows that setting. So take two runs. In one, each answer arrives and a new tick follows.
+under a new epoch if another record has timed out. We saw 2.16 send one record under three epochs on one connection. It can do so any number of times, and nothing on the wire shows that setting. So take two runs. In one, each answer arrives and a new tick follows.
 In the other the answers are held up, and the same stored tick comes again. The node sees the same requests in both. To store one would double it in the second run, and to acknowledge one would lose it in the first.
 See `known_issue_a_librdkafka_producer_of_equal_batches_is_refused_from_its_next_epoch_on`.

@@ -31,6 +31,7 @@ the earlier ones' checksums. Java has at most five unanswered batches at each no
 **Tests.** `saramas_first_batch_is_not_stored_again_under_a_new_epoch` and `a_new_record_that_sarama_numbers_as_a_stored_one_is_not_acknowledged_unstored` in `crates/tagline/tests/kafka/renumbering.rs`,
 and `the_last_five_batches_through_each_of_three_nodes_are_not_stored_again_under_a_new_epoch` in `producers/tests/doubts.rs`. The last takes the place of an expected failure that sent seven batches through one node,
 and then the second again. Java cannot do that, since it must have had that answer before it sent the seventh.
+By hand, Sarama 1.45.2 stored six held records twice before the fix, and once after it. So it went with a retry in Java's name that had seven batches behind it at a new leader.
 
 **Cost.** Sarama's retried records fail with an unknown outcome although they are stored. After a reconnection, a new batch of any Sarama fails in the same way if it begins an epoch with the same key and value
 as the last epoch did, and that had at most five batches. A window takes about 130 bytes more in memory, which is 26 MB for a full shard, and one of Java's 45 to 110 more in a checkpoint.
