@@ -29,7 +29,7 @@ The checksum also closes a loss. By its code, Sarama 1.45 can give a retry and t
 the earlier ones' checksums. Java has at most five unanswered batches at each node, so its parts now name their node, and the window keeps the last five checksums for each, and fifteen in all.
 
 **Tests.** `saramas_first_batch_is_not_stored_again_under_a_new_epoch` and `a_new_record_that_sarama_numbers_as_a_stored_one_is_not_acknowledged_unstored` in `crates/tagline/tests/kafka/renumbering.rs`,
-and `the_last_five_batches_through_each_of_three_nodes_are_not_stored_again_under_a_new_epoch` in `producers/tests/doubts.rs`. The last takes the place of an expected failure that sent seven batches through one node,
+and `the_last_five_batches_through_each_of_three_nodes_are_not_stored_again_under_a_new_epoch` in `producers/tests/renumbering.rs`. The last takes the place of an expected failure that sent seven batches through one node,
 and then the second again. Java cannot do that, since it must have had that answer before it sent the seventh.
 By hand, Sarama 1.45.2 stored six held records twice before the fix, and once after it. So it went with a retry in Java's name that had seven batches behind it at a new leader.
 

@@ -1,6 +1,7 @@
 //! The producer table under crowds, as a shard's commands show it.
 
 mod doubts;
+mod renumbering;
 
 use std::ops::Range;
 
