@@ -26,6 +26,7 @@ from .clients import FETCHING, LOGIN, settings
 from .clocks import CLOCK_FAULTS
 from .cluster import PASSWORD, Cluster, Hang, LocalCluster
 from .faults import CUTS, KINDS, Faults
+from .halts import HALTS, EntrySpoiler
 from .history import INPUTS, OUTPUTS, History
 from .leaps import LEAPS
 from .mechanisms import MECHANISMS, Mechanisms, count_merged_batches
@@ -44,7 +45,7 @@ from .workers import WORKER_FAULTS
 
 FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
               "values": VALUE_FAULTS, "sicknesses": SICKNESSES, "twins": TWINS, "leaps": LEAPS, "lasting": LASTING,
-              "blackouts": BLACKOUTS}
+              "blackouts": BLACKOUTS, "halts": HALTS}
 BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *CONTROL_NODE_OFF, *FROZEN_TWIN, *UNEVEN,
               *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
@@ -165,6 +166,10 @@ def audit_given(options):
 
 def audit_own(options, folder):
     network = Network() if set(options.faults) & {*CUTS, *FROZEN_TWIN, "outlast_cut", "outlast_one_link", "outlast_workers_link"} else None
+    if halts_replicas := set(options.faults) & set(HALTS):
+        if network or options.secure:
+            sys.exit("entries are spoilt by other proxies than those that cut links, and only in plain text")
+        network = EntrySpoiler(options.seed)
     shims = leaps if set(options.faults) & set(LEAPS) else clocks if set(options.faults) & set(CLOCK_FAULTS) else None
     environment = shims.environment(folder / "cluster", options.log_nodes) if shims else {}
     up = shlex.split(options.up) + ["--secure"] * options.secure
@@ -188,7 +193,8 @@ def audit_own(options, folder):
         for panic in re.findall(r"panicked at.*\n.*", log.read_text(errors="replace")):
             history.troubles.append(("no crashes", f"{log.name}: {panic}"))
         for halt in re.findall(r".*this replica has stopped serving.*", log.read_text(errors="replace")):
-            history.troubles.append(("replicas agree", f"{log.name}: {halt}"))
+            if not halts_replicas:
+                history.troubles.append(("replicas agree", f"{log.name}: {halt}"))
     count_merged_batches(history)
     history.troubles += [("coverage", f"no {name} were seen at work") for name in options.must_meet if not history.met.get(name)]
     return history

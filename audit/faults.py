@@ -18,6 +18,7 @@ from .clean_stops import CleanStops
 from .clients import settings
 from .clocks import Clocks
 from .cluster import Hang, free_ports, running, wait_for
+from .halts import Halts
 from .leaps import Leaps
 from .restores import Restores
 from .sick import Sick
@@ -36,7 +37,7 @@ UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps, Blackouts, Uneven):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps, Blackouts, Uneven, Halts):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]
