@@ -100,6 +100,7 @@ class SmallPrint(Billing):
     def test_a_stable_group_is_not_rebalanced_by_the_death_of_any_node_or_of_all(self):
         self.start()
         own = {"group.id": "calm", "session.timeout.ms": 120_000, "heartbeat.interval.ms": 300}
+        own["metadata.recovery.strategy"] = "none"  # These kills can deadlock a librdkafka consumer that bootstraps again.
         members, events = [self.enterContext(contextlib.closing(Consumer(settings(self.cluster.address) | own))) for _ in range(2)], []
 
         def poll(seconds):
