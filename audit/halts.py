@@ -96,18 +96,20 @@ class Halts:
                 self.cluster.signal([leader], signal.SIGKILL)
                 self._replace(leader)
                 self._linger(2)
-            self._skip_as_advised()
+            self._skip_as_advised(may_force=True)  # The leader died before anybody had those entries, so it acknowledged none.
 
         self._until_met("entry was skipped", lambda: self.history.met.get("skips", 0), strike)
 
-    def _skip_as_advised(self):
-        """Runs each `shard skip` that `status` names without `--force`, until every shard is whole."""
+    def _skip_as_advised(self, may_force=False):
+        """Runs each `shard skip` that `status` names once all nodes answer, until every shard is whole."""
 
         def is_whole():
             status = self.cluster.status()
-            for shard, index in set(re.findall(r"`tagline shard skip (\d+) (\d+)`", " ".join(status["warnings"]))):
-                answer = self.cluster.command("shard", "skip", shard, index)
-                print(f"  shard skip {shard} {index}: {(answer.stdout + answer.stderr).strip()}", flush=True)
+            for command in set(re.findall(r"No replica has got past it.*`tagline (shard skip .*?)`", "\n".join(status["warnings"]))):
+                if "--force" in command and not may_force:
+                    continue
+                answer = self.cluster.command(*command.split())
+                print(f"  {command}: {(answer.stdout + answer.stderr).strip()}", flush=True)
                 self.history.met["skips"] = self.history.met.get("skips", 0) + (answer.returncode == 0)
             is_halted = any("stopped serving" in it for it in status["warnings"])
             return not is_halted and all(shard["leader"] and len(shard["in_sync"]) == 3 for shard in status["shards"])

@@ -879,28 +879,39 @@ Now 51 promises held, 31 are broken, and 3 were not checked. The README's other 
 | 709, 806, 811: wrong and leaping clocks | 12709, 12806, 12811 | 351,937 | right |
 | 807, 622: TLS | 12807, 12622 | 101,030 | right |
 | 611: TLS, all faults and changes | 12611 | 117,311 | every answer right, but **C** |
+| 611 again | 12612 | | not judged: **E** |
 | 1201, 1202: spoilt entries, skips and flipped memory | 12014, 12024 | 91,904 | right, but they led to **A** |
 | `test_other_clients`: Java and franz-go, and Java with TLS | 1201 | 145,820 | right |
 | `test_fleet`: 50 franz-go producers | | | right |
 | `test_jobs`, `test_poison`: other jobs | | | right |
-| `test_edges`, `test_avalanches`, `test_small_print`, `test_bounds`, `test_edits`, `test_forgeries`, and CI's short run three times, with CI's setting for consumers | | | right |
+| `test_edges`, `test_avalanches`, `test_small_print`, `test_bounds`, `test_edits`, `test_forgeries`, and CI's short run three times, all with consumers that do not bootstrap again | | | right |
 
 Runs 1201 and 1202 and `test_other_clients` are new. In 1201, entries reach both followers spoilt as their leader loses its disk, and the audit runs each skip that `status` names. In 1202, a producer's id changes in one node's memory.
 That replica was outvoted and copied anew each time, and the producer's retry was then stored once. Earlier drafts of both runs failed because their faults did not land.
+Both were right again at `7673f23`, after the fix for A, with 91,125 acknowledged records. There a leader that returns empty calls for `--force`, which 1201 now gives.
 
 `tagline chaos` ran at 5,000 events/s.
 
-CHAOS
+| options | seed | seconds | faults | result |
+| --- | --- | --- | --- | --- |
+| none | 7312001 | 300 | 152 | right |
+| `--planned` | 7312002 | 300 | 225 | right |
+| `--grow` | 7312003 | 300 | 155 | **D**; the same seed was right in a second run, with 168 faults |
+| `--sick` | 7312004 | 300 | 181 | right |
+| `--grow --planned` | 7312006 | 300 | 213 | right |
+| `--zombies`, `--healing` | 7312007, 7312008 | 44, 30 | 4, 3 | right |
+| `--grow` | 7312013 | 90 | 44 | right |
 
 **T1 to T3 could not be measured** on so busy a machine, where each benchmark got about one core. They were run for their answers, which were all right. `bench billing` took 100,000 events/s on 400 tasks, with a p99 of 717 ms.
 `bench markers` reached under 10,000 of its 40,000 a second. In `bench recovery` at 50,000 events/s, a rack of 50 tasks with little state was back in 1.9 s. In both runs of billing a `spend` row came over 5 s late.
 
 ### Findings
 
-- **A. [`shard skip` without `--force` can give up an acknowledged entry](bugs/skip-gives-up-an-acknowledged-entry.md).** In 1201 and 1202, `status` advised a skip while a restarted node had a good copy, and the command refused a moment later.
-  With that node cut off from its peers it does not refuse. The case lost the record in ten runs of ten, and its control held.
+- **A. [`shard skip` without `--force` gave up an acknowledged entry. Fixed since](bugs/skip-gives-up-an-acknowledged-entry.md).** In 1201 and 1202, `status` advised a skip while a restarted node had a good copy, and the command refused a moment later.
+  With that node cut off from its peers it did not refuse. The case lost the record in ten runs of ten, and its control held.
 - **B. [A restarted node that has heard no peer says that its disk is full](bugs/lone-node-says-its-disk-is-full.md)**, and `status` advises a shorter retention. It showed while A was being pinned down.
 - **C. Run 611 waited 90 s in vain for the cluster to heal**, after a node's manifests were ruined. That node was copying all its shards through the audit's proxies while large records kept coming, at a load of 700, and its log shows its copies slowing down and beginning again.
   The cluster was whole by the end of the run. We suspect the load, or the known issue of [a copy that its shard outgrows](bugs/replica-never-catches-up.md), but have shown neither.
 - **D. `chaos --grow` could not read `bids` again**, and so did not show that what was acknowledged was kept. One partition answered `OffsetOutOfRange`. The likely cause is in the checker. Inputs are kept for two minutes and then trimmed as often as every second,
   and `trial/history.rs` starts at the first offset, and tries only twice. It does not print offsets, so a wrong first offset cannot be ruled out. Any run that lasts over two minutes can meet this.
+- **E. A consumer of the second run of 611 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as its stacks showed, and the audit hung in `close`. The cluster was well. It had got over the fault of C, though that took about 80 s.

@@ -1,15 +1,13 @@
-# `shard skip` without `--force` can give up an entry that was acknowledged
-
-**This is open.** It breaks L10 of [the promises](../../audit/PROMISES.md), and what [the guide](../../docs/operations.md#an-entry-that-nobody-can-decode) says of the command.
+# `shard skip` without `--force` gave up an entry whose good copy was on a node that was cut off
 
 **How it showed.** In [the twelfth round](../audit.md#the-twelfth-round) of the audit, `status` advised a skip while a restarted leader had a good copy of the entry. There the command came a moment later, and refused.
-The case holds that moment open. An entry reaches both followers spoilt, as after a flipped bit in the leader's send buffer, and is acknowledged. The leader crashes before it has mended them, and returns cut off from its peers.
-The operator reaches all three nodes. `status` says that the entry's "appends were never acknowledged", and names `tagline shard skip`. That succeeds without `--force`, and the record is gone.
+The case holds that moment open. An entry reaches both followers spoilt, and is acknowledged. The leader crashes before it has mended them, and returns on its own disk, cut off from its peers.
+The operator reaches all three nodes. `status` said that the entry's appends were never acknowledged, the skip succeeded without `--force`, and the record was gone.
 
-**Cause.** `commands/skip.rs` and `status/halts.rs` take a replica that answers with `applied` below the entry for one that has never applied it. But a restart goes back to a checkpoint,
-and a replica applies the later entries again only once a peer tells it that they have committed. The halted replicas wait for such a peer for a second, which does not help if they cannot reach it.
+**Cause.** The command and the advice took a replica that answers with `applied` below the entry for one that had never applied it. But a restart goes back to a checkpoint,
+and a replica applies later entries again only once a peer tells it that they have committed.
 
-**A fix to try.** Only a replica that has itself halted at the entry, or whose log ends before it, has shown that it cannot decode it. Any other should count as silent, both in the command and in the advice.
-A replica's status does not yet say where its log ends.
+**Fix.** It is that for [a leader on an empty disk](forced-skip-loses-later-records.md), which was found by reading at the same time: every replica must have stopped at the entry. That page has the cost and the test.
+In this case the advice speaks only of an empty or old disk, where the cure is to mend the network.
 
-**Test.** The case `skip-gives-up-an-acknowledged-entry` was broken in every run. It is marked `sometimes`, because a leader that has saved a checkpoint in time is past the entry when it returns.
+**Case.** `skip-gives-up-an-acknowledged-entry` lost the record in ten runs of ten at `40ae278`. It held in three of three at `7673f23`.

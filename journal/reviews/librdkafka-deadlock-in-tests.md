@@ -24,10 +24,10 @@ a session timeout of 3 s, and librdkafka 2.16.1 at its defaults:
 | schedule | consumers | deadlocked |
 | --- | --- | --- |
 | One broker is killed and returns, leaders go back, and all are killed within a second | 60 | 0 |
-| The brokers are killed two seconds apart, with leaders spread evenly | 186 | 0 |
-| The same, where the second leads nothing until the first is killed, as in the trace above | 81 | 3 |
+| The brokers are killed two seconds apart, with leaders spread evenly | 208 | 0 |
+| The same, where the second leads nothing until the first is killed, as in the trace above | 135 | 4 |
 
-In the second schedule most consumers did fail a queued check, but won the race. Twenty-one more consumers had their locks slowed, and none of those deadlocked. The machine was overloaded, so these are not rates.
+In the second schedule most consumers did fail a queued check, but won the race. Others had their locks slowed: none of 12 deadlocked in the second, and 3 of 15 in the third. The machine was overloaded, so these are not rates.
 Tagline's quick restarts do make the deadlock easier to meet, since with Kafka's a client has time to reconnect between two kills.
 
 ## Is the new test as strict?
@@ -49,6 +49,8 @@ No bug was planted in the nodes to see the new tests fail.
 
 ## The audit in CI
 
-`.ci/suites/audit` kills all nodes under librdkafka consumers in its own process, where one that has deadlocked cannot be closed. There, consumers that fetch now have `metadata.recovery.strategy=none`, and no excuse.
-Producers, and consumers that only commit or ask for offsets, never check a position, and keep their defaults. So do all clients of the audit outside CI.
+`.ci/suites/audit` kills all nodes under librdkafka consumers in its own process, where one that has deadlocked hangs in `close`. That did happen to a longer run of [the twelfth round](../audit.md#the-twelfth-round).
+The short run now has `--no-rebootstrap`, which this review also read. It gives the setting only to consumers that fetch, and excuses nothing. The other consumers never check a position.
 What CI gives up is a reading consumer's second bootstrap under the audit's faults. The tests above still have one.
+
+That left one test in CI that kills nodes under fetching consumers: the stable group of `test_small_print`, which kills each node in turn and then all. It now has the same setting, with the same faults and demands.
