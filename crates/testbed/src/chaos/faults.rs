@@ -1,7 +1,7 @@
 //! Carries out the steps of a schedule. Each is undone before it returns.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
@@ -12,12 +12,14 @@ use super::Stage;
 use super::disk::{self, Backup};
 use super::network::{Cut, Member, STRANGERS};
 use super::schedule::{Amnesia, Direction, Fault, Sickness, Step, Victim};
-use crate::cluster::{Process, Role, Status};
+use crate::cluster::{Node, Process, Role, Status};
 
 /// How long a fault waits for its victim to be known, as during an election.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long a shard takes records that its stale replica will not have.
 const HEAD_START: Duration = Duration::from_millis(1_500);
+/// How long a node that is within its quota is given to grow into it.
+const TIME_TO_FILL: Duration = Duration::from_secs(5);
 const FLIPPED_BITS: usize = 4;
 
 /// One step, being carried out.
@@ -202,15 +204,30 @@ impl Scene<'_> {
     }
 
     /// Filling a real disk would harm the whole machine, so the node's quota shrinks to its use.
+    /// That use can include so much waste that the node makes room, and then the quota shrinks again.
     fn fill(&mut self, node: u16) -> Result<()> {
         let (stage, victim) = (self.stage, [log_node(node.into())]);
-        let status = stage.wait_for_the_log()?;
-        let used = status.node(Role::Log, node.into()).context("no such node")?.disk_bytes;
-        (self.announce)(format!("{} at {used} bytes", self.names(&victim)));
-        stage.kill(&victim)?;
-        stage.revive(&victim, &["--disk-quota".into(), used.to_string()])?;
-        let is_full = |it: &Status| it.node(Role::Log, node.into()).is_some_and(|it| it.disk_full);
-        stage.cli().wait_until("the node finds its disk full", PATIENCE, is_full)?;
+        let find = |status: &Status| status.node(Role::Log, node.into()).cloned();
+        let mut seen = find(&stage.wait_for_the_log()?).context("no such node")?;
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let quota = seen.disk_bytes;
+            (self.announce)(format!("{} at {quota} bytes", self.names(&victim)));
+            stage.kill(&victim)?;
+            stage.revive(&victim, &["--disk-quota".into(), quota.to_string()])?;
+            let began = Instant::now();
+            let has_made_room =
+                |it: &Node| it.up && it.disk_bytes < quota && began.elapsed() > TIME_TO_FILL;
+            let is_decided =
+                |it: &Status| find(it).is_some_and(|it| it.disk_full || has_made_room(&it));
+            let left = deadline.saturating_duration_since(began);
+            let status =
+                stage.cli().wait_until("the node finds its disk full", left, is_decided)?;
+            seen = find(&status).context("no such node")?;
+            if seen.disk_full {
+                break;
+            }
+        }
         sleep(self.lasts);
         stage.kill(&victim)?;
         stage.revive(&victim, &[])
