@@ -56,7 +56,7 @@ pub struct Mark {
 }
 
 /// By how many seconds two times were ahead of a shard's *steady time*, which follows a leap of the
-/// clocks only gradually. Both are zero but after a long outage or a step of the clocks.
+/// clocks only gradually. Both are zero but after a long outage or pause, or a step of the clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
     /// The logged time's lead.

@@ -74,6 +74,15 @@ fn clocks_that_have_gone_back_since_the_operator_saw_them_are_not_accepted() {
     assert_eq!(clock.skew().map(|skew| skew.logged_ms), Some(START * 60_000));
 }
 
+#[test]
+fn accepting_clocks_that_are_not_in_doubt_does_not_set_the_logged_time_back() {
+    let mut clock = started();
+    read(&mut clock, START + 25, None);
+    assert_eq!(read(&mut clock, START, Some(0)), (START + 25, true));
+    clock.accept(START * 60_000);
+    assert_eq!(clock.logged_ns, (START + 25) * MINUTE_NS);
+}
+
 /// The leads of the logged time and of the wall clocks, in minutes.
 fn leads(clock: &Clock) -> [u32; 2] {
     [clock.lead().logged_s, clock.lead().wall_s].map(|seconds| seconds.div_ceil(60))
@@ -102,6 +111,35 @@ fn the_steady_time_makes_no_leap_over_a_pause_whatever_the_wall_clocks_show() {
         assert_eq!((clock.logged_ns / MINUTE_NS, leads(&clock)[0]), (START + 26, 25));
         read(&mut clock, START + 1, Some(0));
         assert_eq!(clock.steady_ns, (START + 1) * MINUTE_NS);
+    }
+}
+
+/// Lets minutes pass on right clocks. The leader proposes every 20 s, and is paused for part of that.
+fn stall(clock: &mut Clock, minutes: u64, paused_s: u64) {
+    let (elapsed_ns, paused_ns) = (20 * SECOND_NS, paused_s * SECOND_NS);
+    for _ in 0..3 * minutes {
+        let wall_ns = clock.logged_ns + elapsed_ns;
+        clock.advance(ClockReading { wall_ns, elapsed_ns: Some(elapsed_ns), paused_ns });
+    }
+}
+
+#[test]
+fn any_number_of_short_pauses_leaves_the_steady_time_with_the_clocks() {
+    let mut clock = started();
+    stall(&mut clock, DAY, 20);
+    assert_eq!((clock.steady_ns, clock.notice()), ((START + DAY) * MINUTE_NS, None));
+}
+
+#[test]
+fn a_leader_that_keeps_pausing_catches_up_if_it_mostly_runs_or_the_clocks_are_accepted() {
+    for (paused_s, lead) in [(5, 0), (15, 55)] {
+        let mut clock = started();
+        read(&mut clock, START + 25, None);
+        stall(&mut clock, 60, paused_s);
+        assert_eq!((leads(&clock), clock.notice().is_some()), ([lead, lead], lead > 0));
+        clock.accept(clock.logged_ms());
+        stall(&mut clock, 60, paused_s);
+        assert_eq!((leads(&clock), clock.notice()), ([0, 0], None));
     }
 }
 
