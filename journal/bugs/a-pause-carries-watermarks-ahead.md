@@ -11,3 +11,4 @@ The wall clock was put right after two seconds, and yet 0 of 100 later clicks we
 What jobs do with such a mark is tested in `crates/billing/tests/clocks.rs`.
 
 **Cost.** After a real suspension of over a minute, billing's windows are late for about as long again unless an operator accepts the clocks, and other jobs pause for up to 30 s. An outage already cost the same.
+A leader that is paused for more than half of the time falls further behind meanwhile, as [a review](../reviews/pauses-and-acceptances.md) found.

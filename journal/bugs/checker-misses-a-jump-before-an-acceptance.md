@@ -11,9 +11,9 @@ The checker excuses such a step only if the operator was shown a logged time as 
 A simulated disk can take 2.5 s for a job. And the logged time can leap without that jump: after a boot with clocks in doubt, a step ahead passes for an outage.
 
 **Fix.** The allowance of a second is gone. A leader shows the time of what it has applied, so the operator need not have seen the time of a record that was in flight: sent before the acceptance, and acknowledged after it.
-As before, that excuses only a step of over ten seconds, and none to more than ten seconds before the accepted time. A record that had been acknowledged gets no such excuse, even just after a jump.
+As before, that excuses only a step of over ten seconds, and none to more than ten seconds before the accepted time. A record that had been acknowledged gets no such excuse, even just after a jump, and nor does one whose time an operator had already been shown.
 
 **Tests.** `clocks_may_be_accepted_while_a_leap_of_the_logged_time_waits_for_a_slow_disk` and `clocks_may_be_accepted_while_an_outage_that_was_believed_waits_for_a_slow_disk` play the two scenes, and both failed with the first fix.
-`only_a_record_in_flight_may_have_a_later_time_than_the_operator_was_shown` pins what the checker still rejects.
+`only_a_record_in_flight_may_have_a_later_time_than_the_operator_was_shown` pins what the checker still rejects. The change was [reviewed](../reviews/pauses-and-acceptances.md#the-checker-of-time-bc27488).
 
 **Cost.** None.

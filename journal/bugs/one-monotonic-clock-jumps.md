@@ -41,6 +41,7 @@ Each proposal and each snapshot has one more number, which changed format 17. Th
 **Cases that had to change.** Five cases let time pass by just such a jump: `old-groups-never-lapse`, the two that start with `forgotten-producer`, and the two that end with `-numbering` and wait for a producer to be forgotten.
 The first demanded that offsets lapse seconds after their commit, which is this bug, so its old version now fails. Their lengths of time and their verdicts are unchanged.
 `pass_time` in `idle_producers.py` now moves the clocks by two seconds each time that the node reads them, so the node runs through all of that time. Two months take some minutes.
+[A review](../reviews/pauses-and-acceptances.md) checked that change, and found two more cases that needed it: `first-batch-acknowledged-and-lost` and `forgetting-one-producer-unorders-others`.
 
 **Cost.** Offsets and idle producers are kept longer by as long as their leader was suspended or stalled, as they already were after downtime. If a limit on groups or producers has been reached,
 newcomers wait that much longer. A snapshot has one number less, which changed format 17.

@@ -74,12 +74,7 @@ fn unexcused_step_back(
         let is_excused = |to_ms, until| {
             let between =
                 accepted.iter().filter(|it| (earlier.earliest..=until).contains(&it.when));
-            // A leader shows the time of what it has applied, and a record in flight may have a later one.
-            let mark = |it: &Acceptance| Acceptance {
-                may_be_outdated: it.may_be_outdated || it.when < earlier.latest,
-                ..*it
-            };
-            was_set_back(earlier.logged_ms, to_ms, between.map(mark))
+            was_set_back(earlier, to_ms, between.copied())
         };
         let mut passed = lows.iter().filter(|it| it.0 <= later.logged_ms && it.1 <= later.latest);
         let is_low_excused = |&(low_ms, when): &(u64, Duration)| is_excused(low_ms, when);
@@ -92,15 +87,18 @@ fn unexcused_step_back(
     })
 }
 
-/// Whether these acceptances, one after the other, can have taken the time from one value to another.
-fn was_set_back(from_ms: u64, to_ms: u64, accepted: impl Iterator<Item = Acceptance>) -> bool {
-    let tolerance_ms = TOLERANCE.as_millis() as u64;
-    let (mut lowest_ms, mut came_back) = (from_ms, false);
-    for Acceptance { skew, may_be_outdated, .. } in accepted {
+/// Whether these acceptances, one after the other, can have taken a record's time to this one.
+fn was_set_back(from: Logging, to_ms: u64, accepted: impl Iterator<Item = Acceptance>) -> bool {
+    let (from_ms, tolerance_ms) = (from.logged_ms, TOLERANCE.as_millis() as u64);
+    let (mut lowest_ms, mut came_back, mut is_unseen) = (from_ms, false, true);
+    for Acceptance { skew, when, may_be_outdated } in accepted {
+        // A leader shows the time of what it has applied, and a record in flight may have a later
+        // one. Once that time has been shown, only acceptances can explain an earlier one.
+        is_unseen &= when < from.latest && skew.logged_ms + tolerance_ms < from_ms;
         // An earlier acceptance has set the time far back, and this one finds it there.
         let is_far_back =
             (lowest_ms..from_ms.saturating_sub(tolerance_ms)).contains(&skew.logged_ms);
-        if may_be_outdated || lowest_ms <= skew.logged_ms + tolerance_ms {
+        if may_be_outdated || is_unseen || lowest_ms <= skew.logged_ms + tolerance_ms {
             lowest_ms = lowest_ms.min(skew.wall_ms - tolerance_ms);
         }
         // Only clocks that are far off need accepting. So a small step back is excused only if the
@@ -192,6 +190,19 @@ mod tests {
         assert!(!passes(501, NOW - HOUR, NOW - HOUR), "it was sent afterwards");
         assert!(!passes(495, NOW - HOUR, NOW - 2 * HOUR));
         assert!(!passes(495, NOW - 1000, NOW - 900));
+    }
+
+    #[test]
+    fn a_record_in_flight_does_not_excuse_a_step_back_between_two_acceptances() {
+        let passes = |first_shown_ms, then_shown_ms| {
+            let timeline = vec![record(495, STORED, NOW), record(600, STORED, NOW - 5 * HOUR)];
+            let first = accept(ClockSkew { logged_ms: first_shown_ms, wall_ms: NOW - HOUR }, 498);
+            let then = accept(ClockSkew { logged_ms: then_shown_ms, wall_ms: NOW - 5 * HOUR }, 500);
+            unexcused_step_back(timeline, &[first, then], &[]).is_none()
+        };
+        assert!(passes(NOW, NOW - HOUR));
+        assert!(!passes(NOW, NOW - 2 * HOUR));
+        assert!(passes(NOW - 2 * HOUR, NOW - 2 * HOUR), "neither had been applied");
     }
 
     #[test]
