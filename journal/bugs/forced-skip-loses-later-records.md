@@ -12,7 +12,8 @@ The skip then went ahead, and `status` said that the entry's appends had never b
 
 **Test.** `a_node_that_answers_from_an_empty_disk_does_not_show_that_nothing_was_acknowledged`.
 
-**Cost, and what remains.** A replica that merely lags now calls for `--force` too. One on an old disk that is then sent the bad entry by a peer stops there like the others, and nothing shows that it once applied it.
+**Cost, and what remains.** A replica that merely lags now calls for `--force` too. That takes no second fault: a leader halts as soon as one follower has its bad entry, and may never send it to the other.
+One on an old disk that is then sent the bad entry by a peer stops there like the others, and nothing shows that it once applied it.
 
 ## With `--force` (open)
 
@@ -23,6 +24,22 @@ An idempotent producer or a writer that had a record in it now has a gap, and al
 In the other it held something else, and batch 2 was refused as out of order. The replicas that are left hold the same bytes in both, unless the damage happens to spare what tells them apart. To store batch 2 would make a refused record appear, and out of its order.
 
 **What was tried.** If a leader answers only once a majority has *applied* an entry, nothing from the bad one on is ever acknowledged. [A trial of that](diverged-replica-serves.md) prevented this loss, and was not kept.
-Followers could instead check an entry's checksum before they acknowledge it, and have it sent again. That costs a second checksum and no round trip, and has not been built.
 
-**Test.** `known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` in `crates/log/tests/cluster/skips.rs`.
+Followers can instead check an entry as it arrives, and cut the append short at a bad one, so that it is sent again. That was built in three forms, and none was kept.
+
+| a follower refuses a bad entry | damaged once on the way | damaged on the way every time | bad on the leader | damaged after the check |
+| --- | --- | --- | --- | --- |
+| never, as now | both halt | **records are lost** | they halt, and it can be skipped | **records are lost** |
+| always | sent again | nothing commits, and nobody halts | **nothing commits, nobody halts, and no skip is possible** | **records are lost** |
+| unless the same bytes come twice | sent again | **records are lost** | they halt, and it can be skipped | **records are lost** |
+| unless the leader says that its own copy is bad too | sent again | nothing commits, and nobody halts | they halt, and it can be skipped | **records are lost** |
+
+The first form lets one fault stop a shard for as long as its leader stays. The second is the smallest that is safe, and helps only if the damage does not recur.
+The third prevents the loss in the first test below. It needs a field in every append, and a checksum on both sides for each follower. Where damage recurs, it turns a shard that mends itself from its leader into one that stands still
+with no halt for `status` to report. Ten tests of halting fail with it, because they damage entries on the way and expect the shard to halt and mend.
+
+No form closes the gap. Frames already have a checksum, so all this damage is done in memory, and an entry stays there after any check until the store has sealed its page.
+If the only follower's copy goes bad in that time and the leader is then lost, no good copy is left, as when [a majority of disks](majority-of-disks-destroyed.md) is destroyed.
+
+**Tests.** In `crates/log/tests/cluster/skips.rs`, `known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
+and `known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.

@@ -1,9 +1,10 @@
 //! What a forced skip does to the entries after the one that it gives up.
 
 use tagline_log::protocol::Inquiry;
+use tagline_log::store::Entry;
 use tagline_log::*;
 
-use crate::halts::{halted_at, poisoning};
+use crate::halts::{flip, halted_at, is_a, poisoning};
 use crate::trio::{NODES, SHARD, TAG, Trio};
 
 #[test]
@@ -27,4 +28,63 @@ fn known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its
     let kept = trio.read(second).unwrap();
     assert_eq!(kept.last().unwrap(), "unnumbered");
     assert!(kept.contains(&"after".into()), "a record of a later entry is lost");
+}
+
+fn publish_numbered(trio: &mut Trio, texts: [&'static str; 3]) {
+    for (first, text) in (0..).zip(texts) {
+        let serial = Some(Serial { source: 7, epoch: 0, first, owner: 0 });
+        trio.call(Command::Publish(vec![Item::new(TAG, 1, serial, text.into())]));
+    }
+}
+
+/// No check of an entry as it arrives can prevent this.
+#[test]
+#[should_panic(expected = "a record of a later entry is lost")]
+fn known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk() {
+    let (mut trio, [leader, second, third]) = (Trio::new(), NODES);
+    trio.run(300);
+    publish_numbered(&mut trio, ["before", "poison", "after"]);
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    for node in [second, third] {
+        trio.edit_disk(node, |store, mut found| {
+            let is_harmed = |entry: &mut Entry| {
+                let mut data = entry.data.to_vec();
+                let is_found = flip(&mut data, b"poison");
+                entry.data = data.into();
+                is_found
+            };
+            let first = found.entries.iter_mut().position(is_harmed).unwrap();
+            store.append(SHARD, found.entries.split_off(first));
+        });
+    }
+    // The leader stays only to answer the polls of the others.
+    trio.network = Box::new(|_, envelope| !is_a("State", envelope));
+    NODES.into_iter().for_each(|node| trio.start(node));
+    trio.wait_for("both to halt", |it| [second, third].iter().all(|&n| halted_at(it, n).is_some()));
+    trio.cut_power(leader);
+    let index = halted_at(&trio, second).unwrap();
+    [second, third].into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
+    trio.publish("unnumbered");
+    let kept = trio.read(trio.leader().unwrap()).unwrap();
+    assert_eq!((&*kept[0], &**kept.last().unwrap()), ("before", "unnumbered"));
+    assert!(kept.contains(&"after".into()), "a record of a later entry is lost");
+}
+
+/// Followers that refused every bad entry would leave this shard stuck, with nothing to skip.
+#[test]
+fn an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped() {
+    let (mut trio, leader) = (Trio::new(), NODES[0]);
+    trio.publish("before");
+    trio.run(300);
+    let (term, index) = (trio.replica(leader).term, trio.replica(leader).applied + 1);
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    let entry = Entry { term, index, kind: 0, data: "nonsense".into() };
+    trio.edit_disk(leader, |store, _| store.append(SHARD, vec![entry]));
+    NODES.into_iter().for_each(|node| trio.start(node));
+    // The leader halts as soon as one follower has the entry, so the other may never get it.
+    let halted = |trio: &Trio| NODES.iter().filter(|&&it| halted_at(trio, it).is_some()).count();
+    trio.wait_for("a majority to halt", |trio| halted(trio) >= 2);
+    NODES.into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
+    trio.publish("after");
+    trio.expect_everywhere(&["before", "after"]);
 }

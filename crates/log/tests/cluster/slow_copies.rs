@@ -1,7 +1,11 @@
 //! Catching up from a snapshot when the bulk connection takes long to carry the shard's state.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tagline_log::*;
 
 use crate::halts::is_a;
@@ -116,4 +120,58 @@ fn long_messages_from_one_peer_do_not_prolong_the_wait_for_another() {
 #[test]
 fn long_messages_from_the_peer_that_was_asked_do_not_prolong_the_wait_for_ever() {
     assert!(catches_up_beside_a_trickle(OTHER, 4000));
+}
+
+#[test]
+fn a_copy_ends_although_its_messages_are_lost_late_and_repeated_and_any_node_restarts() {
+    let mut confirmed = 0;
+    for seed in 0..20 {
+        let (mut trio, mut rng) = (shard_that_needs_the_laggard(), SmallRng::seed_from_u64(seed));
+        trio.start(OTHER);
+        // Each confirmation is kept, to be delivered again at any later time, and to any node.
+        let confirmations = Rc::new(RefCell::new(Vec::new()));
+        let kept = confirmations.clone();
+        trio.network = Box::new(move |_, envelope| {
+            if is_a("HasSnapshot", envelope) {
+                kept.borrow_mut().push(envelope.clone());
+            }
+            true
+        });
+        let (mut in_flight, mut texts) = (Vec::new(), vec!["x".repeat(1000); 200]);
+        for tick in 0..900 {
+            // All must fit in what one read of the trio returns, which is some 350 KB.
+            let text = format!("{tick:100}");
+            texts.extend(trio.try_to_publish(&text).then_some(text));
+            for sent in trio.bulk.replace(Vec::new()).unwrap() {
+                for _ in 0..[0, 1, 1, 1, 2][rng.random_range(0..5)] {
+                    in_flight.push((tick + rng.random_range(0..70), sent.clone()));
+                }
+            }
+            for (_, (from, to, envelope)) in in_flight.extract_if(.., |it| it.0 <= tick) {
+                trio.node(to).handle_envelope(from, envelope);
+            }
+            let nth = rng.random_range(0..200);
+            if let Some(stale) = confirmations.borrow().get(nth) {
+                trio.node([LEADER, OTHER][nth % 2]).handle_envelope(LAGGARD, stale.clone());
+            }
+            if rng.random_ratio(1, 200) {
+                let victim = NODES[rng.random_range(0..3)];
+                trio.cut_power(victim);
+                trio.start(victim);
+            }
+        }
+        confirmed += confirmations.borrow().len();
+        trio.bulk = None;
+        trio.network = Box::new(|_, _| true);
+        for (_, (from, to, envelope)) in in_flight {
+            trio.node(to).handle_envelope(from, envelope);
+        }
+        trio.publish("after");
+        let end = trio.replica(trio.leader().unwrap()).applied;
+        trio.wait_for("all to catch up", |it| NODES.iter().all(|&n| it.replica(n).applied >= end));
+        let stored = trio.read(trio.leader().unwrap()).unwrap();
+        assert!(texts.iter().all(|text| stored.contains(text)), "seed {seed}");
+        trio.expect_everywhere(&Vec::from_iter(stored.iter().map(String::as_str)));
+    }
+    assert!(confirmed > 100, "only {confirmed} confirmations were sent");
 }
