@@ -5,6 +5,10 @@
 **How it showed.** In one of six repeats of run 908 of [the audit](../audit.md#the-tenth-round), a librdkafka 2.16.1 consumer stopped reading on a healthy cluster, and hung in `close`.
 It loses no records, and a new process reads on.
 
+Later `test_clients_follow_leaders_whose_epochs_went_back_with_a_restore` failed once in CI, where its librdkafka consumer never read the last records. That run kept no stacks. A copy of the test with ten such consumers
+and no other clients, on an overloaded machine, stopped 39 of 580 consumers. Under gdb, the main thread of every one of those was in this deadlock. By their traces, the pending check had nearly always been started
+by a real change of leader, as it would be with Kafka, and was waiting out the client's reconnect backoff when the last node was killed.
+
 **Cause.** When OffsetForLeaderEpoch fails with an error that calls for new metadata, the main thread holds the partition's lock and takes the client's. A broker's thread that is being
 decommissioned takes them in the other order. Decommissioning itself fails a pending check with such an error, so the two meet. Version 2.16 decommissions all its brokers when it bootstraps again,
 which it does when all seem down or none gives metadata. A restore is such a time.
@@ -18,9 +22,14 @@ And a node that is cut off from its peers hangs up, so all may seem down while s
 
 **Why it is not avoided here.** The checks keep consumers from [skipping records](consumer-skips-after-restore.md), putting them off prevents a false truncation, and hanging up sends clients to
 the nodes that can serve them. Without any of these the deadlock would be rarer, but still possible.
+Before batches had epochs it could not happen, so that fix brought it in. The fix stays, because a consumer that silently skips records is worse than one that stops.
+Nothing less would do: a consumer that ever checks can lose every node while its check is pending, and no node is then alive to do anything about it.
 
 **Test.** The case `librdkafka-deadlocks-in-a-check` slows two of the client's threads at their locks, and deadlocked 2.16.0 nine times of nine. Without that slowing, it stopped in 3 runs of 40. It is marked `sometimes`, because it still rests on
 timing. The cases install one fixed release of the client. No deterministic test was found.
+
+The tests in `tests/kafka-clients` that kill nodes demanded of the client what no broker can make it do. Each now has a second librdkafka consumer, with the setting below, that must read everything.
+The consumer with default settings stays, and is excused only once its main thread has been in one sleep for ten seconds. Their faults, timing and limits are unchanged.
 
 **What a user can do.** With `metadata.recovery.strategy=none` the consumer does not bootstrap again, and the case held. By the report above, `close` can still meet the deadlock.
 

@@ -17,6 +17,8 @@ from ports import free_ports
 
 BUILD = Path(os.environ["CLIENTS_BUILD"])
 PATIENCE_S = 120
+# librdkafka's main thread wakes at least once a second, whatever its brokers do.
+DEADLOCK_S = 10
 
 
 def wait_until(what, is_so):
@@ -102,8 +104,9 @@ class Child:
 
     running = []
 
-    def __init__(self, command):
+    def __init__(self, command, may_deadlock=False):
         self.command, self.rows, self.errors = command, [], tempfile.TemporaryFile("w+")
+        self.may_deadlock, self.last_sleep = may_deadlock, (None, 0)
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=self.errors, text=True)
         self.reader = threading.Thread(target=self.collect, daemon=True)
@@ -118,6 +121,27 @@ class Child:
         if self.process.poll():
             self.finish()
         return [value for _, _, value in self.rows[:]]
+
+    def wait_for(self, what, is_so):
+        """Waits until `is_so` holds for the values that it has read. Gives False if the client's own bug stops it first.
+
+        That bug is in journal/bugs/librdkafka-deadlocks-in-a-check.md. It excuses only librdkafka at its default settings."""
+        wait_until(f"{self.command} has read {what}", lambda: is_so(set(self.values())) or self.may_deadlock and self.is_deadlocked())
+        if not (has_read := is_so(set(self.values()))):
+            print(f"librdkafka deadlocked before it had read {what}, which is a known issue", file=sys.stderr)
+        return has_read
+
+    def is_deadlocked(self):
+        """Whether librdkafka's main thread has been in one sleep for so long that it can only be waiting for a lock."""
+        sleep = None
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/status"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                status = dict(line.split(":\t", 1) for line in path.read_text().splitlines() if ":\t" in line)
+                if status["Name"] == "rdk:main" and status["State"].startswith("S"):
+                    sleep = status["voluntary_ctxt_switches"]
+        if sleep is None or sleep != self.last_sleep[0]:
+            self.last_sleep = sleep, time.monotonic()
+        return time.monotonic() - self.last_sleep[1] > DEADLOCK_S
 
     def send(self, values):
         self.process.stdin.write("".join(f"{value}\n" for value in values))
@@ -150,14 +174,14 @@ class Wrapped:
 
     reports_acknowledgements = True
 
-    def __init__(self, name, program, idempotence=()):
-        self.name, self.program, self.idempotence = name, program, idempotence
+    def __init__(self, name, program, idempotence=(), may_deadlock=False):
+        self.name, self.program, self.idempotence, self.may_deadlock = name, program, idempotence, may_deadlock
 
     def produce(self, bootstrap, topic, codec="default", idempotent=False):
         return Child([*self.program, "produce", bootstrap, topic, codec, *(self.idempotence if idempotent else ())])
 
     def consume(self, bootstrap, topic, group):
-        return Child([*self.program, "consume", bootstrap, topic, group])
+        return Child([*self.program, "consume", bootstrap, topic, group], self.may_deadlock)
 
     def run(self, *arguments):
         """What any other of its commands prints."""
@@ -181,7 +205,9 @@ class Kcat:
         return Child(["kcat", "-b", bootstrap, *options, "-G", group, topic])
 
 
-PYTHON = Wrapped("python", [sys.executable, Path(__file__).with_name("client.py")], ["idempotent"])
+PYTHON = Wrapped("python", [sys.executable, Path(__file__).with_name("client.py")], ["idempotent"], may_deadlock=True)
+# With the setting that docs/kafka.md advises against that deadlock. It reads beside PYTHON wherever nodes fail, and has no excuse.
+PYTHON_AS_ADVISED = Wrapped("advised", ["env", "CLIENT_SETTINGS=metadata.recovery.strategy=none", *PYTHON.program])
 JAVA = Wrapped("java", ["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", f"{BUILD}/java/*:{BUILD}/java", "Client"])
 GO = Wrapped("go", [BUILD / "franz-go"])
 CLIENTS = [Kcat(), PYTHON, JAVA, GO]

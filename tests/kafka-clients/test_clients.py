@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions, NewTopic
 
-from harness import CLIENTS, GO, JAVA, PATIENCE_S, PYTHON, Child, Tagline, wait_until
+from harness import CLIENTS, GO, JAVA, PATIENCE_S, PYTHON, PYTHON_AS_ADVISED, Child, Tagline, wait_until
 
 KAFKA = os.environ.get("KAFKA")
 PARTITIONS = 6
@@ -172,7 +172,7 @@ class Clients(unittest.TestCase):
         # After an outage, clients start again from this address. Node 2 is up at the end.
         address = cluster.addresses[1]
         producers = {client.name: client.produce(address, written) for client in clients}
-        consumers = [client.consume(address, read, f"{read}-{client.name}") for client in clients]
+        consumers = [client.consume(address, read, f"{read}-{client.name}") for client in [*clients, PYTHON_AS_ADVISED]]
 
         def write(name):
             reader = GO.consume(address, written, f"{written}-{name}")
@@ -186,7 +186,7 @@ class Clients(unittest.TestCase):
             values = {f"{name}-{number}" for number in range(100)}
             PYTHON.produce(address, read).send(values).finish()
             for consumer in consumers:
-                wait_until(f"{consumer.command} has read {name}", lambda: values <= set(consumer.values()))
+                consumer.wait_for(name, values.issubset)
 
         write("first")
         pass_on("first")
@@ -205,7 +205,7 @@ class Clients(unittest.TestCase):
 
     def test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log(self):
         topic = new_topic()
-        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [PYTHON, JAVA, GO]]
+        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [PYTHON, PYTHON_AS_ADVISED, JAVA, GO]]
 
         def write(name, count):
             values = {f"{name}-{number}" for number in range(count)}
@@ -214,7 +214,7 @@ class Clients(unittest.TestCase):
 
         def wait_for(values):
             for consumer in consumers:
-                wait_until(f"{consumer.command} has read {min(values)}", lambda: values <= set(consumer.values()))
+                consumer.wait_for(min(values), values.issubset)
 
         wait_for(write("kept", 100))
         restore = cluster.back_up()
@@ -233,12 +233,12 @@ class Clients(unittest.TestCase):
         topic = new_topic()
         producers = [client.produce(bootstrap, topic, idempotent=True) for client in CLIENTS]
         trickles = [Trickle(it, client.name, 500) for it, client in zip(producers, CLIENTS)]
-        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in CLIENTS]
+        consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [*CLIENTS, PYTHON_AS_ADVISED]]
 
         def wait_for_progress():
             marks = [wait_until("values are sent", lambda: trickle.sent[-1:])[0] for trickle in trickles]
-            for client, consumer in zip(CLIENTS, consumers):
-                wait_until(f"{client.name} reads {marks}", lambda: set(marks) <= set(consumer.values()))
+            for consumer in consumers:
+                consumer.wait_for(marks, set(marks).issubset)
 
         disturb(topic, wait_for_progress)
         wait_for_progress()
@@ -255,9 +255,11 @@ class Clients(unittest.TestCase):
             for in_partition in by_partition(own).values():
                 values = [value for _, _, value in in_partition]
                 self.assertTrue(values == sorted(values), f"{client.name}'s values are in order")
-        for client, consumer in zip(CLIENTS, consumers):
-            wait_until(f"{client.name} has read everything", lambda: len(set(consumer.values())) == len(sent))
-            self.assertTrue(set(consumer.leave()) == set(log), f"{client.name} read the same log")
+        for consumer in consumers:
+            if consumer.wait_for("everything", lambda values: len(values) == len(sent)):
+                self.assertTrue(set(consumer.leave()) == set(log), f"{consumer.command} read the same log")
+            else:
+                self.assertTrue(set(consumer.rows) <= set(log), f"{consumer.command} read a part of the same log")
 
     @only_on_tagline
     def test_a_client_that_only_asks_for_offsets_gets_over_what_it_was_told_during_an_outage(self):
