@@ -39,7 +39,7 @@ Each proposal and each snapshot has one more number, which changed format 17. Th
 **Tests.** `a_jump_of_both_clocks_on_most_nodes_adds_no_uptime_and_an_idle_time_after_it_does` in the simulator, which was the expected failure, and `a_jump_of_both_clocks_has_no_producer_forgotten`.
 
 **Cases that had to change.** Five cases let time pass by just such a jump: `old-groups-never-lapse`, the two that start with `forgotten-producer`, and the two that end with `-numbering` and wait for a producer to be forgotten.
-The first demanded that offsets lapse seconds after their commit, which is this bug, so its old version now fails. Their lengths of time and their verdicts are unchanged.
+The first then [failed](a-pause-keeps-new-groups-out.md), and holds again in its old version too. Their lengths of time and their verdicts are unchanged.
 `pass_time` in `idle_producers.py` now moves the clocks by two seconds each time that the node reads them, so the node runs through all of that time. Two months take some minutes.
 [A review](../reviews/pauses-and-acceptances.md) checked that change, and found two more cases that needed it: `first-batch-acknowledged-and-lost` and `forgetting-one-producer-unorders-others`.
 

@@ -15,7 +15,9 @@ use super::group::Group;
 use super::ledger::offset_bytes;
 use super::member::answer;
 use super::room::{MAX_OFFSET_BYTES, Resource, Room};
-use super::{Admission, Change, Committed, GroupView, Identity, Join, Ledger, Partition, Roster};
+use super::{
+    Admission, Change, Committed, GroupView, Identity, Join, Ledger, Moment, Partition, Roster,
+};
 
 /// The part of [`MAX_OFFSET_BYTES`] which is kept for groups of up to [`SMALL_GROUP_BYTES`].
 const RESERVED_BYTES: usize = MAX_OFFSET_BYTES / 4;
@@ -212,20 +214,24 @@ impl Coordinator {
 
     /// Lets offsets lapse. They age by the shard's uptime, which one node's clock cannot hasten and
     /// a takeover does not reset. It must first be called at the takeover, and then now and again.
-    pub fn handle_uptime(&mut self, now: Duration, uptime: Duration) {
+    pub fn handle_moment(&mut self, now: Duration, Moment { uptime, logged }: Moment) {
+        self.room.overdue_groups = 0;
         let (then, uptime_then) = self.last_uptime.replace((now, uptime)).unwrap_or((now, uptime));
         let (interval, mut noted, mut expired) = (now.saturating_sub(then), Vec::new(), Vec::new());
         for (name, group) in &self.groups {
             let (Some(unused), Some(_)) = (group.unused_for(now), self.ledger.offsets(name)) else {
                 continue;
             };
-            let logged = self.ledger.unused_since(name).filter(|_| unused >= interval);
+            let note = self.ledger.unused_since(name).filter(|_| unused >= interval);
             // The uptime is never faster than this node's clock, so the use was no later than this.
-            let since = logged.unwrap_or(uptime.min(uptime_then + interval.saturating_sub(unused)));
-            if uptime.saturating_sub(since) > OFFSET_RETENTION {
+            let used = uptime.min(uptime_then + interval.saturating_sub(unused));
+            let since = note.unwrap_or(Moment { uptime: used, logged });
+            if uptime.saturating_sub(since.uptime) > OFFSET_RETENTION {
                 expired.push(name.clone());
-            } else if logged.is_none() {
+            } else if note.is_none() {
                 noted.push(Change::Unused(name.clone(), since));
+            } else if logged.saturating_sub(since.logged) > OFFSET_RETENTION {
+                self.room.overdue_groups += 1;
             }
         }
         noted.into_iter().for_each(|change| self.record(change));

@@ -8,7 +8,7 @@ use tagline_log::{
 };
 
 use super::ledger::Piece;
-use super::{Change, Ledger};
+use super::{Change, Ledger, Moment};
 
 const SPACE: u32 = 1;
 const WRITER: WriterId = WriterId(101);
@@ -100,10 +100,14 @@ impl Journal {
         Ok(futures::future::try_join_all(appends).await?[0])
     }
 
-    /// For how long the shard has had a leader.
-    pub async fn uptime(&self) -> Result<Duration, JournalError> {
-        match self.client.call(self.tag.anchor(), Query::Uptime).await? {
-            Answer::Uptime(uptime_ms) => Ok(Duration::from_millis(uptime_ms)),
+    /// What the shard's clocks read.
+    pub async fn moment(&self) -> Result<Moment, JournalError> {
+        let ask = |query| self.client.call(self.tag.anchor(), query);
+        match futures::try_join!(ask(Query::Uptime), ask(Query::Time))? {
+            (Answer::Uptime(uptime_ms), Answer::Time(logged_ms)) => Ok(Moment {
+                uptime: Duration::from_millis(uptime_ms),
+                logged: Duration::from_millis(logged_ms),
+            }),
             _ => Err(Failure::Unknown.into()),
         }
     }

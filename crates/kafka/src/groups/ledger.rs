@@ -110,14 +110,23 @@ impl Profile {
     }
 }
 
+/// A moment by two of a shard's clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// For how long it has had a running leader. Offsets lapse by this.
+    pub uptime: Duration,
+    /// Its logged time, which also counts outages and pauses, whether they were real or not.
+    pub logged: Duration,
+}
+
 /// One step of the ledger, as it is logged. Each names its group first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Roster(String, Roster),
     Offsets(String, Vec<(Partition, Committed)>),
     Deleted(String),
-    /// The group has not been used since the shard had this uptime. Any other change undoes that.
-    Unused(String, Duration),
+    /// The group has not been used since this moment. Any other change undoes that.
+    Unused(String, Moment),
     /// This user founded the group, and it counts as theirs.
     Founder(String, u64),
 }
@@ -155,7 +164,7 @@ struct Account {
     roster: Roster,
     offsets: BTreeMap<Partition, Committed>,
     offset_bytes: usize,
-    unused_since: Option<Duration>,
+    unused_since: Option<Moment>,
     founder: Option<u64>,
 }
 
@@ -206,7 +215,7 @@ impl Ledger {
     }
 
     /// See [`Change::Unused`].
-    pub fn unused_since(&self, group: &str) -> Option<Duration> {
+    pub fn unused_since(&self, group: &str) -> Option<Moment> {
         self.accounts.get(group)?.unused_since
     }
 

@@ -19,7 +19,7 @@ mod tests;
 
 pub use coordinator::Coordinator;
 pub use group::{GroupView, MAX_MEMBERS};
-pub use ledger::{Change, Committed, Ledger, Partition, Profile, Roster};
+pub use ledger::{Change, Committed, Ledger, Moment, Partition, Profile, Roster};
 pub use member::{Admission, Identity, Join, Joined, MemberView};
 pub use seat::{Seat, Seats};
 use tagline_control::Catalog;

@@ -37,6 +37,9 @@ pub type Amounts = [usize; 3];
 pub struct Room {
     /// How many shards hold groups.
     pub shards: usize,
+    /// How many groups would have lapsed if outages and pauses counted. They are kept, since the
+    /// clocks may be wrong. But the clocks may be right, so some of them do not count for the limit.
+    pub overdue_groups: usize,
     total: Amounts,
     by_user: FxHashMap<u64, Amounts>,
     by_group: FxHashMap<String, (u64, Amounts)>,
@@ -52,7 +55,8 @@ impl Room {
     pub fn left(&self, user: u64, resource: Resource, reserved: usize) -> usize {
         let limit = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES][resource as usize];
         let (limit, reserved) = (self.share_of(limit), self.share_of(reserved));
-        let total = self.total[resource as usize];
+        let uncounted = [self.overdue_groups.min(limit / EXCESS), 0, 0][resource as usize];
+        let total = self.total[resource as usize].saturating_sub(uncounted);
         let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
         let excess = (limit + limit / EXCESS).saturating_sub(total);
         limit.saturating_sub(total + reserved).max(excess.min((limit / LITTLE).saturating_sub(own)))

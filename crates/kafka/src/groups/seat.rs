@@ -117,7 +117,7 @@ impl Seats {
         let shards = self.host.catalog.borrow().first_shards().len();
         let mut coordinator =
             Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
-        coordinator.handle_uptime(Duration::ZERO, journal.uptime().await?);
+        coordinator.handle_moment(Duration::ZERO, journal.moment().await?);
         let seat = Arc::new(Seat {
             desk: Mutex::new(Some(Desk { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
@@ -134,7 +134,7 @@ impl Seats {
                 drop(timeout(TICK, seat.has_waiters.notified()).await);
             }
             let is_ageing = seat.epoch.elapsed() >= next_ageing;
-            let uptime = if is_ageing { Some(journal.uptime().await?) } else { None };
+            let moment = if is_ageing { Some(journal.moment().await?) } else { None };
             let (changes, waiters, piece) = {
                 let mut desk = seat.desk.lock();
                 let Desk { coordinator, waiters } = desk.as_mut().expect("vacated only after this");
@@ -146,8 +146,8 @@ impl Seats {
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
                 }
-                if let Some(uptime) = uptime {
-                    coordinator.handle_uptime(now, uptime);
+                if let Some(moment) = moment {
+                    coordinator.handle_moment(now, moment);
                     next_ageing = now + AGEING_INTERVAL;
                 }
                 let is_filling = coordinator.is_filling();

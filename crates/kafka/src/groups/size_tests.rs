@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 
-use super::coordinator::{MAX_UNSAVED_BYTES, Pending};
+use super::coordinator::{MAX_UNSAVED_BYTES, OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
 use super::room::{MAX_GROUPS, MAX_MEMBER_BYTES, MAX_OFFSET_BYTES};
 use super::*;
@@ -240,4 +240,27 @@ fn a_group_of_the_largest_size_fits_however_many_shards_there_are() {
     let (member, generation) = (&joined[0].leader, joined[0].generation);
     let who = Identity { member, instance: None, generation };
     assert_eq!(it.sync(GATHERING, "all", who, shares).try_recv().unwrap(), Ok(metadata));
+}
+
+#[test]
+fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
+    let fill = |it: &mut Coordinator, name: &str| {
+        let fits = |number: &usize| {
+            it.take_changes();
+            commit(it, &format!("{name}-{number}"), 1, 1).is_ok()
+        };
+        (0..).take_while(fits).count()
+    };
+    let take_over = |it: &Coordinator, logged| {
+        let mut next = Coordinator::resume(NOW, 1, it.ledger().clone()).among(64);
+        next.handle_moment(NOW, Moment { uptime: Duration::ZERO, logged });
+        next
+    };
+    let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(64);
+    let limit = fill(&mut it, "old");
+    for (weeks, newcomers) in [(0, 0), (1, 0), (2, limit / 4), (4, 0), (6, 0)] {
+        it = take_over(&it, weeks * OFFSET_RETENTION);
+        assert_eq!(fill(&mut it, &weeks.to_string()), newcomers, "after {weeks} weeks");
+    }
+    assert!((0..limit).all(|number| it.ledger().offsets(&format!("old-{number}")).is_some()));
 }

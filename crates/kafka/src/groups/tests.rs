@@ -108,7 +108,7 @@ impl Scene {
     /// Lets time pass for the shard as well.
     fn age(&mut self, time: Duration) {
         self.wait(time);
-        self.coordinator.handle_uptime(self.now, self.now);
+        self.coordinator.handle_moment(self.now, Moment { uptime: self.now, logged: self.now });
     }
 
     fn fail_over(&mut self) {
@@ -263,7 +263,8 @@ fn a_jump_of_the_coordinators_clock_ages_no_offset() {
     scene.age(Duration::ZERO);
     scene.commit(OUTSIDER, 3).unwrap();
     scene.wait(2 * OFFSET_RETENTION);
-    scene.coordinator.handle_uptime(scene.now, Duration::from_secs(1));
+    let moment = Moment { uptime: Duration::from_secs(1), logged: scene.now };
+    scene.coordinator.handle_moment(scene.now, moment);
     assert_eq!(scene.offset(), Some(3));
 }
 
