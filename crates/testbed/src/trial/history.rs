@@ -25,6 +25,18 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// How often outputs that expire are read again.
 const REVIEW_GAP: Duration = Duration::from_secs(5);
 
+/// How often retention may overtake the last reading of one stream.
+const MAX_RACES: u32 = 8;
+
+#[derive(Debug)]
+struct Overtaken;
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("retention overtook the reader")
+    }
+}
+
 /// An offset for each partition of each output.
 type Offsets = BTreeMap<Stream, Vec<i64>>;
 
@@ -54,9 +66,7 @@ impl History {
             } else {
                 (Rule::Permanence, self.prints.get(&stream).cloned().unwrap_or_default())
             };
-            // Retention may overtake a reader that starts at the very beginning.
-            let read = || read_all(directory, stream);
-            let (starts, after) = match read().or_else(|_| read()) {
+            let (starts, after) = match retry_if_overtaken(|| read_all(directory, stream)) {
                 Ok(found) => found,
                 Err(error) => {
                     findings.add(rule, format!("{stream} cannot be read again: {error:#}"));
@@ -160,11 +170,30 @@ fn fingerprint(record: (Option<&[u8]>, Option<&[u8]>)) -> u32 {
     (FxBuildHasher.hash_one(record) as u32).max(1)
 }
 
+/// Tries twice, not counting the few tries in which retention overtook the reader.
+fn retry_if_overtaken<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
+    let (mut spare_tries, mut spare_races) = (1, MAX_RACES);
+    loop {
+        match read() {
+            Err(error) if error.is::<Overtaken>() && spare_races > 0 => spare_races -= 1,
+            Err(_) if spare_tries > 0 => spare_tries -= 1,
+            result => return result,
+        }
+    }
+}
+
 /// All that a stream holds now, and the offset at which each partition starts.
 fn read_all(directory: &Directory, stream: Stream) -> Result<(Vec<i64>, Prints)> {
     let ends = kafka::offsets(directory, stream.name(), Edge::Latest)?;
     let starts = kafka::offsets(directory, stream.name(), Edge::Earliest)?;
-    read(directory, stream, &starts, &ends).map(|prints| (starts, prints))
+    let error = match read(directory, stream, &starts, &ends) {
+        Ok(prints) => return Ok((starts, prints)),
+        Err(error) => error,
+    };
+    let now = kafka::offsets(directory, stream.name(), Edge::Earliest)?;
+    let is_overtaken = now > starts && error.to_string().contains("OffsetOutOfRange");
+    let error = error.context(format!("it began at {starts:?}, and now does at {now:?}"));
+    Err(if is_overtaken { error.context(Overtaken) } else { error })
 }
 
 /// Each partition from its start, at least as far as its end.
@@ -188,4 +217,26 @@ fn read(directory: &Directory, stream: Stream, starts: &[i64], ends: &[i64]) -> 
         bail!(consumer.last_trouble().unwrap_or_else(|| "nothing more came".into()));
     }
     Ok(prints.into_inner())
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+
+    use super::*;
+
+    #[test]
+    fn only_a_reader_that_retention_has_overtaken_gets_further_tries() {
+        let tries = |error: fn() -> anyhow::Error| {
+            let mut count = 0;
+            let result = retry_if_overtaken::<()>(|| {
+                count += 1;
+                Err(error())
+            });
+            assert!(result.is_err());
+            count
+        };
+        assert_eq!(tries(|| anyhow!("OffsetOutOfRange")), 2);
+        assert_eq!(tries(|| anyhow!("OffsetOutOfRange").context(Overtaken)), 2 + MAX_RACES);
+    }
 }

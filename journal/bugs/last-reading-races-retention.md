@@ -1,0 +1,12 @@
+# The last reading of a chaos run could lose a race with retention
+
+**How it showed.** On an overloaded machine, `tagline chaos --grow --seed 7312003` ended with "bids cannot be read again: OffsetOutOfRange". The same seed passed when it was run again.
+
+**Cause.** This is likely, and not proven, since the message gave no offsets. Inputs expire after two minutes, and can be trimmed every second. The checker asked for each partition's start, read from there, and tried only twice.
+
+**Fix.** A try does not count if it ended with that error and the start has moved meanwhile, up to eight times for a stream. Any other failure is still tried only twice, and now gives the starts before and after.
+So the error at an offset that is said to be kept still fails the run.
+
+**Test.** `only_a_reader_that_retention_has_overtaken_gets_further_tries` in `crates/testbed/src/trial/history.rs`. There is no case.
+
+**Cost.** None for the system.
