@@ -1,4 +1,4 @@
-# A librdkafka consumer deadlocks if it loses every node while it checks its position
+# A librdkafka consumer deadlocks if every node seems down while it checks its position
 
 **This is open.** The bug is in the client, and is reported there as [a lock-order inversion](https://github.com/confluentinc/librdkafka/issues/5476).
 
@@ -7,7 +7,8 @@ It loses no records, and a new process reads on.
 
 Later `test_clients_follow_leaders_whose_epochs_went_back_with_a_restore` failed once in CI, where its librdkafka consumer never read the last records. That run kept no stacks. A copy of the test with ten such consumers
 and no other clients, on an overloaded machine, stopped 39 of 580 consumers. Under gdb, the main thread of every one of those was in this deadlock. By their traces, the pending check had nearly always been started
-by a real change of leader, as it would be with Kafka, and was waiting out the client's reconnect backoff when the last node was killed.
+by a real change of leader, as it would be with Kafka, and was waiting out the client's reconnect backoff when the client came to count every node as down. Two were alive each time: the nodes were being killed one by one, and the client had not yet reconnected to those that were back.
+So a quick rolling restart is enough. [The same client deadlocks against Apache Kafka](../reviews/librdkafka-deadlock-in-tests.md), though less easily, because Kafka restarts slowly.
 
 **Cause.** When OffsetForLeaderEpoch fails with an error that calls for new metadata, the main thread holds the partition's lock and takes the client's. A broker's thread that is being
 decommissioned takes them in the other order. Decommissioning itself fails a pending check with such an error, so the two meet. Version 2.16 decommissions all its brokers when it bootstraps again,
@@ -23,7 +24,7 @@ And a node that is cut off from its peers hangs up, so all may seem down while s
 **Why it is not avoided here.** The checks keep consumers from [skipping records](consumer-skips-after-restore.md), putting them off prevents a false truncation, and hanging up sends clients to
 the nodes that can serve them. Without any of these the deadlock would be rarer, but still possible.
 Before batches had epochs it could not happen, so that fix brought it in. The fix stays, because a consumer that silently skips records is worse than one that stops.
-Nothing less would do: a consumer that ever checks can lose every node while its check is pending, and no node is then alive to do anything about it.
+Nothing less would do: a consumer that ever checks can give up on every node while its check is still queued, and no node has then heard of that check.
 
 **Test.** The case `librdkafka-deadlocks-in-a-check` slows two of the client's threads at their locks, and deadlocked 2.16.0 nine times of nine. Without that slowing, it stopped in 3 runs of 40. It is marked `sometimes`, because it still rests on
 timing. The cases install one fixed release of the client. No deterministic test was found.
