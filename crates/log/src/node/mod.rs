@@ -371,7 +371,7 @@ impl Node {
             id: cx.me,
             topology_version: cx.topology.version,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
-            disk_full: cx.store.space() > Space::Plenty,
+            disk_full: cx.store.is_full(),
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,

@@ -283,6 +283,13 @@ impl Store {
         self.space_after(0)
     }
 
+    /// Whether it is lack of room that keeps producers out, and not that the store is read-only.
+    pub fn is_full(&self) -> bool {
+        let space =
+            if self.is_read_only() { self.folder.space(0, &self.config) } else { self.space() };
+        space > Space::Plenty
+    }
+
     /// How much room there will be once so many more bytes have been written.
     pub fn space_after(&self, bytes: u64) -> Space {
         if self.is_stuck() {
