@@ -27,9 +27,7 @@ pub use tuning::Tuning;
 use crate::health::{self, Health};
 use crate::protocol::{RequestId, Response};
 use crate::replica::{Errand, Replica};
-use crate::store::{
-    Disk, Done, Event, Identity, Job, LogEnd, OpenError, Space, Store, StoreConfig,
-};
+use crate::store::{Disk, Done, Event, Identity, Job, LogEnd, OpenError, Store, StoreConfig};
 use crate::{NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
 
 /// What a node needs besides its disk.
