@@ -25,11 +25,12 @@ behind a `scan` made no pairs. Now an event carries its partition's watermark th
 Sessions, and whatever needs the rows of a window in order, still have earlier shuffles sorted, but only those whose events reach no sink without a window (`Graph::complete_groups`).
 
 Behind a shuffle that is left unsorted, timing still decided which session a late event joined, and where a window's further row came among later timers. Now only the late events are sorted there,
-in front of the window, so the other branch waits for nothing (`flow/late_events.rs`). They leave in the order of their stamps, and then of their keys, times and input records.
-Events that timers or windows made have no record. If two such late events from different tasks agree in all the rest, their order is still that of their arrival.
+in front of the window, so the other branch waits for nothing (`flow/late_events.rs`). They leave in the order of their stamps, and then of their keys, their times and a digest of their aggregates.
+At first the input record broke ties, but a timer has none, and a join's pair has that of whichever event came second. An aggregate whose encoding varies from run to run, as a `HashMap`'s does, has no fixed digest.
+They also wait in front of a window that has no shuffle of its own and leads to another. With one sender they do not wait.
 
 **Tests.** `crates/stream/tests/jobs/outages.rs` gives each operator the same input live, after a backlog and across takeovers, in up to five
-layouts, and demands the same rows.
+layouts, and demands the same rows. The cases behind an unsorted shuffle are in `outages/late_events.rs`.
 
 **Cost.** With several partitions, a quiet one now holds back the events of a process that has timers or expiring state, and not only its
 timers. Those events are logged once more while they wait, and each takes about 100 bytes of memory besides. They are delayed by the
@@ -41,9 +42,12 @@ their window closes. Sessions, and windows whose rows lead to timers or other wi
 for every partition. A pane takes one more byte, and an event in a join, or in a shuffle before a window or a join, up to ten.
 
 Behind a shuffle that is left unsorted, a late event waits in the task's state until every partition is beyond its stamp. Sessions, and windows after a shuffle, have one more store for that,
-and shuffles before sessions carry stamps.
+and shuffles before sessions carry stamps. That store is in memory, with one entry for each event, and it grows while a partition is quiet.
 
-**What remains.** After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
+**What remains.** Where a window's rows are merged with shuffled events that are written out too, its panes are left unsorted along with those. Timing then decides whether the further row of a late event
+is late for a second window, which counts it once either way. `known_issue_a_window_of_rows_and_of_events_that_are_written_out_too_depends_on_timing` shows it. A further row could keep its event's stamp, which has not been tried.
+
+After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
 what it finds expired, and in its order among other timers, also those of a later process. And where timers follow only the narrower of two streams, an event of a partition
 that only the wider has may come before or after any of them. Three `known_issue_` tests show this. We tried refusing such jobs at their start, and undid that: it also
 refused billing's own join behind a shuffle, whose results do not depend on timing, and `timers_on` is promised to work.

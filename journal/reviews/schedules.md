@@ -18,12 +18,12 @@ It lets each feed, fetch and marker take its own time, crashes one task at a tim
 | Bug | Outcome |
 | --- | --- |
 | [Events after the end of time](../bugs/events-after-the-end-of-time.md) | Fixed, by a refusal that names the record. |
-| [Late events behind an unsorted shuffle](../bugs/outage-changes-what-timers-do.md) | Fixed, but for the order of events that nothing tells apart. |
+| [Late events behind an unsorted shuffle](../bugs/outage-changes-what-timers-do.md) | Fixed, but for what [a later review](late-events.md) found. |
 | Timers of one side after a shuffle | Open. The bug's page now shows why no rule within partitions can do, and what is left to try. No code was written for it. |
 
 ## Tests that changed
 
-These changes were made by this review, and nobody else has checked them yet.
+These changes were made by this review, and [another](late-events.md) has checked them.
 
 | Test | Change |
 | --- | --- |

@@ -193,13 +193,18 @@ impl Clock {
         self.0.is_denied_order.set(self.0.prefers_order.get());
     }
 
+    /// Notes that the shuffle that has this clock has one sender, and so is in order without being sorted.
+    pub fn note_lone_sender(&self) {
+        self.0.is_denied_order.set(false);
+    }
+
     /// Whether what it shows at each event depends on timing, because of such a shuffle.
     pub fn lacks_order(&self) -> bool {
         (self.0.is_denied_order.get() && !self.needs_order())
             || self.0.parents.iter().any(Self::lacks_order)
     }
 
-    /// Notes that its events go through a shuffle that is sorted if it has several senders.
+    /// Notes that its events go through a shuffle after which they, or the late ones, wait for other senders'.
     pub fn lead_to_sorter(&self) {
         self.0.leads_to_sorter.set(true);
         self.0.parents.iter().for_each(Self::lead_to_sorter);
@@ -253,6 +258,11 @@ impl Clock {
 
     pub fn needs_order(&self) -> bool {
         self.0.needs_order.get()
+    }
+
+    /// Whether any result depends on what it shows at each event, if only that of a late event.
+    pub fn wants_order(&self) -> bool {
+        self.needs_order() || self.0.prefers_order.get()
     }
 
     pub fn grain(&self) -> Option<Time> {

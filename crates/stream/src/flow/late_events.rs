@@ -7,15 +7,18 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use siphasher::sip::SipHasher13;
+
 use super::graph::Step;
+use crate::encoding::put;
 use crate::state::Agenda;
-use crate::task::StreamRecord;
 use crate::time::Owner;
 use crate::{Data, Key, Stream, Time};
 
-/// Orders the events of one stamp by what depends only on the input: their key, their time, their record,
-/// and their number among those that share all three.
-type Place<K> = (K, Time, Option<StreamRecord>, usize);
+/// Orders the events of one stamp by what depends only on the input: their key, their time, a digest of their
+/// aggregate, and their number among those that share all three. Their input records would not do: a timer
+/// has none, and a join's pair has that of whichever event came second.
+type Place<K> = (K, Time, u64, usize);
 
 /// The late events that wait, each as an aggregate of its own.
 pub(super) struct LateEvents<K, A>(Rc<RefCell<Agenda<Place<K>, A>>>);
@@ -35,7 +38,10 @@ impl<K: Key, A: Data + Default> LateEvents<K, A> {
     /// Holds the event that is being pushed.
     pub fn add(&self, step: &Step, stamp: Time, key: K, partial: A) {
         let (mut agenda, due) = (self.0.borrow_mut(), stamp.saturating_add(1));
-        let mut place = (key, step.time, step.origin.and_then(|it| it.record), 0);
+        let mut encoded = Vec::new();
+        put(&mut encoded, &partial);
+        let digest = SipHasher13::new().hash(&encoded);
+        let mut place = (key, step.time, digest, 0);
         // The numbers that are taken run from zero without a gap.
         let mut candidates = 0..agenda.len();
         while !candidates.is_empty() {

@@ -152,6 +152,8 @@ impl Graph {
         }
         for shuffle in self.shuffles.iter().filter(|it| it.received.needs_order()) {
             self.members(shuffle.group).iter().for_each(|&it| self.shuffles[it].received.observe());
+        }
+        for shuffle in self.shuffles.iter().filter(|it| it.received.wants_order()) {
             shuffle.sent.lead_to_sorter();
         }
     }

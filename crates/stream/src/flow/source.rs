@@ -42,8 +42,8 @@ pub enum Decoded<T> {
     Event(T, Time),
     /// Word that event time has come this far, and nothing else.
     ///
-    /// In a source without lateness, `Time::MAX` ends the partition. If the job's events wait for each
-    /// other after a shuffle, as those of a [`Process`](crate::Process) can, any later one is a [`Reject`].
+    /// `Time::MAX` ends the partition. If the job's events wait for each other after a
+    /// shuffle, as those of a [`Process`](crate::Process) can, any later one is a [`Reject`].
     Heartbeat(Time),
 }
 
@@ -254,7 +254,7 @@ impl<T: 'static> Source<T> {
             let decoded = match decode.borrow_mut()(message) {
                 // It could not wait for other partitions' events, since no watermark is later.
                 Ok(Decoded::Event(..))
-                    if watermark.get() == Time::MAX && watermark.leads_to_sorter() =>
+                    if watermark.get() >= Time::MAX - lateness && watermark.leads_to_sorter() =>
                 {
                     Err("an event follows the heartbeat of Time::MAX that ended its partition"
                         .into())

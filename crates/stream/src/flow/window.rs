@@ -118,7 +118,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             if late_event == LateEvent::Merges || end_of(step.time) > step.stamp(&clock) {
                 return folder.borrow_mut().push(step, event);
             }
-            let waiting = waiting.as_ref().filter(|_| output.needs_order() && clock.lacks_order());
+            let waiting = waiting.as_ref().filter(|_| output.wants_order() && clock.lacks_order());
             if waiting.is_none() && late_event == LateEvent::JoinsItsPane {
                 return folder.borrow_mut().push(step, event);
             }

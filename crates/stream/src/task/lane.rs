@@ -51,6 +51,9 @@ impl Lane {
             let carried =
                 Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
             let is_alone = carried.len() == members.len() && senders(wiring, shuffle.from) == 1;
+            if is_alone {
+                shuffle.received.note_lone_sender();
+            }
             let needs_order = members.iter().any(|&it| graph.shuffles[it].received.needs_order());
             let is_sorted = needs_order && !is_alone;
             let is_timed = needs_order || is_alone;

@@ -2,6 +2,7 @@
 //! backlog and across takeovers, and must give the same output.
 
 mod end_of_time;
+mod late_events;
 mod windows_and_joins;
 
 use std::time::Duration;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tagline_stream::{Decoded, Job, Rehearsal, Reject, Sink, Source, Time};
 
+use super::late_events::unsorted;
 use super::{Event, Witness, by_key};
 use crate::rehearse;
 
@@ -77,6 +78,30 @@ fn such_an_event_is_a_reject_in_a_job_that_takes_those() {
     assert_eq!(Vec::from_iter(rejects.iter().map(|it| (it.partition, it.offset))), [(0, 2)]);
     // Each of the other two events has a row, and so has its timer.
     assert_eq!(job.take::<Event>("out").len(), 4);
+}
+
+fn assert_rejected(define: fn(&mut Job)) {
+    let rejects = end_too_early(define).take::<Reject>("rejects");
+    assert_eq!(Vec::from_iter(rejects.iter().map(|it| (it.partition, it.offset))), [(0, 2)]);
+}
+
+/// No watermark could pass the one that it has, so it would wait for ever.
+#[test]
+fn such_an_event_is_a_reject_in_a_source_with_lateness_too() {
+    assert_rejected(|job| {
+        let events = job.read(source().lateness(Duration::from_secs(5)));
+        by_key(events).process(Witness::new).write(Sink::json("out"));
+        job.rejects().write(Sink::json("rejects"));
+    });
+}
+
+#[test]
+fn such_an_event_is_a_reject_in_a_job_that_sorts_only_late_events() {
+    assert_rejected(|job| {
+        let events = by_key(unsorted(by_key(job.read(source())))).already_partitioned();
+        events.sessions(Duration::from_secs(1)).count("n").write(Sink::json("out"));
+        job.rejects().write(Sink::json("rejects"));
+    });
 }
 
 #[test]
