@@ -13,11 +13,15 @@ Retention takes that offset from a slice that it has seen at or next to the trim
 **Tests.** The case `expired-offset-before-a-loss-gives-no-error`, which CI runs, was broken before the fix. The model in `control/src/retention/round/tests/model.rs` checks every trim, among losses, holds and failures:
 no offset that is kept is called expired, and every sound slice that goes is, unless a call has failed in that round or another leader has trimmed. `offsets_count_as_expired_only_once_their_trim_has_been_made` covers the shard's part.
 
-**Cost.** Format 17 changed: an expiry, a tag's state and its description each have one more number. A trim that follows a search by age takes one more search, and one that a hold keeps back takes two.
-A trim that ends at a loss takes a bisection of the offsets. This has not been timed.
+**A second fix.** The offset was at first found by forward searches, which fail if damage follows the trim point. That is just where a limit on age, or the hold of a job that has stopped, brings a trim.
+The store now answers a search for the last slice at or below a stamp (`Query::LastThrough`), which later damage does not hinder. It replaces a bisection of the offsets.
+The tests are `a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes`, which was an expected failure, and `the_last_slice_through_a_stamp_is_found_by_reading_little_although_damage_follows_it`.
+On a real node, 20 records expired while the next was damaged, and that was then given up. A consumer at offset 0 was moved to 21 before this fix, and is out of range after it. That scene rests on timing, so it is not in CI.
 
-**What remains.** If a search fails, retention trims by age all the same, and names no offset. That happens when the limit on age falls in or just before damage that has not been given up yet.
-If no later trim names one before a loss follows, a consumer at one of the offsets that this trim removed still gets no error. One at an earlier offset does.
-`known_issue_a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes` is expected to fail.
+**Cost.** Format 17 changed: an expiry, a tag's state and its description each have one more number, and there is one more query. A trim whose offset the round does not already know takes one more search. This has not been timed.
 
-**A fix is left to try.** The store could answer a search for the last slice at or below a stamp, which later damage would not hinder. A bisection by offset is no substitute, since each search that meets the damage waits for three seconds.
+**What remains.** A trim names no offset if that search fails too, because the shard is busy or the index is damaged at that place. It is made all the same, or damage could keep records from expiring.
+Nor is an offset recorded if a hold is placed during the round and keeps part of the trim back. If no later trim names one before a loss follows, a consumer at an offset that this one trim removed gets no error.
+One at an earlier offset does. `known_issue_a_trim_whose_every_search_fails_names_the_offsets_that_it_removes` is expected to fail.
+
+**A fix is left to try.** A trim whose search has failed could wait a few rounds, and a shard could skip an expiry that a new hold would cut short. That would leave only a damaged index.

@@ -300,6 +300,9 @@ pub enum Query {
     Leader,
     /// Gives [`Answer::Uptime`].
     Uptime,
+    /// Gives [`Answer::Found`] with the tag's last retained slice on this shard that is at or below
+    /// the stamp. It passes over slices that damage has taken, and does not wait for their repair.
+    LastThrough(Tag, Stamp),
 }
 
 /// Anything that a shard can be asked.
@@ -338,7 +341,7 @@ pub enum Answer {
     Admitted(Stamp),
     /// The state of tags.
     Tags(Vec<TagInfo>),
-    /// The first retained slice that met the condition.
+    /// The retained slice that was searched for, if there is one.
     Found(Option<Mark>),
     /// The tag's last slice on this shard, unless it has none or that one was trimmed or given up.
     Last(Option<Slice>),

@@ -82,7 +82,9 @@ impl Screen {
             Operation::Query(Query::Seek(tag, _)) => self.may_see(*tag),
             Operation::Query(Query::Last(tag)) => self.may_read(*tag),
             Operation::Query(Query::Leader | Query::Time) => true,
-            Operation::Query(Query::List | Query::Uptime | Query::OlderThan(_))
+            Operation::Query(
+                Query::List | Query::Uptime | Query::OlderThan(_) | Query::LastThrough(..),
+            )
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))

@@ -36,7 +36,7 @@ pub(super) struct Round<'a, C> {
     pub expired: BTreeMap<u64, Stamp>,
 }
 
-/// As in [`Command::Expire`].
+/// As in [`Command::Expire`]. Its offset is zero until it is known.
 type Trim = (Tag, Stamp, u64);
 
 /// A partition that has slices.
@@ -75,7 +75,7 @@ impl<C: Cluster> Round<'_, C> {
         for some in releases.chunks(MAX_OPERATION_TAGS) {
             self.cluster.call(self.shard, Command::Release(some.to_vec()).into()).await?;
         }
-        let mut trims = self.remnants(tags).await;
+        let (remnants, mut trims) = (self.remnants(tags).await, Vec::new());
 
         let (mut partitions, mut outcome) = (Vec::new(), Ok(()));
         for some in tags.chunks(SEEKS_AT_ONCE) {
@@ -107,6 +107,12 @@ impl<C: Cluster> Round<'_, C> {
             .into_iter()
             .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
             .collect();
+        let mut unnamed = Vec::from_iter(trims.iter_mut().filter(|(.., offset)| *offset == 0));
+        for some in unnamed.chunks_mut(SEEKS_AT_ONCE) {
+            let named = join_all(some.iter_mut().map(|trim| self.name_offset(trim))).await;
+            outcome = outcome.and(self.first_failure(&named).await?);
+        }
+        trims.extend(remnants);
         for some in trims.chunks(MAX_OPERATION_TAGS) {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
             self.cluster.call(self.shard, expire.into()).await?;
@@ -241,30 +247,18 @@ impl<C: Cluster> Round<'_, C> {
         let offset = match [last].into_iter().chain(ends.front()).find(|it| it.stamp == end) {
             Some(mark) => mark.end_offset(),
             None if floor.stamp == end.plus(1) => floor.offset,
-            // A hold may lie far before the floor, which is otherwise the first slice that is kept.
-            None if end < due => match self.seek(info.tag, Seek::Stamp(end.plus(1))).await {
-                Ok(next) => self.offset_after(info, end, next.unwrap_or(*last)).await,
-                Err(_) => 0,
-            },
-            None => self.offset_after(info, end, *floor).await,
+            None => 0,
         };
         Ok(Some((info.tag, end, offset)))
     }
 
-    /// The offset after the last sound slice at or below `end`, which lies before `next`. One search
-    /// finds it unless a loss is in between. If a search fails, this gives an earlier offset.
-    async fn offset_after(&self, info: &TagInfo, end: Stamp, next: Mark) -> u64 {
-        let (mut low, mut high) = (info.expired_below.max(info.arrival_offset), next.offset);
-        let mut offset = high.saturating_sub(1);
-        while low < high {
-            match self.seek(info.tag, Seek::Offset(offset)).await {
-                Ok(Some(found)) if found.stamp <= end => low = found.end_offset(),
-                Ok(_) => high = offset,
-                Err(_) => break,
-            }
-            offset = low.midpoint(high);
+    /// Gives a trim the offset after the last slice that it removes. Damage beyond that is no hindrance.
+    async fn name_offset(&self, (tag, end, offset): &mut Trim) -> Result<(), Failure> {
+        match self.cluster.call(self.shard, Query::LastThrough(*tag, *end).into()).await? {
+            Answer::Found(last) => *offset = last.map_or(0, |it| it.end_offset()),
+            _ => return Err(Failure::Unknown),
         }
-        low
+        Ok(())
     }
 
     /// Moves the floor past what is too old or too much, and returns the last stamp that may go.

@@ -90,12 +90,18 @@ impl Replica {
             Query::List => Answer::Tags(self.state.losses.annotate(tags.list())),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
-            Query::Seek(..) | Query::Last(_) if !cx.has_room_for_query(asker) => {
+            Query::Seek(..) | Query::Last(_) | Query::LastThrough(..)
+                if !cx.has_room_for_query(asker) =>
+            {
                 return cx.answer(asker, Err(Refusal::Busy.into()));
             }
             Query::Seek(tag, seek) => {
                 let ticket = cx.store.seek(self.shard, tag, seek);
                 return cx.await_store(ticket, self.shard, Errand::Seek(asker, tag));
+            }
+            Query::LastThrough(tag, through) => {
+                let ticket = cx.store.last_through(self.shard, tag, through);
+                return cx.await_store(ticket, self.shard, Errand::Last(asker));
             }
             Query::Last(tag) => {
                 let last = tags.last_stamp(tag);
@@ -190,7 +196,10 @@ impl Replica {
             {
                 cx.answer(asker, Err(Refusal::Busy.into()));
             }
-            (Errand::Seek(asker, _), Event::Found { result: Ok(mark), .. }) => {
+            (
+                Errand::Last(asker) | Errand::Seek(asker, _),
+                Event::Found { result: Ok(mark), .. },
+            ) => {
                 cx.answer(asker, Ok(Answer::Found(mark)));
             }
             // Trimmed meanwhile, or being mended: asking again will do.

@@ -104,6 +104,26 @@ impl Snapshot {
         first(after, Some(seek))
     }
 
+    /// For a snapshot of one tag. It bisects for the last section or run that an item follows the
+    /// start of, and reads on from there.
+    pub fn last(&self, pages: &Pages) -> Result<Option<Mark>, QueryError> {
+        let firsts = self.sections().map(|(_, it)| it.first);
+        let mut firsts = Vec::from_iter(firsts.chain(self.runs.iter().map(|(.., run)| run.first)));
+        firsts.sort_unstable();
+        let (mut after, mut candidates) = (Stamp::ZERO, firsts.as_slice());
+        while let (earlier, [middle, later @ ..]) = candidates.split_at(candidates.len() / 2) {
+            match Merge::new(self, pages, middle.previous(), None).next()? {
+                Some(_) => (after, candidates) = (middle.previous(), later),
+                None => candidates = earlier,
+            }
+        }
+        let (mut merge, mut last) = (Merge::new(self, pages, after, None), None);
+        while let Some((_, item)) = merge.next()? {
+            last = Some(item.mark);
+        }
+        Ok(last)
+    }
+
     fn sections(&self) -> impl Iterator<Item = (&Table, &Section)> {
         let tables = if self.filed.is_empty() { &[][..] } else { &self.tables };
         let all =

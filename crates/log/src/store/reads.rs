@@ -24,6 +24,7 @@ pub(super) enum Question {
         stops_at_gaps: bool,
     },
     Seek(Tag, Seek),
+    LastThrough(Tag, Stamp),
     /// Which of these the store lacks. It ends in their import, and in no event.
     Lacking(Vec<Slice>),
 }
@@ -52,6 +53,7 @@ impl Query {
                 self.snapshot.read(pages, self.shard, max_bytes).map(Reply::Page)
             }
             Question::Seek(_, seek) => self.snapshot.seek(pages, seek).map(Reply::Found),
+            Question::LastThrough(..) => self.snapshot.last(pages).map(Reply::Found),
             Question::Lacking(_) => self.snapshot.list(pages).map(Reply::Listed),
         }
     }
@@ -83,7 +85,7 @@ impl Question {
     fn failed(&self, ticket: Ticket, failure: ReadFailure) -> Event {
         match self {
             Self::Read { .. } => Event::Read { ticket, result: Err(failure) },
-            Self::Seek(..) => Event::Found { ticket, result: Err(failure) },
+            Self::Seek(..) | Self::LastThrough(..) => Event::Found { ticket, result: Err(failure) },
             Self::Lacking(_) => unreachable!("a repair is tried until it succeeds"),
         }
     }
@@ -106,6 +108,7 @@ impl Question {
                 }
             }
             Self::Lacking(ref slices) => Ok(repair::range_of(slices)),
+            Self::LastThrough(tag, through) => Ok((vec![(tag, shard.trimmed(tag))], through)),
             Self::Seek(tag, seek) => {
                 // A run in memory that starts too early rules out all that came before it.
                 let runs =
@@ -170,6 +173,12 @@ impl Store {
         self.ask(shard, Question::Seek(tag, seek))
     }
 
+    /// Looks for the last retained slice of a tag that the index has at or below `through`, whatever
+    /// is damaged around it. Ends in [`Event::Found`].
+    pub fn last_through(&mut self, shard: ShardId, tag: Tag, through: Stamp) -> Ticket {
+        self.ask(shard, Question::LastThrough(tag, through))
+    }
+
     pub(super) fn ask(&mut self, shard: ShardId, question: Question) -> Ticket {
         self.reads.last_ticket += 1;
         let ticket = Ticket(self.reads.last_ticket);
@@ -216,7 +225,7 @@ impl Store {
         if query.snapshot.is_empty() {
             let nothing = match query.question {
                 Question::Read { .. } => Reply::Page(Page { slices: Vec::new(), through }),
-                Question::Seek(..) => Reply::Found(None),
+                Question::Seek(..) | Question::LastThrough(..) => Reply::Found(None),
                 Question::Lacking(_) => Reply::Listed(BTreeSet::new()),
             };
             self.answer(query, nothing);
@@ -281,6 +290,9 @@ impl Store {
                 let is_doubtful = query.gaps.iter().any(|gap| may_hide(gap, seek, found));
                 let result = if is_doubtful { Err(ReadFailure::Damaged) } else { Ok(found) };
                 Event::Found { ticket, result }
+            }
+            (Reply::Found(found), Question::LastThrough(..)) => {
+                Event::Found { ticket, result: Ok(found) }
             }
             _ => unreachable!("a reply is of its question's kind"),
         };

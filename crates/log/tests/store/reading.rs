@@ -83,6 +83,23 @@ fn a_seek_finds_its_slice_in_a_long_log_by_reading_little() {
 }
 
 #[test]
+fn the_last_slice_through_a_stamp_is_found_by_reading_little_although_damage_follows_it() {
+    let mut rig = Rig::on(&MemoryDisk::new(0));
+    (1..=2000).for_each(|stamp| drop(rig.write(&[(tag(u32::from(stamp % 3 > 0)), 1000)])));
+    rig.store.trim(SHARD, tag(0), Stamp(30));
+    for through in 0..2010 {
+        let last = Some(through.min(2000) / 3 * 3).filter(|&it| it > 30);
+        rig.take_read_bytes();
+        assert_eq!(rig.last_through(tag(0), through), last);
+        assert!(rig.take_read_bytes() < 8000);
+    }
+    rig.store.condemn(SHARD, tag(0), Stamp(1200), Stamp(1300));
+    assert_eq!(rig.seek(tag(0), Seek::Stamp(Stamp(1202))), Err(ReadFailure::Damaged));
+    assert_eq!(rig.last_through(tag(0), 1201), Some(1200));
+    assert_eq!(rig.last_through(tag(2), 1201), None);
+}
+
+#[test]
 fn small_slices_among_many_others_come_to_cost_about_their_own_size() {
     let config =
         StoreConfig { cut_bytes: 4 << 20, segment_bytes: 1 << 20, ..StoreConfig::default() };

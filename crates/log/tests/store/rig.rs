@@ -209,6 +209,12 @@ impl Rig {
         let Event::Found { result, .. } = self.answer(ticket) else { panic!("not a seek") };
         result
     }
+
+    pub fn last_through(&mut self, tag: Tag, through: u64) -> Option<u64> {
+        let ticket = self.store.last_through(SHARD, tag, Stamp(through));
+        let Event::Found { result, .. } = self.answer(ticket) else { panic!("not a seek") };
+        result.unwrap().map(|mark| mark.stamp.0)
+    }
 }
 
 /// Flips a bit wherever `text` is on the disk.

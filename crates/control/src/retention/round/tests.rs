@@ -43,6 +43,12 @@ impl Cluster for DamagedShard {
             Operation::Query(Query::Seek(_, Seek::BytesBefore(before) | Seek::Offset(before))) => {
                 Ok(self.first_from(before + 1))
             }
+            Operation::Query(Query::LastThrough(tag, through)) => {
+                let is_sound = tag.index() > 0 || Some(through) <= self.sound;
+                let is_there = |it: &u64| !self.missing.iter().any(|gap| gap.contains(it));
+                let last = (1..=through.0).rfind(is_there).map(|it| mark(Stamp(it)));
+                is_sound.then_some(Answer::Found(last)).ok_or(Refusal::Busy.into())
+            }
             Operation::Command(Command::Expire { trims, .. }) => {
                 self.trims.borrow_mut().extend(trims);
                 Ok(Answer::Done)
@@ -103,18 +109,31 @@ fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
     }
 }
 
-/// The records from 51 on are damaged. Once they are given up, the first 50 pass for lost ones too.
-#[test]
-#[should_panic(expected = "a consumer at one of these would get no error")]
-fn known_issue_a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes() {
-    let (tags, catalog) = orders(Retention::DEFAULT);
-    let (sound, missing) = (Some(Stamp(50)), Vec::new());
+/// The trim of a partition whose first 50 records have expired, and whose searches fail after `sound`.
+fn trim_beside_damage(sound: u64, hold: Option<u64>) -> (u64, u64) {
+    let (mut tags, catalog) = orders(Retention::DEFAULT);
+    tags[0].holds.extend(hold.map(|it| (HolderId(u64::MAX), Stamp(it))));
+    let (sound, missing) = (Some(Stamp(sound)), Vec::new());
     let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
     let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
     let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
     round.run(&tags[..1], &mut Floors::new(), &mut Usage::default()).now_or_never();
     let (_, end, offset) = cluster.trims.take()[0];
-    assert_eq!(end, Stamp(50));
+    (end.0, offset)
+}
+
+/// Otherwise the records that it removes would pass for lost ones, once the damage is given up.
+#[test]
+fn a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes() {
+    assert_eq!(trim_beside_damage(50, None), (50, 50));
+    assert_eq!(trim_beside_damage(30, Some(30)), (30, 30), "a job has stopped at the damage");
+}
+
+#[test]
+#[should_panic(expected = "a consumer at one of these would get no error")]
+fn known_issue_a_trim_whose_every_search_fails_names_the_offsets_that_it_removes() {
+    let (end, offset) = trim_beside_damage(10, None);
+    assert_eq!(end, 50);
     assert_eq!(offset, 50, "a consumer at one of these would get no error");
 }
 

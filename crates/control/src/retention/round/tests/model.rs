@@ -108,6 +108,9 @@ impl Cluster for RefCell<Model> {
                 assert!(model.searches < 40, "a round goes on searching");
                 Ok(Answer::Found(model.retained(false).find(|it| seek.is_met_by(it))))
             }
+            Operation::Query(Query::LastThrough(_, through)) => {
+                Ok(Answer::Found(model.retained(false).filter(|it| it.stamp <= through).last()))
+            }
             Operation::Command(Command::Expire { trims, .. }) => {
                 trims.into_iter().for_each(|(_, end, offset)| model.trim(end, offset));
                 Ok(Answer::Done)
