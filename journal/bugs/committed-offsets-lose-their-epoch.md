@@ -36,6 +36,7 @@ By hand, kafka-python 3.0 and librdkafka 2.16 each committed offset 200 after a 
 **Its cost.** After a full restart, commits among the records from before it, or from the minute after it, take up to two more questions to the log. This was not timed.
 If the partition has no leader for three seconds, its part of such a commit fails with `COORDINATOR_LOAD_IN_PROGRESS`, and the rest is saved.
 Among those records, the last row of the table now holds for every successor. A fence names its cold start by a stamp and a token, which changed format 17.
+It also caused two bugs, which are fixed: [resets by kafka-python were undone](reset-by-kafka-python-is-undone.md), and [heartbeats waited behind commits](checked-commits-hold-up-heartbeats.md).
 
 **What remains, and why no fix is possible.** Nothing can be checked if the commit names no epoch, or comes from a client whose epochs are [not kept](sarama-commits-an-inherited-epoch.md).
 A consumer that has read the undone log up to 200 then sends the same commit as one that has read the restored log up to 200, or as an operator who sets the offset to 200.

@@ -30,7 +30,7 @@ the earlier ones' checksums. Java has at most five unanswered batches at each no
 
 **Tests.** `saramas_first_batch_is_not_stored_again_under_a_new_epoch` and `a_new_record_that_sarama_numbers_as_a_stored_one_is_not_acknowledged_unstored` in `crates/tagline/tests/kafka/renumbering.rs`,
 and `the_last_five_batches_through_each_of_three_nodes_are_not_stored_again_under_a_new_epoch` in `producers/tests/renumbering.rs`. The last takes the place of an expected failure that sent seven batches through one node,
-and then the second again. Java cannot do that, since it must have had that answer before it sent the seventh.
+and then the second again. Java must have had an answer to that before it sent the seventh, so it can do that only if the answer was an error.
 By hand, Sarama 1.45.2 stored six held records twice before the fix, and once after it. So it went with a retry in Java's name that had seven batches behind it at a new leader.
 
 **Cost.** Sarama's retried records fail with an unknown outcome although they are stored. After a reconnection, a new batch of any Sarama fails in the same way if it begins an epoch with the same key and value
@@ -43,6 +43,8 @@ A part takes one or two more bytes in the log. Format 17 changed. Nothing was ti
   Its batch at a new epoch looks like Sarama's new record with an earlier one's value, and to refuse those would fail ordinary records.
 - Java's retry is missed if, within one request timeout, its later batches have gone through three other nodes, or it was summarised and has stored five more
   (`known_issue_a_batch_is_stored_again_if_later_ones_have_gone_through_three_other_nodes`). A window's memory is bounded, so some such limit must remain. Java also takes a new id once it has used up its 32,768 epochs.
+- It is also missed if the node answers `REQUEST_TIMED_OUT` to each try of a stored batch, stores five behind it, and then refuses a sixth for good, so that Java renumbers
+  (`known_issue_a_batch_is_stored_again_if_five_later_ones_have_gone_through_its_node`).
 
 **What has no fix.** A producer that is restarted has a new id. What it sends again is, byte for byte, what a second producer of equal events would send, and those must be stored.
 Billing charges an impression once however often its click comes, but counts such bids and impressions twice.

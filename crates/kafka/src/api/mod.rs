@@ -94,6 +94,9 @@ pub struct Caller<'a> {
     /// Passed from each Produce to the next, because their fates may come in any order.
     setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
     settled: Arc<Mutex<settled::Settled>>,
+    /// Whether it has asked for a group's offsets.
+    has_asked_for_offsets: AtomicBool,
+    silent_shards: Mutex<offset_commit::SilentShards>,
 }
 
 impl<'a> Caller<'a> {
@@ -117,6 +120,8 @@ impl<'a> Caller<'a> {
             widths,
             setbacks,
             settled: Arc::default(),
+            has_asked_for_offsets: AtomicBool::default(),
+            silent_shards: Mutex::default(),
         }
     }
 

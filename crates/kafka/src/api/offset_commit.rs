@@ -4,6 +4,8 @@
 //! consumer checks a position that it takes over, and one that did not would skip records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, OffsetMetadataTooLarge};
@@ -12,11 +14,11 @@ use kafka_protocol::messages::offset_commit_response::{
 };
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use tagline_control::Right;
-use tagline_log::{Stamp, Tag};
+use tagline_log::{ShardId, Stamp, Tag};
 
 use super::list_offsets::describe;
-use super::{Call, code_of};
-use crate::door::tag_of;
+use super::{Call, Library, code_of};
+use crate::door::{PATIENCE, tag_of};
 use crate::groups::{Committed, Identity, Partition, Seat};
 use crate::leader_epoch::{batch_epoch, is_a_batchs};
 use crate::partitions::end_of_epoch;
@@ -27,6 +29,21 @@ const CONCURRENT_SEARCHES: usize = 256;
 const SKEW_S: i32 = 60;
 
 type Positions = BTreeMap<Partition, (Tag, Committed)>;
+
+/// When each shard last left one of a connection's checks unanswered. A check holds up all that comes
+/// after it, heartbeats too, so such a shard is not asked again for as long as a check can wait.
+#[derive(Default)]
+pub struct SilentShards(BTreeMap<ShardId, Instant>);
+
+impl SilentShards {
+    fn may_ask(&self, shard: ShardId, now: Instant) -> bool {
+        self.0.get(&shard).is_none_or(|&since| now >= since + PATIENCE)
+    }
+
+    fn note(&mut self, shard: ShardId, now: Instant) {
+        self.0.insert(shard, now);
+    }
+}
 
 pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
     // With too early an epoch, a successor would go back and read records again.
@@ -88,11 +105,36 @@ async fn commit(
     };
     let (group, user) = (&request.group_id, call.caller.user());
     let seat = call.caller.seat(group)?;
+    // kafka-python's tool for resetting a group changes only the offset in what OffsetFetch gave it.
+    // A consumer that has run through a restore keeps its position, and does not ask on its new connection.
+    if who.generation < 0
+        && *call.caller.library.lock() == Library::KafkaPython
+        && call.caller.has_asked_for_offsets.load(Ordering::Relaxed)
+    {
+        drop_inherited_epochs(&seat, group, &mut offsets)?;
+    }
     let unchecked = move_back_to_cuts(call, &seat, group, &mut offsets).await?;
     let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
     let offsets = checked.map(|(partition, (_, committed))| (partition, committed)).collect();
     seat.surely(|coordinator, now| coordinator.commit(now, group, user, who, offsets)).await??;
     Ok(unchecked)
+}
+
+/// Takes the epoch off each position that is ahead of the saved one, and yet names the same epoch.
+fn drop_inherited_epochs(
+    seat: &Seat,
+    group: &str,
+    offsets: &mut Positions,
+) -> Result<(), ResponseError> {
+    seat.hastily(|coordinator, _| {
+        let saved = coordinator.ledger().offsets(group);
+        for (partition, (_, new)) in offsets {
+            let Some(old) = saved.and_then(|it| it.get(partition)) else { continue };
+            if old.batch_epoch == new.batch_epoch && old.offset < new.offset {
+                new.batch_epoch = None;
+            }
+        }
+    })
 }
 
 /// Lowers each offset that a restore may have undone to the end of its epoch. Gives the partitions
@@ -112,7 +154,10 @@ async fn move_back_to_cuts(
         });
         doubted.collect()
     })?;
-    let infos = &describe(call.door, doubted.iter().map(|it| it.0).collect()).await;
+    let (silent, now) = (&call.caller.silent_shards, Instant::now());
+    let may_ask = |tag: &Tag| silent.lock().may_ask(call.door.home(*tag), now);
+    let asked = BTreeSet::from_iter(doubted.iter().map(|it| it.0).filter(may_ask));
+    let infos = &describe(call.door, asked.clone()).await;
     let questions = Vec::from_iter(doubted.iter().map(|&(tag, epoch, _)| (tag, epoch)));
     let searches = questions.into_iter().map(|(tag, epoch)| async move {
         end_of_epoch(&call.door.host.client, infos.get(&tag)?, epoch).await.ok()
@@ -125,6 +170,9 @@ async fn move_back_to_cuts(
             Some(end) => *offset = (*offset).min(end as i64),
             None => _ = unchecked.insert(tag),
         }
+    }
+    for &tag in unchecked.intersection(&asked) {
+        silent.lock().note(call.door.home(tag), Instant::now());
     }
     Ok(unchecked)
 }
@@ -140,6 +188,16 @@ fn epoch_in_doubt(new: &Committed, saved: Option<&Committed>, cold_start: Stamp)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Otherwise commits that come more often than a check gives up would queue without end.
+    #[test]
+    fn a_shard_that_left_a_check_unanswered_is_left_alone_for_as_long_as_that_took() {
+        let (mut silent, start) = (SilentShards::default(), Instant::now());
+        silent.note(ShardId(1), start);
+        let may_ask = |(shard, later)| silent.may_ask(ShardId(shard), start + later);
+        let asked = [(1, PATIENCE / 2), (2, PATIENCE / 2), (1, PATIENCE)].map(may_ask);
+        assert_eq!(asked, [false, true, true]);
+    }
 
     /// Any other commit must not wait for its partition's leader, which may be down.
     #[test]

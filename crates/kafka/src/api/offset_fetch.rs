@@ -1,6 +1,7 @@
 //! OffsetFetch: a group's committed offsets, none of which is older than an answered commit.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
@@ -21,6 +22,7 @@ type Wanted = BTreeMap<TopicName, Vec<i32>>;
 type Offsets = BTreeMap<Partition, Committed>;
 
 pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
+    call.caller.has_asked_for_offsets.store(true, Ordering::Relaxed);
     let wanted = request.topics.map(wanted_in);
     let offsets = offsets(call, &request.group_id, wanted.as_ref()).await;
     let code = code_of(&offsets);

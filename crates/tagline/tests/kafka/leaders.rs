@@ -16,7 +16,7 @@ use crate::wire::*;
 /// A leader's id, and its epoch.
 type Led = (i32, i32);
 
-fn call_in<R: Request>(wire: &mut Wire, version: i16, request: &R) -> Outcome<R::Response> {
+pub fn call_in<R: Request>(wire: &mut Wire, version: i16, request: &R) -> Outcome<R::Response> {
     wire.send_frame(&encode(version, request).unwrap()).map_err(lost)?;
     wire.receive_version::<R>(version).map_err(lost)
 }
@@ -76,7 +76,7 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
 }
 
 /// Commits an offset with an epoch, and gives the two that a successor is told.
-fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> (i64, i32) {
+pub fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> (i64, i32) {
     handed_on_by(cluster, "apache-kafka-java", offset, epoch)
 }
 
@@ -238,7 +238,7 @@ fn every_epoch_ends_where_the_partition_does() {
 }
 
 /// A partition whose last batch has a later epoch than its first. Gives the first's, and the end.
-fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
+pub fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
     let write_and_read_epoch = || {
         let offset = cluster.with_leader(|wire| wire.produce(batch(&["a"], None)));
         let epoch = cluster.with_leader(|wire| {

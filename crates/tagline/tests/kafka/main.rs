@@ -13,6 +13,7 @@ mod leaders;
 mod outputs;
 mod produce;
 mod renumbering;
+mod resets;
 mod strays;
 mod undecodable;
 mod wire;

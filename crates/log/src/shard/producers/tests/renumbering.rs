@@ -42,6 +42,17 @@ fn known_issue_a_batch_is_stored_again_if_later_ones_have_gone_through_three_oth
     assert!(send_via(shard, 4, (1, 0), 104).is_err(), "it was stored twice");
 }
 
+/// Java's answer to the second may have been `REQUEST_TIMED_OUT`, while those behind it were acknowledged.
+#[test]
+#[should_panic(expected = "it was stored twice")]
+fn known_issue_a_batch_is_stored_again_if_five_later_ones_have_gone_through_its_node() {
+    let shard = &mut Shard::new(HERE);
+    for first in 0..7 {
+        send_via(shard, 1, (0, first), 100 + first).unwrap();
+    }
+    assert!(send_via(shard, 1, (1, 0), 101).is_err(), "it was stored twice");
+}
+
 #[test]
 fn an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_stored() {
     let fate = |settled| {
