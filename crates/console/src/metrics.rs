@@ -93,6 +93,8 @@ fn cluster(page: &mut Metrics, status: &Status) {
     page.gauge("job_paced_records", "Lag that pacing holds back", jobs(|it| Some(it.paced as f64)));
     let stalled = jobs(|it| Some(it.tasks_stalled as f64));
     page.gauge("job_tasks_stalled", "Tasks with input waiting and no commit for 5 s", stalled);
+    let unconfirmed = jobs(|it| Some(it.tasks_unconfirmed as f64));
+    page.gauge("job_tasks_unconfirmed", "Tasks whose lag the log has not confirmed", unconfirmed);
     let waiting = jobs(|it| Some(it.waiting_ms as f64 / 1e3));
     page.gauge(
         "job_waiting_seconds",

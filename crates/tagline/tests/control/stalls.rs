@@ -86,8 +86,7 @@ async fn a_task_that_keeps_failing_in_its_last_batch_shows_everywhere() {
     for task in [&printed["tasks"][0], &shown["tasks"][0]] {
         assert_eq!((&task["lag"], &task["stalled"]), (&json!(2), &json!(true)));
     }
-    // Only an answer from the log gives a waiting time.
-    let is_confirmed = |page: &String| total(page, "tagline_job_waiting_seconds") > 0.0;
+    let is_confirmed = |page: &String| page.contains("_tasks_unconfirmed{name=\"picky\"} 0");
     let scrape = async || Some(get(cluster.address(), "/metrics").1).filter(is_confirmed);
     let metrics = eventually("the log confirms the lag", scrape).await;
     assert_eq!(total(&metrics, "tagline_job_tasks_stalled"), 1.0);
