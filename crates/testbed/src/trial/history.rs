@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
@@ -186,14 +186,15 @@ fn retry_if_overtaken<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
 fn read_all(directory: &Directory, stream: Stream) -> Result<(Vec<i64>, Prints)> {
     let ends = kafka::offsets(directory, stream.name(), Edge::Latest)?;
     let starts = kafka::offsets(directory, stream.name(), Edge::Earliest)?;
-    let error = match read(directory, stream, &starts, &ends) {
-        Ok(prints) => return Ok((starts, prints)),
-        Err(error) => error,
-    };
-    let now = kafka::offsets(directory, stream.name(), Edge::Earliest)?;
-    let is_overtaken = now > starts && error.to_string().contains("OffsetOutOfRange");
-    let error = error.context(format!("it began at {starts:?}, and now does at {now:?}"));
-    Err(if is_overtaken { error.context(Overtaken) } else { error })
+    let prints = read(directory, stream, &starts, &ends);
+    Ok((starts.clone(), prints.with_context(|| format!("it began at {starts:?}"))?))
+}
+
+/// Whether a reader was told that it is out of range, and a partition now starts beyond it.
+fn is_overtaken(consumer: &Consumer, directory: &Directory, stream: Stream) -> bool {
+    consumer.last_trouble().is_some_and(|it| it.contains("OffsetOutOfRange"))
+        && kafka::offsets(directory, stream.name(), Edge::Earliest)
+            .is_ok_and(|starts| !consumer.has_reached(&starts))
 }
 
 /// Each partition from its start, at least as far as its end.
@@ -201,6 +202,7 @@ fn read(directory: &Directory, stream: Stream, starts: &[i64], ends: &[i64]) -> 
     let consumer = Consumer::new(directory, stream.name(), starts);
     let (prints, heard_at) = (Mutex::new(Prints::default()), Mutex::new(Instant::now()));
     let stop = AtomicBool::new(false);
+    let mut was_overtaken = false;
     thread::scope(|scope| {
         scope.spawn(|| {
             consumer.run(&stop, |delivery| {
@@ -209,20 +211,24 @@ fn read(directory: &Directory, stream: Stream, starts: &[i64], ends: &[i64]) -> 
             });
         });
         while !consumer.has_reached(ends) && heard_at.lock().elapsed() < PATIENCE {
+            // Waiting would only let retention remove more of what is to be checked.
+            was_overtaken = is_overtaken(&consumer, directory, stream);
+            if was_overtaken {
+                break;
+            }
             thread::sleep(Duration::from_millis(10));
         }
         stop.store(true, Ordering::Relaxed);
     });
     if !consumer.has_reached(ends) {
-        bail!(consumer.last_trouble().unwrap_or_else(|| "nothing more came".into()));
+        let error = anyhow!(consumer.last_trouble().unwrap_or_else(|| "nothing more came".into()));
+        return Err(if was_overtaken { error.context(Overtaken) } else { error });
     }
     Ok(prints.into_inner())
 }
 
 #[cfg(test)]
 mod tests {
-    use anyhow::anyhow;
-
     use super::*;
 
     #[test]
@@ -237,6 +243,7 @@ mod tests {
             count
         };
         assert_eq!(tries(|| anyhow!("OffsetOutOfRange")), 2);
-        assert_eq!(tries(|| anyhow!("OffsetOutOfRange").context(Overtaken)), 2 + MAX_RACES);
+        let overtaken = || anyhow!("OffsetOutOfRange").context(Overtaken).context("it began at 0");
+        assert_eq!(tries(overtaken), 2 + MAX_RACES);
     }
 }
