@@ -1,0 +1,46 @@
+# An independent review of changed tests, and of three small fixes
+
+The reviewer wrote none of these changes. Each was judged by reading it beside the output of the failure, unless a run is named. Two were looser than they had to be, and have been tightened.
+
+## Tests that were changed after they failed
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| [A chaos run's last reading](../bugs/last-reading-races-retention.md) (`ac1c79b`) | Yes. A reader that starts at the oldest offset can rightly be overtaken, and any number of times. That this caused the failure is not proven. | **It was looser, and has been tightened.** Each failed try waited 20 s, so ten tries outlasted the inputs' two minutes. A partition that could not be read was then empty, and passed. A trim of another partition also earned the excuse. Now a try is excused only if a partition starts beyond its own reader, and it ends at once. In a run that was slowed on purpose, three overtaken tries took under 0.1 s each, and the fourth read all that was left. |
+| `control/stalls.rs` (`70c2c94`) | Yes for the command line and the JSON, which say when a lag is unconfirmed, as the guide does. **For the metrics, the system was wrong**: they showed a stalled job as well, with no such mark. | As strict where it judges the first confirmed view. For the metrics it was looser, since it asked again whenever it saw a wrong answer. [The metrics now have the mark](../bugs/metrics-hide-an-unconfirmed-lag.md), and the first confirmed page is final. |
+| `kafka/renumbering.rs` (`70c2c94`) | Yes. After an election a gap is excused five times on each connection, by design, and the test never stayed for a sixth answer. | As strict. Every verdict is unchanged, and a sixth excuse on every connection still fails it. A client that reconnected after each `NOT_ENOUGH_REPLICAS` would retry until its own timeout, and would lose nothing in silence. |
+| `kafka/idle.rs` (`70c2c94`) | Yes. It could ask the frozen node who leads, and it took a retriable error from a new leader for a failure. | As strict. Another node must lead before any write can wake the shard, within the same time. The record must get offset 1 while the old leader is frozen, so a retry that was stored twice would fail. |
+| [The fault `fill`](../bugs/chaos-fills-a-disk-in-vain.md) (`31fa781`) | Yes. No promise says that a node stays full once it has freed its waste. | As strict. The node must still say that it is full within 60 s, which now include the restarts, and the fault lasts as long from then on. A node that is over its quota and does not say so gets no second try. As before, nothing makes the node stay full for the whole fault. |
+| `Process` (`863efe7`) | The helper was wrong to know a process by its id alone. That this caused the failure in `failover.rs` is not proven: its last error was `REQUEST_TIMED_OUT`, and no logs were kept. | As strict. No demand changed, and a zombie keeps its start time, so it is still waited for. That failure should be taken as unexplained if it comes again. |
+| The audit's short run (`7673f23`) and its stable group (`e82d5f8`) | Yes. [The deadlock is the client's](librdkafka-deadlock-in-tests.md), and happens against Kafka too. | As strict in faults, limits and judges, and nothing is excused. The workload is narrower: these consumers never bootstrap again. The nodes keep their addresses, so that hides no fault in finding them. The long runs and `tests/kafka-clients` still cover it. |
+| The checker of time (`37a31f7`) | It was too lenient. | Stricter. The new excuse needs all that the old one did, and lapses for good once the record's time has been shown. So it can only reject more. |
+| Two cases about forgotten producers (`10f81e2`) | Yes. Their jumps had come to count as pauses, so they passed without ageing anything. | Stricter, with the same loads, times and verdicts. [Their author found](pauses-and-acceptances.md) that they also pass on a node that forgets idle producers, so they guard little. |
+
+## Three small fixes
+
+No attempt broke one.
+
+| fix | what was tried |
+| --- | --- |
+| [An inspection that a trim overtakes](../bugs/inspection-overtaken-by-a-trim.md) (`423bd29`) | Each read starts with a new task or trail, so nothing is applied twice. A second read is the same as a command that was given later, and is judged for completeness in the same way. After three overtaken reads, or any other failure of the reader, it still says "no longer retained", which can be untrue. |
+| [The middle of a batch in a tail](../bugs/tail-drops-the-batch-being-read.md) (`9baa8a7`) | Offsets before the buffer, at its end and beyond it are left as they are, and so is any offset of an empty buffer. A reader that never moves on counts as stuck, so what retention has removed is served no longer than for any other reader. The limits on bytes are applied elsewhere. |
+| [A read-only store is not full](../bugs/lone-node-says-its-disk-is-full.md) (`0fc5be6`) | A read-only node that really is full still says so. `/readyz` still fails for replicas that wait for their peers. `up` no longer excuses such a node from catching up, which is right. The simulator takes `disk_full` for a sign of unsynced writes, but never opens a store read-only. |
+
+## Earlier changes that had no verdict
+
+We listed every commit since `76aff74` that removes a line from a test, the simulator, the audit or CI, and read those whose titles or sizes suggested a loosening. Most have a verdict in another review.
+These had none that we could find. The most doubtful come first. Small edits that accompany a fix were not all read.
+
+| change | verdict |
+| --- | --- |
+| `test_mixed_restore` left CI (`91afe0c`) | **A loss of coverage.** The test was new, and wrongly wanted one of two right ways to stop. It has accepted both since `bb97958`, so the stated reason is gone, but it has not returned. CI does run a mixed restore in `control/restores.rs`. |
+| The expected failure for a batch with five stored behind it (`db79eae`) | The scene changed: it sent seven batches through one node, and its successor sends five through each of three. By reading, the old scene would still store a batch twice. It was wrong, since Java has at most five unanswered batches at a node. What remains has an expected failure. |
+| The audit's `phoenix` (`382b4f4`) | Looser, and rightly. librdkafka refuses a topic by itself once it has seen it deleted. Only that error is tried again, for a limited time and under a new label, so a refused record that was stored still fails the run. |
+| The audit's skips (`6e327ac`) | As strict. `--force` is used in one fault, in which the leader acknowledged nothing, and the judge of losses is unchanged. |
+| A stored batch that comes second under a new epoch (`d15ea3e`) | As strict. It expects a retriable error in one place, then sends the batch again, and still demands that it is never called refused. |
+| A read beside an unheard follower (`264225d`) | The load before the read lasts 5 s, and not 0.5 s. It is stricter, because only then has the follower fallen behind. The demand is the same. |
+| A task on a shard that a restore undid (`f9852aa`) | Stricter. It takes away a second sign of the restore, and ends with the same checks. |
+| A follower that never heard its leader (`7a6681d`) | Stricter. The old scene did not reach the wait, and the new one asserts that it does. |
+| `simulate minority` kept a full disk and cut links apart (`3dd426f`) | It was looser, beside an expected failure. `24611cb` fixed the bug and restored the draw. |
+| The end of time (`8d377d7`), and a position that a restore has undone (`9498db6`) | Expected failures became plain tests of the new rules. The second now restarts every node, as a restore does, and keeps an expected failure for commits with no epoch. |
+| `outages.rs` (`2a57908`), retention's model (`4cc527c`), and `rewinds.rs` (`aede734`) | Stricter or the same. The first keeps its seeds and adds a schedule. The second adds holds and two assertions, and one of its random draws now raises a hold. The third only renames a wait. |
