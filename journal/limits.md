@@ -67,7 +67,7 @@ then stored again. This was found by reading, not in a run. Now only those silen
 A move had the same fault: its handover is one message, so it took along only the 20,000 that wrote last. Now it takes all that are not
 idle, and with over 50,000 the seal says "busy", and the move waits. To refuse for good would be unsafe, since a deposed controller's seal
 could succeed after its successor had given the move up. A handover in parts would end the wait, and was not built.
-Those limits have [since been raised](producer-table.md).
+Those limits have [since been raised](producer-table.md), and a handover now [comes in pieces](bugs/one-writer-fills-the-producer-table.md#a-crowd-held-up-a-move).
 
 ## Text that nobody had limited
 

@@ -8,7 +8,7 @@ It also forgot every summarised producer after 15 minutes, however much room it 
 
 **Fix.** A producer always begins a partition at sequence 0. One that may have been forgotten, and sends another, gets `UnknownProducer`, and
 [the door](producer-dies-when-topic-is-made-again.md) has the client take a new epoch. Idle producers are forgotten only when the table is 75% full,
-the idlest first and down to 60%, or when a move is too large with them.
+the idlest first and down to 60%.
 
 **Tests.** The three cases no longer make the table forget, so they are weak evidence. These do make it forget:
 `forgetting_some_producers_lets_no_other_begin_a_partition_with_its_second_batch`, `simulate producers`, whose tables hold twelve producers, and the

@@ -6,7 +6,7 @@
 microseconds, raised that bound beyond reach. Every producer that was forgotten from then on had each batch fail until it was restarted.
 
 **Fix.** A producer whose timestamps are later than the logged time is not forgotten. So the bound is in the past, and records with the present time pass it.
-Such producers may keep a sixteenth of the table and 100,000 pairs, those furthest ahead first, so that they can neither fill it nor hold up a move.
+Such producers may keep a sixteenth of the table and 100,000 pairs, those furthest ahead first, so that they cannot fill it.
 
 **Test.** `a_few_producers_with_times_in_the_future_do_not_shut_out_those_that_were_forgotten`.
 

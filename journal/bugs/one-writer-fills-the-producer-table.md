@@ -11,6 +11,34 @@ One that is alone gets the whole limit, as before. The next then still gets a th
 
 **Cost.** With several users the table, and so a checkpoint, can be half as large again.
 
-**What remains.** A user who fills the table has the idle producers of others forgotten, and can hold up a move of the partitions that it writes.
-A move must carry its producers in one message, so it waits for as long as too many keep writing. `known_issue_a_crowd_of_producers_that_keeps_writing_holds_up_a_move`,
-in `crates/log/src/shard/producers/tests.rs`, shows that. A handover in several messages has not been tried.
+## A crowd held up a move
+
+**How it showed.** While 14,000 producers kept writing to 64 partitions, the seal of a move of those partitions was answered with "busy" for ever. One user can invent that many.
+For a single partition about 100,000 were enough, far fewer than the 800,000 pairs that the documents gave.
+
+**Cause.** A handover was one message, so a move waited until the summaries of its producers took under 4 MiB. Up to 20,000 full windows went besides. Those were limited by their number and not
+by their size, which had grown with their checksums to over 350 bytes at most. With the most tags that a move may have, a handover could then exceed the 15.75 MiB of a request.
+That was found by arithmetic, and not seen. Its partitions would have stayed sealed, with nobody able to adopt them.
+
+**Fix.** The producers go in pieces of at most 4 MiB as they are encoded, in order of owner and id. The first seal freezes the partitions as before. If its handover is not the last, it names the
+producer that the next begins with, and the mover asks for that (`Command::SealRest`) once the piece has been adopted. Writers and tags come only with the last piece, so no partition opens before
+all its producers are known. The new home applies a piece only to tags that it still awaits, so a late one changes nothing. Each piece carries the bounds on what the old home has forgotten, which covers
+a producer that is forgotten between two pieces. Neither shard keeps any state about pieces: a new controller starts from the first.
+
+A move no longer waits for producers or has any forgotten, so that mechanism is gone. Every active producer now takes its offsets along, unless they alone would fill a piece.
+
+Refusing new producers once a partition has as many as one message can carry was rejected. It would refuse a fleet that the table is promised to hold, and a move can have any set of partitions.
+
+**Tests.** `crates/log/src/shard/producers/tests/moves.rs`, whose first test takes the place of the expected failure and of two tests of the single message.
+`a_partition_moves_with_more_producers_than_one_message_can_carry`, in `crates/sim/tests/simulator/moves.rs`, goes through the client.
+
+**Cost.** The format has a new command and a new field in a handover. Partitions stay sealed for two more commits with each further piece. A table that is full of pairs takes ten pieces or more,
+and the full windows of 200,000 active pairs can add as many again.
+
+## What remains
+
+A user who fills the table has the idle producers of others forgotten.
+
+The new home takes in all the producers of a move, since it may forget none, even if its table is full. That was always so, but one move can now bring a whole table. At one and a half times
+the limit, every user's new producers are refused until others have been idle for 15 minutes, and checkpoints are larger in proportion. It takes an operator who moves crowded partitions to a crowded shard.
+`known_issue_a_move_can_bring_more_producers_than_the_new_home_would_have_let_in` shows it.

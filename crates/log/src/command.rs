@@ -106,6 +106,14 @@ pub enum Command<B = Bytes> {
     /// Gives up slices, so that reads pass over them. The leader takes it only for ranges that it
     /// reports as [lost](crate::ReplicaStatus::lost). Gives [`Answer::Done`].
     AcceptLoss(Vec<crate::SliceRange>),
+    /// Repeats a [seal](Command::Seal) whose handover comes in pieces, for the next piece. All
+    /// earlier ones must have been adopted. Gives [`Answer::Sealed`].
+    SealRest {
+        /// The move.
+        what: Move,
+        /// The [owner](Serial::owner) and id of the producer that the piece begins with.
+        first_producer: (u64, u64),
+    },
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.

@@ -113,7 +113,7 @@ impl<B: AsRef<[u8]>> Command<B> {
                 (policy.ranges(), Stamp::ZERO)
             }
             Self::Advance(stamp) => (0, *stamp),
-            Self::Expect(it) | Self::Seal(it) => {
+            Self::Expect(it) | Self::Seal(it) | Self::SealRest { what: it, .. } => {
                 exists(it.from.max(it.to))?;
                 (it.writers.len() + it.tags.len(), Stamp::ZERO)
             }

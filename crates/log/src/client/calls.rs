@@ -210,8 +210,11 @@ fn next_step(
     let Operation::Command(done) = done else { return None };
     match (done, result) {
         (Command::Expect(it), Ok(_)) => Some((it.from, Command::Seal(it.clone()), Purpose::Move)),
-        (Command::Seal(it), Ok(Answer::Sealed(handover))) => {
+        (Command::Seal(it) | Command::SealRest { what: it, .. }, Ok(Answer::Sealed(handover))) => {
             Some((it.to, Command::Adopt(handover.clone()), Purpose::Move))
+        }
+        (Command::Adopt(handover), Ok(_)) => {
+            handover.next_step().map(|(shard, next)| (shard, next, Purpose::Move))
         }
         // These are the shard's own verdicts, so no attempt has sealed it or ever will.
         (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | NoRoom(_) | Unmovable)))) => {

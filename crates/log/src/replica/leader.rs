@@ -351,7 +351,9 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             Command::Trim(trims) => 20 * trims.len(),
             Command::Expire { trims, .. } => 30 * trims.len(),
             Command::Enforce(policy) => 10 * policy.ranges(),
-            Command::Expect(it) | Command::Seal(it) => 10 * (it.writers.len() + it.tags.len()),
+            Command::Expect(it) | Command::Seal(it) | Command::SealRest { what: it, .. } => {
+                10 * (it.writers.len() + it.tags.len())
+            }
             Command::Adopt(handover) => 200 * handover.len(),
             Command::Retire(spaces) | Command::RetireWriters(spaces) => 10 * spaces.ranges().len(),
             Command::Fence { .. } | Command::Advance(_) | Command::Withdraw(_) => 0,

@@ -255,7 +255,12 @@ impl ShardState {
             Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
             Command::Expect(what) => self.expect(what)?,
-            Command::Seal(what) => return Ok(Answer::Sealed(self.seal(what, effects)?.into())),
+            Command::Seal(what) => {
+                return Ok(Answer::Sealed(self.seal(what, (0, 0), effects)?.into()));
+            }
+            Command::SealRest { what, first_producer } => {
+                return Ok(Answer::Sealed(self.seal(what, first_producer, effects)?.into()));
+            }
             Command::Adopt(handover) => self.adopt(*handover),
             Command::Retire(spaces) => self.retire(spaces, effects)?,
             Command::AcceptClocks(wall_ms) => {

@@ -5,6 +5,10 @@
 //! what the seal returned, and carries on above it. Each can be repeated at any later time without
 //! effect, so whoever finds a move unfinished simply starts it again.
 //!
+//! If the tags have more producers than one message can carry, the last two steps are taken several
+//! times, each for the next range of producers. The seal has frozen what is known of those, and the
+//! writers and tags come only with the last range. So nothing arrives before all of its producers.
+//!
 //! A refusal is for good, even if its reason passes. Otherwise one mover could give up while
 //! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
 //! to *withdraw* what it expects.
@@ -19,7 +23,7 @@ use super::producers::MovedProducers;
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
-use crate::{Capacity, Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
+use crate::{Capacity, Command, Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
@@ -29,7 +33,7 @@ const MAX_MOVED: usize = 100_000;
 /// A shard remembers so many moves that were given up, and takes all older ones for given up too.
 pub(super) const MAX_GIVEN_UP: usize = 1000;
 
-/// All that a shard knew of the writers and tags that it has sealed.
+/// What a shard knew of the writers and tags that it has sealed: all of it, or the next piece.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
     from: ShardId,
@@ -39,13 +43,23 @@ pub struct Handover {
     writers: Vec<(WriterId, Writer)>,
     tags: Vec<(Tag, MovedTag)>,
     producers: MovedProducers,
+    /// Unless it is the last piece: the move, with its tags in order, and the first producer of the
+    /// next piece. It then has no writers or tags.
+    rest: Option<(Move, (u64, u64))>,
 }
 
 impl Handover {
+    /// Where and how to ask for the next piece, once this one has been adopted.
+    pub(crate) fn next_step(&self) -> Option<(ShardId, Command)> {
+        let (what, first_producer) = self.rest.clone()?;
+        Some((self.from, Command::SealRest { what, first_producer }))
+    }
+
     /// How many writers, tags, holds and producers' windows it carries.
     pub(crate) fn len(&self) -> usize {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
-        self.writers.len() + tags + self.producers.len()
+        let named = self.rest.as_ref().map_or(0, |(it, _)| it.writers.len() + it.tags.len());
+        self.writers.len() + tags + self.producers.len() + named
     }
 
     /// Whether a shard could have made it.
@@ -148,6 +162,10 @@ impl<K: Copy + Eq + Hash> Register<K> {
         left.get_or_insert((to, stamp)).1 == stamp
     }
 
+    fn is_awaited(&self, key: K, from: ShardId) -> bool {
+        self.get(key).is_some_and(|stay| stay.is_awaited && stay.from == Some(from))
+    }
+
     /// True the first time.
     fn arrive(&mut self, key: K, from: ShardId) -> bool {
         let stay = self.0.get_mut(&key).filter(|stay| stay.from == Some(from));
@@ -221,36 +239,55 @@ impl ShardState {
         (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::NoRoom(Capacity::Move))
     }
 
-    pub(super) fn seal(&mut self, what: Move, effects: &mut Effects) -> Result<Handover, Refusal> {
-        let what = self.without_retired(what);
+    /// Gives the piece of the handover that begins with this producer.
+    pub(super) fn seal(
+        &mut self,
+        what: Move,
+        first_producer: (u64, u64),
+        effects: &mut Effects,
+    ) -> Result<Handover, Refusal> {
+        let mut what = self.without_retired(what);
         let has_left = |stay: Stay| stay.left.is_some_and(|(to, _)| to == what.to);
         if !self.is_so_of_all(&what, has_left) {
             self.given_up.judge(what.number, self.check_departure(&what))?;
         }
 
-        let (Move { to, writers, mut tags, .. }, from) = (what, self.shard);
-        tags.sort_unstable();
-        tags.dedup();
-        let producers = self.producers.pack(&tags)?;
-
+        what.tags.sort_unstable();
+        what.tags.dedup();
+        let (&Move { to, ref writers, ref tags, .. }, from) = (&what, self.shard);
         let stamp = self.next_stamp();
         for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
             effects.others.push(Effect::Moved(Moved { tag, to, stamp }));
         }
         writers.iter().for_each(|&writer| _ = self.writers.stays.leave(writer, to, stamp));
+
+        let (producers, next_producer) = self.producers.pack(tags, first_producer);
+        let (writers, tags) =
+            if next_producer.is_some() { (&[][..], &[][..]) } else { (&writers[..], &tags[..]) };
         let position = Position { stamp, shard: from };
         Ok(Handover {
             from,
             stamp,
             logged_ms: self.clock.logged_ms(),
-            writers: writers.into_iter().map(|it| (it, self.writers.pack(it, position))).collect(),
+            writers: writers.iter().map(|&it| (it, self.writers.pack(it, position))).collect(),
+            tags: tags.iter().map(|&tag| (tag, self.tags.pack(tag))).collect(),
             producers,
-            tags: tags.into_iter().map(|tag| (tag, self.tags.pack(tag))).collect(),
+            rest: next_producer.map(|next| (what, next)),
         })
     }
 
     pub(super) fn adopt(&mut self, handover: Handover) {
-        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers } = handover;
+        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers, rest } = handover;
+        if let Some((Move { mut tags, .. }, _)) = rest {
+            // A tag that has arrived may have been written since, so a late piece must not touch it.
+            tags.retain(|&tag| self.tags.stays.is_awaited(tag, from));
+            if !tags.is_empty() {
+                let is_awaited = |tag| tags.binary_search(&tag).is_ok();
+                let now_ms = self.clock.uptime_ms();
+                self.producers.unpack(producers, is_awaited, now_ms, self.tags.retired());
+            }
+            return;
+        }
         writers.retain(|&(writer, _)| self.writers.stays.arrive(writer, from));
         tags.retain(|&(tag, _)| self.tags.stays.arrive(tag, from));
         if writers.is_empty() && tags.is_empty() {

@@ -358,3 +358,22 @@ fn a_read_fails_rather_than_miss_the_new_home_of_a_tag_that_the_old_one_has_reti
     stage.run_for(ms(1000));
     assert_eq!(stage.history.borrow()[read].failure, Some(ReadError::Trimmed(ORDERS)));
 }
+
+#[test]
+fn a_partition_moves_with_more_producers_than_one_message_can_carry() {
+    let mut stage = three_shards();
+    let item = |nth: u64| {
+        let serial = Serial { source: u64::MAX - nth, epoch: 0, first: 0, owner: u64::MAX };
+        Item::new(ORDERS, 1, Some(serial), "x".into())
+    };
+    for nth in (0..110_000).step_by(10_000) {
+        stage.command(HOME, Command::Publish((nth..nth + 10_000).map(item).collect()));
+    }
+    stage.relocate(HOME, SECOND);
+    let retries = (0..110_000).step_by(100).chain([110_000]);
+    stage.command(SECOND, Command::Publish(retries.map(item).collect()));
+    let answer = stage.history.borrow().calls.last().unwrap().answer.clone();
+    let Some((_, Ok(Answer::Published(mut fates)))) = answer else { panic!("{answer:?}") };
+    assert_eq!(fates.pop().unwrap().map(|at| at.offset), Ok(110_000), "a retry was stored");
+    assert!(fates.iter().all(|it| matches!(it, Ok(_) | Err(Refusal::AlreadyStored))));
+}

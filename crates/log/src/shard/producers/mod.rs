@@ -42,7 +42,7 @@ const SWEEP_PAUSE_MS: u64 = 10_000;
 const CROWDED_PERCENT: u8 = 75;
 const ROOMY_PERCENT: u8 = 60;
 /// Idle producers that have declared times in the future may keep one in this many of the table's
-/// places, and this many pairs, which leaves most of the room in a move.
+/// places, and this many pairs.
 const AHEAD_SHARE: usize = 16;
 const MAX_AHEAD_PAIRS: usize = 100_000;
 
@@ -75,8 +75,6 @@ pub(super) struct Producers {
     summarised_pairs: usize,
     owners: Owners,
     next_sweep_ms: u64,
-    /// Set until the next sweep once a move was too large, since finding that out is costly.
-    are_moves_paused: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -280,24 +278,22 @@ impl Producers {
             return false;
         }
         self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS.min(self.limits.idle_ms));
-        if std::mem::take(&mut self.are_moves_paused) {
-            self.forget_idle(now_ms, logged_ms, None);
-        } else if self.percent_full() >= CROWDED_PERCENT {
-            self.forget_idle(now_ms, logged_ms, Some(ROOMY_PERCENT));
+        if self.percent_full() >= CROWDED_PERCENT {
+            self.forget_idle(now_ms, logged_ms);
         }
         true
     }
 
     /// Forgets summarised producers that are idle, the idlest first.
     #[cold]
-    fn forget_idle(&mut self, now_ms: u64, logged_ms: u64, down_to_percent: Option<u8>) {
+    fn forget_idle(&mut self, now_ms: u64, logged_ms: u64) {
         let spared = self.furthest_ahead(logged_ms);
         let ages = self.summarised.iter().map(|(&key, producer)| (producer.heard_ms, key));
         let idle = ages.filter(|it| now_ms.saturating_sub(it.0) >= self.limits.idle_ms);
         let mut idlest_first = Vec::from_iter(idle.filter(|it| !spared.contains(&it.1)));
         idlest_first.sort_unstable();
         for (_, key @ (owner, id)) in idlest_first {
-            if Some(self.percent_full()) <= down_to_percent {
+            if self.percent_full() <= ROOMY_PERCENT {
                 break;
             }
             let summary = self.summarised.remove(&key).expect("it was just listed").windows;

@@ -1,20 +1,20 @@
 //! The part of the producer table that goes with tags to another shard.
 
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use super::Producers;
 use super::owners::{Forgotten, Key};
 use super::window::{Summary, Window};
-use crate::{Refusal, Spaces, Tag};
+use crate::{Spaces, Tag};
 
-/// A move must fit in one message, so it waits while its summaries take more than this.
+/// The most that the producers in one handover take on the wire. The summary of a single producer
+/// always fits, even with as many tags as a move can have.
 const MAX_MOVED_BYTES: usize = 4 << 20;
 /// What a moved summary takes besides its own bytes.
 const MOVED_OVERHEAD_BYTES: usize = 30;
-/// So many windows are moved in full as well.
-const MAX_MOVED_WINDOWS: usize = 20_000;
 
-/// What the table knows of the tags in a move.
+/// What the table knows of the tags in a move, for a range of producers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::shard) struct MovedProducers {
     summaries: Vec<(Key, Summary)>,
@@ -32,46 +32,63 @@ impl MovedProducers {
     }
 }
 
-impl Producers {
-    /// All that must go with `tags`, which are in order. Once they are sealed this only shrinks,
-    /// so a seal that is repeated is never too large.
-    pub fn pack(&mut self, tags: &[Tag]) -> Result<MovedProducers, Refusal> {
-        let moved = if self.are_moves_paused { None } else { self.try_pack(tags) };
-        self.are_moves_paused = moved.is_none();
-        moved.ok_or(Refusal::Busy)
-    }
+fn wire_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("it can be serialized")
+}
 
-    fn try_pack(&self, tags: &[Tag]) -> Option<MovedProducers> {
-        let is_moving = |(tag, _): &(Tag, Window)| tags.binary_search(tag).is_ok();
-        let active = self.active.iter().map(|(&key, producer)| {
-            let windows = producer.windows.iter().map(|(&tag, &window)| (tag, window));
-            (key, Vec::from_iter(windows.filter(is_moving)))
-        });
-        let summarised = self.summarised.iter().map(|(&key, producer)| {
-            (key, Vec::from_iter(producer.windows.windows().filter(is_moving)))
-        });
-        let (mut summaries, mut windows, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for (key, mut moving) in active.chain(summarised).filter(|it| !it.1.is_empty()) {
-            // The order of a hash map may differ between replicas.
-            moving.sort_unstable_by_key(|&(tag, _)| tag);
-            let summary = Summary::new(moving.iter().copied());
-            bytes += summary.bytes() + MOVED_OVERHEAD_BYTES;
-            if bytes > MAX_MOVED_BYTES {
-                return None;
+impl Producers {
+    /// What must go with `tags`, which are in order, for as many producers from `first` on as fit in
+    /// a handover. Also gives the first that did not fit.
+    pub fn pack(&self, tags: &[Tag], first: Key) -> (MovedProducers, Option<Key>) {
+        // A producer can change tiers between two handovers, so only its key says which it is in.
+        let active = self.active.range(first..).map(|it| *it.0);
+        let mut keys = Vec::from_iter(active.chain(self.summarised.range(first..).map(|it| *it.0)));
+        keys.sort();
+        let forgotten = self.owners.all_forgotten();
+        let mut moved = MovedProducers { summaries: Vec::new(), windows: Vec::new(), forgotten };
+        let mut total_bytes = 0;
+        for key in keys {
+            let moving = self.windows_on(key, tags);
+            if moving.is_empty() {
+                continue;
             }
-            summaries.push((key, summary));
-            if windows.len() + moving.len() <= MAX_MOVED_WINDOWS && self.active.contains_key(&key) {
+            let summary = (key, Summary::new(moving.iter().copied()));
+            let mut windows = Vec::new();
+            if self.active.contains_key(&key) {
                 windows.extend(moving.into_iter().map(|(tag, window)| (key, tag, window)));
             }
+            let mut bytes = wire_bytes(&(&summary, &windows));
+            if bytes > MAX_MOVED_BYTES {
+                (bytes, windows) = (wire_bytes(&summary), Vec::new());
+            }
+            total_bytes += bytes;
+            if total_bytes > MAX_MOVED_BYTES && !moved.summaries.is_empty() {
+                return (moved, Some(key));
+            }
+            moved.summaries.push(summary);
+            moved.windows.append(&mut windows);
         }
-        Some(MovedProducers { summaries, windows, forgotten: self.owners.all_forgotten() })
+        (moved, None)
     }
 
-    /// Takes in the producers of the tags that have arrived. They count as heard just now.
+    /// A known producer's windows on those tags, in order.
+    fn windows_on(&self, key: Key, tags: &[Tag]) -> Vec<(Tag, Window)> {
+        let is_moving = |(tag, _): &(Tag, Window)| tags.binary_search(tag).is_ok();
+        let Some(producer) = self.active.get(&key) else {
+            return self.summarised[&key].windows.windows().filter(is_moving).collect();
+        };
+        let windows = producer.windows.iter().map(|(&tag, &window)| (tag, window));
+        let mut moving = Vec::from_iter(windows.filter(is_moving));
+        // The order of a hash map may differ between replicas.
+        moving.sort_unstable_by_key(|&(tag, _)| tag);
+        moving
+    }
+
+    /// Takes in the producers of the tags that are arriving. They count as heard just now.
     pub fn unpack(
         &mut self,
         MovedProducers { summaries, windows, forgotten }: MovedProducers,
-        has_arrived: impl Fn(Tag) -> bool,
+        is_arriving: impl Fn(Tag) -> bool,
         now_ms: u64,
         retired: &Spaces,
     ) {
@@ -87,7 +104,7 @@ impl Producers {
             summary.windows().map(move |(tag, window)| (*key, tag, window))
         });
         let mut previous = None;
-        for (key, tag, window) in summarised.chain(windows).filter(|it| has_arrived(it.1)) {
+        for (key, tag, window) in summarised.chain(windows).filter(|it| is_arriving(it.1)) {
             if previous.replace(key) != Some(key) {
                 self.limit_windows(retired);
                 self.reactivate(key);

@@ -1,6 +1,7 @@
 //! The producer table under crowds, as a shard's commands show it.
 
 mod doubts;
+mod moves;
 mod renumbering;
 
 use std::ops::Range;
@@ -203,42 +204,6 @@ fn the_table_is_full_at_its_limit_of_pairs_too_and_a_checkpoint_is_then_of_bound
     shard.serve(0..full, 1000);
     assert_eq!([shard.send(full, 0), shard.send_all(0, 0, 1000..1001)[0]], [Err(FULL); 2]);
     assert!(shard.restart() < 50 << 20);
-}
-
-#[test]
-fn a_move_takes_along_a_redeployed_fleet() {
-    let (mut old, mut new) = (Shard::new(HERE), Shard::new(THERE));
-    old.serve(0..10_000, 64);
-    new.run(Command::Expect(move_of(64))).unwrap();
-    let Ok(Answer::Sealed(handover)) = old.run(Command::Seal(move_of(64))) else { panic!() };
-    assert!(postcard::to_stdvec(&handover).unwrap().len() < crate::MAX_RECORD_BYTES);
-    new.run(Command::Adopt(handover)).unwrap();
-    new.restart();
-    (0..10_000).for_each(|source| _ = new.send_all(source, 0, 0..64));
-    assert_eq!((new.state.counters.slices, new.state.counters.repeats), (0, 640_000));
-    assert_eq!(new.send(0, 1), Ok(20_000));
-}
-
-#[test]
-fn a_move_that_is_too_large_waits_rather_than_leave_behind_a_producer_that_may_still_retry() {
-    let mut shard = Shard::new(HERE);
-    shard.serve(0..14_000, 64);
-    assert_eq!(shard.run(Command::Seal(move_of(64))), Err(Refusal::Busy));
-    assert!(shard.send(0, 1).is_ok(), "nothing was sealed");
-    shard.now_ms = IDLE_MS;
-    assert!(shard.run(Command::Seal(move_of(64))).is_ok());
-}
-
-#[test]
-#[should_panic(expected = "the move waits for as long as they write")]
-fn known_issue_a_crowd_of_producers_that_keeps_writing_holds_up_a_move() {
-    let mut shard = Shard::new(HERE);
-    let is_sealed = (0..4).any(|batch| {
-        (0..14_000).for_each(|source| _ = shard.send_all(source, batch, 0..64));
-        shard.now_ms += IDLE_MS / 2;
-        shard.run(Command::Seal(move_of(64))) != Err(Refusal::Busy)
-    });
-    assert!(is_sealed, "the move waits for as long as they write");
 }
 
 #[test]

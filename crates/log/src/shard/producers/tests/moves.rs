@@ -1,0 +1,161 @@
+//! Moves of partitions that have more producers than one message can carry.
+
+use std::num::NonZeroU32;
+
+use super::*;
+use crate::{Handover, MAX_OPERATION_TAGS};
+
+/// The old home and the new one, which expects so many partitions.
+fn homes(mut old: Shard, partitions: u32) -> (Shard, Shard) {
+    let mut new = Shard::new(THERE);
+    new.run(Command::Expect(move_of(partitions))).unwrap();
+    old.now_ms += 1;
+    (old, new)
+}
+
+/// Gives the piece that follows `previous`, or the first.
+fn piece(old: &mut Shard, partitions: u32, previous: Option<&Handover>) -> Option<Box<Handover>> {
+    let command = match previous {
+        None => Command::Seal(move_of(partitions)),
+        Some(previous) => match previous.next_step()? {
+            (HERE, Command::SealRest { what, first_producer }) => {
+                Command::SealRest { what, first_producer }
+            }
+            other => panic!("{other:?}"),
+        },
+    };
+    match old.run(command) {
+        Ok(Answer::Sealed(handover)) => Some(handover),
+        other => panic!("the seal gave {other:?}"),
+    }
+}
+
+/// Makes the move, with `meanwhile` after each piece but the last. Gives the pieces.
+fn carry(
+    (old, new): (&mut Shard, &mut Shard),
+    partitions: u32,
+    mut meanwhile: impl FnMut(&mut Shard, &mut Shard),
+) -> Vec<Handover> {
+    let mut pieces = Vec::new();
+    while let Some(handover) = piece(old, partitions, pieces.last()) {
+        new.run(Command::Adopt(handover.clone())).unwrap();
+        if handover.next_step().is_some() {
+            meanwhile(old, new);
+        }
+        pieces.push(*handover);
+    }
+    pieces
+}
+
+fn wire_bytes(handover: &Handover) -> usize {
+    postcard::to_stdvec(handover).unwrap().len()
+}
+
+#[test]
+fn a_crowd_of_producers_that_keeps_writing_moves_at_once_and_no_retry_is_stored_twice() {
+    let mut old = Shard::new(HERE);
+    old.serve(0..14_000, 64);
+    let (mut old, mut new) = homes(old, 64);
+    let mut turn = 0;
+    let pieces = carry((&mut old, &mut new), 64, |old, new| {
+        // Retries at the old home make summarised producers active, and active ones summarised.
+        turn += 1;
+        old.now_ms += 1;
+        (turn..14_000).step_by(5).for_each(|source| _ = old.send(source, 0));
+        assert_eq!(old.send(0, 1), Err(Refusal::Moved(THERE)));
+        for (source, batch) in [(0, 1), (13_999, 0), (14_000, 0)] {
+            let fate = new.send(source, batch);
+            assert_eq!(fate, Err(Refusal::Busy), "it is open before all its producers have come");
+        }
+    });
+    assert!(pieces.len() > 1 && pieces.iter().all(|it| wire_bytes(it) < 5 << 20));
+    new.restart();
+    (0..14_000).for_each(|source| _ = new.send_all(source, 0, 0..64));
+    assert_eq!((new.state.counters.slices, new.state.counters.repeats), (0, 14_000 * 64));
+    assert_eq!(new.send(0, 1), Ok(28_000));
+    assert_eq!(old.state.producers.producers(), 14_000, "none was forgotten for the move");
+}
+
+#[test]
+fn a_piece_that_comes_after_the_last_does_not_set_a_producer_back() {
+    let mut old = Shard::new(HERE);
+    old.serve(0..2000, 64);
+    let (mut old, mut new) = homes(old, 64);
+    let pieces = carry((&mut old, &mut new), 64, |_, new| _ = new.restart());
+    assert!(pieces.len() > 1);
+    assert_eq!([0, 1999].map(|source| new.send(source, 0)), [Ok(0), Ok(3998)]);
+    assert_eq!([0, 1999].map(|source| new.send(source, 1)), [Ok(4000), Ok(4002)]);
+    // A deposed controller goes through the whole move again.
+    carry((&mut old, &mut new), 64, |_, _| {});
+    assert_eq!([0, 1999].map(|source| new.send(source, 1)), [Ok(4000), Ok(4002)]);
+}
+
+#[test]
+fn a_producer_that_either_home_forgets_between_two_pieces_is_in_doubt() {
+    for is_by_old in [true, false] {
+        let (mut old, mut new) = homes(Shard::new(HERE), 64);
+        old.serve(0..2000, 64);
+        let pieces = carry((&mut old, &mut new), 64, |old, new| {
+            let shard = if is_by_old { old } else { new };
+            let table = &mut shard.state.producers;
+            let small = ProducerLimits { windows: 40, producers: 100, ..table.limits };
+            let limits = std::mem::replace(&mut table.limits, small);
+            table.limit_windows(&Spaces::default());
+            table.forget_idle(2 * IDLE_MS, 0);
+            table.limits = limits;
+        });
+        assert!(pieces.len() > 1);
+        let fates = Vec::from_iter((0..2000).map(|source| new.send(source, 0)));
+        assert!(fates.contains(&Err(Refusal::MayBeStored)));
+        assert_eq!(new.state.counters.slices, 0);
+    }
+}
+
+/// A window with as much as it can hold, and with numbers as large as they can be.
+fn largest_window() -> Window {
+    let (mut window, checksum) = (Window::EMPTY, Some(NonZeroU32::MAX));
+    for nth in 0..15 {
+        let serial = Serial { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
+        let via = Some(NodeId(u32::MAX - nth / 5));
+        let part = Part { checksum, middle_checksum: checksum, via, ..Part::new(serial, 1 << 28) };
+        window.record(part, u64::MAX, Published { offset: 1 << 59, logged_ms: 1 << 43 });
+    }
+    window
+}
+
+#[test]
+fn the_producers_in_a_handover_take_at_most_four_mebibytes_however_large_their_windows() {
+    let most = MAX_OPERATION_TAGS as u32;
+    for (producers, partitions) in [(20_000, 1), (2, 10_000), (2, most)] {
+        let (mut table, window) = (Producers::default(), largest_window());
+        let tags = Vec::from_iter((0..partitions).map(|it| Tag::local(HERE, it << 14, 0)));
+        for id in 0..producers {
+            let key = (u64::MAX, u64::MAX - id);
+            tags.iter().for_each(|&tag| table.set_window(key, tag, Some(window), 0));
+        }
+        let (mut arrived, mut next) = (Producers::default(), Some((0, 0)));
+        while let Some(first) = next {
+            let moved;
+            (moved, next) = table.pack(&tags, first);
+            assert!(postcard::to_stdvec(&moved).unwrap().len() <= (4 << 20) + 16);
+            arrived.unpack(moved, |_| true, 0, &Spaces::default());
+        }
+        assert_eq!(arrived.pairs(), table.pairs());
+    }
+}
+
+#[test]
+#[should_panic(expected = "another user is shut out")]
+fn known_issue_a_move_can_bring_more_producers_than_the_new_home_would_have_let_in() {
+    let (mut old, mut new) = (Shard::small(HERE), Shard::small(THERE));
+    let publish = |shard: &mut Shard, owner, source| {
+        let serial = Some(Serial { source, epoch: 0, first: 0, owner });
+        let item = Item::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
+        super::doubts::publish(shard, item)
+    };
+    old.serve(0..100, 1);
+    (100..200).for_each(|source| _ = publish(&mut new, 0, source).unwrap());
+    new.run(Command::Expect(move_of(1))).unwrap();
+    carry((&mut old, &mut new), 1, |_, _| {});
+    assert!(publish(&mut new, 1, 0).is_ok(), "another user is shut out");
+}
