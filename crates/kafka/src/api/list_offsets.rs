@@ -10,7 +10,7 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use tagline_log::{Tag, TagInfo};
+use tagline_log::{Stamp, Tag, TagInfo};
 
 use super::{Call, code_of};
 use crate::door::{Door, tag_of};
@@ -55,11 +55,18 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
     ListOffsetsResponse::default().with_topics(topics.collect())
 }
 
-/// The state of those tags whose shards answer.
+/// The state of those tags whose shards answer. One of a deleted stream is left out, since the
+/// client may mean a new stream of that name, which this node has yet to hear of.
 pub async fn describe(door: &Door, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
     let survey = |_, lot: Vec<Tag>| async move { door.host.client.survey(&lot).await };
     let answers = ask_in_lots(Vec::from_iter(tags), |&tag| door.home(tag), survey);
-    answers.await.into_iter().flatten().flatten().map(|info| (info.tag, info)).collect()
+    let infos = answers.await.into_iter().flatten().flatten();
+    infos.filter(|info| !is_retired(info)).map(|info| (info.tag, info)).collect()
+}
+
+/// Only a partition of a deleted stream has a trim point and no last slice.
+pub fn is_retired(info: &TagInfo) -> bool {
+    info.last.is_none() && info.trimmed > Stamp::ZERO
 }
 
 /// An offset, and its record's timestamp if that was the question.

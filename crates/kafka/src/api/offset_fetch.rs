@@ -1,7 +1,8 @@
 //! OffsetFetch: a group's committed offsets, none of which is older than an answered commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
@@ -12,10 +13,15 @@ use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicNam
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use super::list_offsets::is_retired;
 use super::{Call, code_of};
 use crate::answer_budget::COPY_PATIENCE;
-use crate::groups::{Committed, Ledger, Partition};
+use crate::groups::{Committed, Ledger, Partition, Seat};
 use crate::leader_epoch::NO_EPOCH;
+use crate::partitions::ask_in_lots;
+
+/// A topic whose shard is silent for this long must not keep a group from its other topics.
+const DELETION_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The partitions of each topic, in order and without repeats.
 type Wanted = BTreeMap<TopicName, Vec<i32>>;
@@ -73,6 +79,7 @@ async fn offsets<'a>(
     wanted: Option<&Wanted>,
 ) -> Result<(Offsets, Option<SemaphorePermit<'a>>), ResponseError> {
     let seat = call.caller.seat(group)?;
+    check_for_deletions(call, &seat, group, wanted).await?;
     let bytes = seat.hastily(|coordinator, _| match wanted {
         None => coordinator.ledger().offset_bytes_of(group),
         // The rest of the copy is in proportion to the request, and is counted with that.
@@ -98,6 +105,33 @@ async fn offsets<'a>(
         call.caller.may_see(topic) && !catalog.is_dead_space(committed.space)
     });
     Ok((offsets, turn))
+}
+
+/// Fails while this node's catalog has one of the topics although it has been deleted. A deletion is
+/// confirmed once the topic's shards know of it, and the coordinator may hear of it later.
+async fn check_for_deletions(
+    call: &Call<'_>,
+    seat: &Seat,
+    group: &str,
+    wanted: Option<&Wanted>,
+) -> Result<(), ResponseError> {
+    let catalog = call.door.catalog();
+    let first_tag =
+        |topic: &str| catalog.stream(topic).filter(|_| call.caller.may_see(topic))?.tag(0);
+    let tags = match wanted {
+        Some(wanted) => Vec::from_iter(wanted.keys().filter_map(|topic| first_tag(topic))),
+        None => seat.hastily(|coordinator, _| {
+            let partitions =
+                coordinator.ledger().offsets(group).into_iter().flat_map(|it| it.keys());
+            let topics = BTreeSet::from_iter(partitions.map(|(topic, _)| topic.as_str()));
+            topics.into_iter().filter_map(first_tag).collect()
+        })?,
+    };
+    let client = &call.door.host.client.with_patience(DELETION_PATIENCE);
+    let answers =
+        ask_in_lots(tags, |&tag| catalog.home(tag), |shard, lot| client.describe(shard, lot));
+    let is_outdated = answers.await.iter().flatten().flatten().any(is_retired);
+    if is_outdated { Err(CoordinatorLoadInProgress) } else { Ok(()) }
 }
 
 /// Those of the wanted offsets that the group has.

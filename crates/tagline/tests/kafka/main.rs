@@ -3,6 +3,7 @@
 
 mod commands;
 mod configs;
+mod deletions;
 mod failover;
 mod fetch;
 mod fuzz;

@@ -1,0 +1,46 @@
+//! A node whose catalog still has a topic whose deletion has been confirmed.
+//!
+//! That state lasts only until the node hears of the change. Here it lasts for good, because the
+//! topic is retired on its shard, as a deletion would have it, and the catalog is left alone.
+
+use kafka_protocol::ResponseError::{CoordinatorLoadInProgress, NotLeaderOrFollower};
+use tagline_control::Admin;
+use tagline_log::{Client, Command, ShardId};
+
+use crate::harness::{Cluster, persist, until};
+use crate::wire::{LATEST, TOPIC, batch, offset_commit};
+
+async fn retire_topic(cluster: &Cluster) -> Option<()> {
+    let client = Client::connect(cluster.local.address()).await.ok()?;
+    let space = Admin::new(client.clone()).catalog().await.ok()?.stream(TOPIC)?.space;
+    let spaces = Vec::from_iter(std::iter::once(space..space + 1));
+    client.call(ShardId(1), Command::Retire(spaces.into())).await.ok().map(drop)
+}
+
+/// The group has committed offset 1 in the deleted topic.
+fn cluster_with_old_catalogs() -> Cluster {
+    let cluster = Cluster::start(&[]);
+    cluster.with_leader(|wire| wire.produce(batch(&["old"], None)));
+    cluster.with_leader(|wire| wire.commit(&offset_commit(1, String::new())));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    until(|| Ok(runtime.block_on(retire_topic(&cluster)).is_some()));
+    cluster
+}
+
+#[test]
+fn no_offsets_of_a_deleted_topic_are_given_for_its_successor() {
+    let cluster = cluster_with_old_catalogs();
+    for node in 0..3 {
+        assert_eq!(cluster.connect(node).list_offset(LATEST), Err(NotLeaderOrFollower));
+    }
+    // The coordinator does answer if the topic's shard is too slow to ask.
+    until(|| Ok(cluster.leader().committed() == Err(CoordinatorLoadInProgress)));
+}
+
+#[test]
+#[should_panic(expected = "a commit was saved under the deleted topic")]
+fn known_issue_a_coordinator_with_an_old_catalog_saves_a_commit_under_the_deleted_topic() {
+    let cluster = cluster_with_old_catalogs();
+    persist(|| cluster.leader().commit(&offset_commit(2, String::new())));
+    panic!("a commit was saved under the deleted topic");
+}
