@@ -20,7 +20,7 @@ and Java takes a committed epoch as the lowest that it accepts for a leader, so 
 
 **Cost.** Format 17 changed: an offset takes up to six bytes more in the log. A successor makes one more request, which for librdkafka [can take half a second](false-truncation.md).
 The last row is new. Such a commit looks exactly like an undone one. Kafka treats it in the same way, but there an epoch lasts until the leader changes, and here for one second.
-Reading again after a wrong commit is the lesser harm than skipping after a right one.
+Reading again after a wrong commit is the lesser harm than skipping after a right one. See `known_issue_an_application_that_commits_a_later_offset_with_an_old_epoch_is_moved_back`.
 
 **A second fix.** A successor that does not check still skipped. That is kafka-python, and also a librdkafka that knew the leader's epoch before it was given the partition.
 Now the coordinator checks for them. If a commit names an epoch from before its shard's last cold start, which every restore causes, it asks the partition's leader where that epoch ends,

@@ -121,7 +121,7 @@ fn the_epoch_that_sarama_inherits_and_commits_again_does_not_send_its_successor_
 }
 
 /// They are frozen first, so that none sees another come back.
-fn restart_all(cluster: &Cluster) {
+pub fn restart_all(cluster: &Cluster) {
     let processes = cluster.processes();
     processes.iter().copied().for_each(freeze);
     processes.iter().for_each(|process| process.kill().unwrap());

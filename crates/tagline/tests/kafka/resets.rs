@@ -3,7 +3,7 @@
 use kafka_protocol::messages::ApiVersionsRequest;
 
 use crate::harness::Cluster;
-use crate::leaders::{call_in, handed_on, with_two_epochs};
+use crate::leaders::{call_in, handed_on, restart_all, with_two_epochs};
 use crate::wire::*;
 
 /// With that epoch the new offset would pass for a position that a restore has undone.
@@ -25,4 +25,14 @@ fn an_offset_that_kafka_python_resets_does_not_keep_the_epoch_of_the_old_one() {
         outcome(call_in(wire, 6, &commit)?.topics[0].partitions[0].error_code, ())
     });
     assert_eq!(cluster.with_leader(saved), (end, -1), "its successor would go back");
+}
+
+/// It sends the same commit as a consumer whose position a restore has undone.
+#[test]
+#[should_panic(expected = "its successor reads records again")]
+fn known_issue_an_application_that_commits_a_later_offset_with_an_old_epoch_is_moved_back() {
+    let cluster = Cluster::start(&[]);
+    let (epoch, end) = with_two_epochs(&cluster);
+    restart_all(&cluster);
+    assert_eq!(handed_on(&cluster, end, epoch).0, end, "its successor reads records again");
 }
