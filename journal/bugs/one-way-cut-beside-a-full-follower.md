@@ -15,4 +15,4 @@ The first answer in a term [does need the disk](slow-follower-taken-for-absent-i
 
 **Cost.** A full follower now also defers its copy if the other has restarted and cannot answer for over a second, because it is still polling its peers. No message or format has changed.
 
-**What remains.** A follower that answers heartbeats but [cannot write](leader-counts-on-a-follower-that-cannot-write.md) is still counted on.
+A follower that answers heartbeats but [cannot write](leader-counts-on-a-follower-that-cannot-write.md) needed a fix of its own.

@@ -14,7 +14,7 @@ use super::awaited_input::{AwaitedInput, LeftOut};
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
 use super::follower_lag::FollowerLag;
-use super::room::{UnansweredTicks, takes_room};
+use super::room::{Stalls, UnansweredTicks, takes_room};
 use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
@@ -43,6 +43,7 @@ pub(super) struct Leadership {
     pub steering: Steering,
     pub follower_lag: FollowerLag,
     pub unanswered_ticks: UnansweredTicks,
+    pub stalls: Stalls,
     pub clock_reader: ClockReader,
 }
 
@@ -73,6 +74,7 @@ impl Leadership {
             steering: Steering::default(),
             follower_lag: FollowerLag::default(),
             unanswered_ticks: UnansweredTicks::default(),
+            stalls: Stalls::default(),
             clock_reader: ClockReader::default(),
         }
     }

@@ -234,6 +234,7 @@ impl Replica {
         self.search_damage(cx);
         self.shrink_tail(cx);
         self.count_unanswered_tick(cx);
+        self.count_stalled_tick(cx);
         self.remind_needed(cx);
         self.tick_relief(cx);
         self.tick_wholeness(cx);

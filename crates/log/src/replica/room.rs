@@ -24,6 +24,8 @@ use crate::{Command, NodeId, ShardId, WriterId};
 const ABSENCE_TICKS: u64 = 100;
 /// The same for its first answer in a term, which waits until its disk has that term.
 const FIRST_ANSWER_TICKS: u64 = 400;
+/// A voter that is critically short of room is passed over after so long without storing an entry.
+const STALL_TICKS: u64 = 400;
 /// How often a leader tells a full follower that it is needed, and for how long that holds.
 const REMINDER_TICKS: u64 = 10;
 const NEEDED_TICKS: u64 = 50;
@@ -52,6 +54,17 @@ impl UnansweredTicks {
     }
 }
 
+/// The voters that lack entries and are critically short of room. Such a one still answers
+/// heartbeats if its disk refuses writes, so only time tells it from one with an append in flight.
+#[derive(Default)]
+pub(super) struct Stalls(BTreeMap<NodeId, Stall>);
+
+struct Stall {
+    matched: u64,
+    /// For how long the leader has counted on it without `matched` changing.
+    ticks: u64,
+}
+
 /// Whether a command is refused when there is no room. The catalog is not, since it decides what is
 /// deleted.
 pub(super) fn takes_room<B>(command: &Command<B>, shard: ShardId) -> bool {
@@ -63,7 +76,8 @@ pub(super) fn takes_room<B>(command: &Command<B>, shard: ShardId) -> bool {
 
 impl Replica {
     /// The followers that make up a majority with this leader, and have the best chance to take what
-    /// comes next. A full one that lacks committed entries may have no room to catch up.
+    /// comes next. A full one that lacks committed entries may have no room to catch up. Those
+    /// that stall take turns, since any of them may be the one that can still write.
     fn counted_on(&self, cx: &Context) -> Vec<NodeId> {
         let (raft, voters) = (&self.raft.raft, &self.state.members.voters);
         let mut followers = Vec::from_iter(voters.iter().copied().filter(|&it| it != cx.me));
@@ -72,7 +86,9 @@ impl Replica {
             let is_absent = self.is_out_of_reach(node, cx) && matched < raft.raft_log.last_index();
             let (space, lacking) =
                 (cx.space_of(node), raft.raft_log.committed.saturating_sub(matched));
-            (is_absent, if space >= Space::VeryLow { lacking } else { 0 }, space)
+            let stall = self.leadership.as_ref().and_then(|it| it.stalls.0.get(&node));
+            let wasted_turns = stall.map_or(0, |it| it.ticks / STALL_TICKS);
+            (is_absent, wasted_turns, if space >= Space::VeryLow { lacking } else { 0 }, space)
         });
         // The worst go first. While voters change, a worse one may be needed by its group.
         for spare in followers.clone().into_iter().rev() {
@@ -98,6 +114,28 @@ impl Replica {
         ticks.retain(|node, _| voters.contains(node));
         for &follower in voters.iter().filter(|&&it| it != cx.me) {
             *ticks.entry(follower).or_default() += 1;
+        }
+    }
+
+    pub(super) fn count_stalled_tick(&mut self, cx: &Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let raft = &self.raft.raft;
+        let waiting = self.state.members.voters.iter().filter_map(|&node| {
+            let is_full = node != cx.me && cx.space_of(node) >= Space::Critical;
+            let matched = is_full.then(|| raft.prs().get(node.0.into()))??.matched;
+            let stall = leadership.stalls.0.get(&node).filter(|it| it.matched == matched);
+            let ticks = stall.map_or(0, |it| it.ticks);
+            (matched < raft.raft_log.last_index()).then_some((node, Stall { matched, ticks }))
+        });
+        leadership.stalls = Stalls(waiting.collect());
+        if leadership.stalls.0.is_empty() {
+            return;
+        }
+        for node in self.counted_on(cx) {
+            if let Some(stall) = self.leadership.as_mut().and_then(|it| it.stalls.0.get_mut(&node))
+            {
+                stall.ticks += 1;
+            }
         }
     }
 

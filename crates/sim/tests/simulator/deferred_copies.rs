@@ -172,3 +172,27 @@ fn a_full_follower_is_not_called_on_because_the_shard_was_quiet_or_the_other_is_
     give_room(&stage);
     stage.finish();
 }
+
+#[test]
+fn a_full_follower_is_not_called_on_while_the_other_is_nearly_full_and_slow_but_still_writes() {
+    let mut stage = cluster();
+    stage.disk(SMALL).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    // A full node first frees its waste.
+    for _ in 0..3 {
+        stage.disk(LARGE).set_capacity(stage.disk(LARGE).used_bytes() + (28 << 10));
+        stage.run_for(ms(5000));
+    }
+    stage.slow_disk(LARGE, ms(1000));
+    // It owes an answer all the time.
+    for _ in 0..30 {
+        stage.client(user).call(SHARD, Command::Trim(vec![(bulk(1), Stamp::ZERO)]));
+        stage.run_for(ms(500));
+    }
+    assert_eq!(stage.replica(SMALL, SHARD).unwrap().damaged, 0, "it has deferred its copy");
+
+    stage.slow_disk(LARGE, ms(1));
+    give_room(&stage);
+    stage.finish();
+}

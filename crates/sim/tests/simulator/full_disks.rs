@@ -320,8 +320,7 @@ fn known_issue_a_trim_waits_for_a_wiped_follower_that_has_no_room_for_its_copy()
 }
 
 #[test]
-#[should_panic(expected = "the leader counts on a follower that cannot write")]
-fn known_issue_a_trim_waits_for_a_follower_with_no_byte_left_although_another_could_serve() {
+fn a_trim_does_not_wait_for_a_follower_with_no_byte_left_if_another_can_serve() {
     let fill = |stage: &mut Stage, node| stage.disk(node).set_capacity(SMALL_BYTES);
     assert!(does_trim_commit(false, fill), "the leader counts on a follower that cannot write");
 }
