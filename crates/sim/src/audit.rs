@@ -18,14 +18,35 @@ const PROBE_SPACE: u32 = 99;
 
 /// Adds the log's last word to `history`. Fails if the log does not give it.
 pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
+    audit_with(world, history, |_, _| Ok(false))
+}
+
+/// The same for a run that may end on full disks. `make_room` is given the shards that have taken no
+/// record in all the time allowed. If it says that it has made room for them, they get one more chance.
+pub(crate) fn audit_with(
+    world: &mut World,
+    history: &SharedHistory,
+    make_room: impl FnOnce(&mut World, &[ShardId]) -> Result<bool, Breach>,
+) -> Result<(), Breach> {
     expect(world, "stray requests to arrive", |world| !world.has_strays())?;
     let shards: Vec<_> = world.topology().shards.keys().copied().collect();
     let user = world.launch(|topology, seed| User::new(history, topology, seed));
+    let mut probes = Vec::new();
     for &shard in &shards {
         let serial = Serial { source: 0, epoch: 0, first: 0, owner: 0 };
-        world.client(user).publish(&[((Tag::local(shard, PROBE_SPACE, 0), 1, 0), Some(serial))]);
+        let slice = (Tag::local(shard, PROBE_SPACE, 0), 1, 0);
+        probes.push((shard, world.client(user).publish(&[(slice, Some(serial))])[0]));
     }
-    expect(world, "every shard to take a record", |world| world.client(user).is_settled())?;
+    let expect_records = |world: &mut World| {
+        expect(world, "every shard to take a record", |world| world.client(user).is_settled())
+    };
+    if let Err(breach) = expect_records(world) {
+        probes.retain(|&(_, record)| history.borrow()[record].settled.is_none());
+        if !make_room(world, &Vec::from_iter(probes.iter().map(|&(shard, _)| shard)))? {
+            return Err(breach);
+        }
+        expect_records(world)?;
+    }
 
     let written = |history: &crate::History| -> BTreeSet<Tag> {
         history.records.iter().flat_map(|it| &it.slices).map(|&(tag, ..)| tag).collect()

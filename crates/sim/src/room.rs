@@ -11,11 +11,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::store::{Disk, StoreConfig};
 use tagline_log::{Command, NodeId, ShardId, Stamp, Tag};
 
-use crate::audit::{PATIENCE, expect, is_level};
+use crate::audit::{PATIENCE, audit_with, expect, is_level};
 use crate::nemesis::Nemesis;
-use crate::{
-    Breach, ClientId, Fate, Promise, RecordId, SharedHistory, Stop, User, World, audit, ms,
-};
+use crate::{Breach, ClientId, Fate, Promise, RecordId, SharedHistory, Stop, User, World, ms};
 
 const SPACE: u32 = 100;
 const TAGS_PER_SHARD: u32 = 4;
@@ -71,7 +69,7 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
     }
     flood.expect_catching_up(world)?;
     expect(world, "every call to be answered", |world| world.client(user).is_settled())?;
-    audit(world, history)
+    audit_with(world, history, |world, shards| flood.trim_if_filled(world, shards))
 }
 
 impl Flood<'_> {
@@ -113,11 +111,13 @@ impl Flood<'_> {
         if world.run_until(PATIENCE, |world| is_level(world)) {
             return Ok(());
         }
+        // A follower is left behind once a third of its reserve is gone.
+        let limit_bytes = StoreConfig::tiny().low_space_bytes / 3 * 2;
         for (&shard, placement) in &world.topology().shards {
             let applied = |node| world.replica(node, shard).map(|replica| replica.applied);
             let most = placement.replicas.iter().map(|&node| applied(node)).max().flatten();
             let mut behind = placement.replicas.iter().filter(|&&node| applied(node) < most);
-            if let Some(node) = behind.find(|&&node| !self.has_filled(world, node)) {
+            if let Some(node) = behind.find(|&&node| !self.has_filled(world, node, limit_bytes)) {
                 let story = format!("node {node} should have room for shard {shard}, but lags");
                 return Err(Breach { promise: Promise::Progress, story });
             }
@@ -126,9 +126,26 @@ impl Flood<'_> {
         Ok(())
     }
 
-    /// Whether a node is so short of room that it is left behind, and the records since the last trim
-    /// explain most of its use.
-    fn has_filled(&self, world: &World, node: NodeId) -> bool {
+    /// A shard must take a record with no further trim, unless records that are still kept leave no
+    /// majority of its replicas with room. Trims once more if that excuses all of `shards`.
+    fn trim_if_filled(&self, world: &mut World, shards: &[ShardId]) -> Result<bool, Breach> {
+        let limit_bytes = StoreConfig::tiny().low_space_bytes;
+        let is_excused = |shard| {
+            let replicas = &world.topology().shards[shard].replicas;
+            let filled = replicas.iter().filter(|&&node| self.has_filled(world, node, limit_bytes));
+            2 * filled.count() >= replicas.len()
+        };
+        if shards.is_empty() || !shards.iter().all(is_excused) {
+            return Ok(false);
+        }
+        self.keep_trimming(world);
+        expect(world, "the last trims", |world| world.client(self.user).is_settled())?;
+        Ok(true)
+    }
+
+    /// Whether a node has less than `limit_bytes` free, and the records since the last trim explain
+    /// most of its use.
+    fn has_filled(&self, world: &World, node: NodeId, limit_bytes: u64) -> bool {
         let (history, last_trim) = (self.history.borrow(), self.next_trim.get() - TRIM_INTERVAL);
         let kept = history.records.iter().filter(|it| {
             it.fate != Fate::Refused
@@ -137,7 +154,7 @@ impl Flood<'_> {
         });
         let kept_bytes: usize = kept.flat_map(|it| &it.slices).map(|it| it.2.len()).sum();
         let disk = world.disk(node);
-        disk.free_bytes().is_ok_and(|free| free < StoreConfig::tiny().low_space_bytes / 3 * 2)
+        disk.free_bytes().is_ok_and(|free| free < limit_bytes)
             && 2 * kept_bytes as u64 > disk.used_bytes()
     }
 

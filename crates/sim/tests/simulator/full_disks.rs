@@ -325,10 +325,8 @@ fn a_trim_does_not_wait_for_a_follower_with_no_byte_left_if_another_can_serve() 
     assert!(does_trim_commit(false, fill), "the leader counts on a follower that cannot write");
 }
 
-/// The refusal is right. It is the audit that asks too much, when `simulate room` ends like this.
 #[test]
-#[should_panic(expected = "for every shard to take a record")]
-fn known_issue_the_audit_demands_a_record_of_disks_that_kept_records_fill() {
+fn producers_are_refused_while_kept_records_fill_a_majority_and_served_after_one_trim() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, None);
     NODES[1..3].iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
     let user = stage.user();
@@ -337,5 +335,9 @@ fn known_issue_the_audit_demands_a_record_of_disks_that_kept_records_fill() {
         stage.wait_for("the producer to be refused", |it| !is_taken(it, user, bulk(0)));
         stage.run_for(ms(5000));
     }
+    stage.run_for(ms(30_000));
+    assert!(!is_taken(&mut stage, user, bulk(0)), "nothing has made room");
+
+    trim(&mut stage, user, bulk(0));
     stage.finish();
 }

@@ -84,6 +84,12 @@ fn trims_get_work_going_again_on_unequal_disks_that_have_filled() {
 }
 
 #[test]
+fn a_run_that_ends_with_kept_records_filling_a_majority_passes_after_one_more_trim() {
+    let breaches = Trial { subject: Subject::Room, ..Trial::new(9_373_274) }.run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }
