@@ -92,6 +92,7 @@ impl Replica {
             && cx.ticks >= cx.shuns_lead_until
             && !cx.health.is_sick()
             && !self.has_deferred_copy()
+            && !members.is_quorum(|node| cx.space_of(node) < cx.store.space() && node != cx.me)
             && self.patience.factor() == 1
             && wanted.first() == Some(&cx.me)
             && members.learners.is_empty()

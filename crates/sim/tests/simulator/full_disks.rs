@@ -341,3 +341,18 @@ fn producers_are_refused_while_kept_records_fill_a_majority_and_served_after_one
     trim(&mut stage, user, bulk(0));
     stage.finish();
 }
+
+#[test]
+fn the_leader_of_a_quiescent_shard_hands_over_when_its_disk_alone_has_filled() {
+    let (mut stage, leader) = (cluster(), NODES[1]);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 1);
+    stage.run_for(ms(15_000));
+    assert_eq!(stage.leader(ShardId(1)), Some(leader));
+    stage.disk(leader).set_capacity(stage.disk(leader).used_bytes());
+    stage.run_for(ms(3000));
+    assert!(is_taken(&mut stage, user, bulk(1)), "a majority has room");
+
+    stage.disk(leader).set_capacity(100 * SMALL_BYTES);
+    stage.finish();
+}
