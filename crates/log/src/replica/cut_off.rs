@@ -1,4 +1,4 @@
-//! A leader whose only majority has a full disk in it, because the other voters do not answer.
+//! A leader whose only majority has a full or hung disk in it, because the other voters do not answer.
 //!
 //! They may be dead, or cut off from this leader alone, and it cannot tell which. So it lets a follower
 //! with room try, and goes on [probation](crate::health). An heir that fares no better does the same,
@@ -46,8 +46,10 @@ impl Replica {
             (&self.leadership.as_ref()?.steering.standstills, &self.state.members);
         let has_room = |node| node == cx.me || cx.space_of(node) == Space::Plenty;
         let answers = |node| known.get(&node).is_none_or(|it| it.1 < UNANSWERED_PERIODS);
+        let is_sick =
+            |node| node != cx.me && cx.is_heard(node) && cx.fitness(node) == Fitness::Sick;
         let is_cut_off = members.is_quorum(has_room)
-            && members.voters.iter().any(|&node| !has_room(node))
+            && members.voters.iter().any(|&node| !has_room(node) || is_sick(node))
             && !members.is_quorum(|node| has_room(node) && answers(node));
         let is_able = |&node: &NodeId| {
             self.streak(node) > 0

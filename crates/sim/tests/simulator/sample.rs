@@ -90,6 +90,12 @@ fn a_run_that_ends_with_kept_records_filling_a_majority_passes_after_one_more_tr
 }
 
 #[test]
+fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
+    let breaches = Trial { subject: Subject::Minority, ..Trial::new(237) }.run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }
