@@ -31,7 +31,12 @@ fn cluster_with_old_catalogs() -> Cluster {
 fn no_offsets_of_a_deleted_topic_are_given_for_its_successor() {
     let cluster = cluster_with_old_catalogs();
     for node in 0..3 {
-        assert_eq!(cluster.connect(node).list_offset(LATEST), Err(NotLeaderOrFollower));
+        // A node may have yet to hear that the topic was made at all.
+        persist(|| match cluster.connect(node).list_offset(LATEST) {
+            Ok(end) => panic!("the deleted topic was said to end at {end}"),
+            Err(NotLeaderOrFollower) => Ok(()),
+            Err(other) => Err(other),
+        });
     }
     // The coordinator does answer if the topic's shard is too slow to ask.
     until(|| Ok(cluster.leader().committed() == Err(CoordinatorLoadInProgress)));
