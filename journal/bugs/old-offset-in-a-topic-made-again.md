@@ -13,6 +13,8 @@ has caught up. `ListOffsets` and `OffsetForLeaderEpoch` answer `NOT_LEADER_OR_FO
 **Test.** `no_offsets_of_a_deleted_topic_are_given_for_its_successor` in `tagline/tests/kafka/deletions.rs`.
 
 **Cost.** `OffsetFetch` takes one more question to each of those shards, and up to a second more while one of them has no leader.
+Every request pays that second, and a connection's requests are served in turn. So during such an outage a client that asks for one partition or one group at a time takes a second for each,
+and one that sends more than one such request a second, without waiting for answers, holds up its own heartbeats. This was found by reading, and not timed.
 
 **What remains.** All of it needs a node that has yet to hear of the deletion.
 
