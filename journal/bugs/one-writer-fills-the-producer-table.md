@@ -33,7 +33,7 @@ Refusing new producers once a partition has as many as one message can carry was
 `a_partition_moves_with_more_producers_than_one_message_can_carry`, in `crates/sim/tests/simulator/moves.rs`, goes through the client.
 
 **Cost.** The format has a new command and a new field in a handover. Partitions stay sealed for two more commits with each further piece. A table that is full of pairs takes ten pieces or more,
-and the full windows of 200,000 active pairs can add as many again.
+and the full windows of 200,000 active pairs can add as many again. That could [outlast the mover's patience](slow-handover-starts-again-for-ever.md).
 
 ## What remains
 

@@ -4,12 +4,17 @@
 //! and one that was replaced does no harm by carrying on.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tagline_log::{Client, Failure, Move, Policy};
 use tokio::task::JoinSet;
 
 use super::policies;
 use crate::Catalog;
+
+/// How long the first attempt at a move may take, and how long any may.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+const MAX_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(super) struct Mover {
@@ -45,8 +50,22 @@ async fn see_through(client: &Client, what: Move, policy: Policy) -> bool {
     while policies::enforce(client, to, policy.clone()).await == Err(Failure::Unknown) {
         tracing::warn!(%from, %to, "a move waits for a shard");
     }
+    let attempt = |patience| {
+        let (client, what) = (client.with_patience(patience), what.clone());
+        async move { client.relocate(what).await }
+    };
+    repeat_until_ended(&what, attempt).await
+}
+
+/// An attempt that runs out of time may have sealed the move, and the next begins with the first
+/// piece of the handover again. So each gets twice as long, or a slow move would never end.
+async fn repeat_until_ended<F: Future<Output = Result<(), Failure>>>(
+    what: &Move,
+    mut attempt: impl FnMut(Duration) -> F,
+) -> bool {
+    let (from, to, mut patience) = (what.from, what.to, FIRST_PATIENCE);
     loop {
-        match client.relocate(what.clone()).await {
+        match attempt(patience).await {
             Ok(()) => {
                 let (writers, tags) = (what.writers.len(), what.tags.len());
                 tracing::info!(%from, %to, writers, tags, "moved");
@@ -57,6 +76,29 @@ async fn see_through(client: &Client, what: Move, policy: Policy) -> bool {
                 return false;
             }
             Err(Failure::Unknown) => tracing::warn!(%from, %to, "a move waits for a shard"),
+        }
+        patience = MAX_PATIENCE.min(2 * patience);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_handover_that_takes_longer_than_the_first_attempt_may_is_finished() {
+        let (from, to) = (ShardId(1), ShardId(2));
+        let what = Move { number: 1, from, to, writers: Vec::new(), tags: Vec::new() };
+        for needed in [11, 60, 3600].map(Duration::from_secs) {
+            let mut sealed_for = Duration::ZERO;
+            let attempt = |patience| {
+                sealed_for += needed.min(patience);
+                assert!(sealed_for <= 3 * needed, "its partitions stay sealed");
+                std::future::ready((needed <= patience).then_some(()).ok_or(Failure::Unknown))
+            };
+            assert!(repeat_until_ended(&what, attempt).await);
         }
     }
 }

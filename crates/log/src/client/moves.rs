@@ -8,7 +8,8 @@ use crate::{Answer, Failure, Mark, Move, Query, Seek, ShardId, Tag, TagInfo};
 
 impl Client {
     /// Carries out a move, or finishes one that was begun. After [`Failure::Unknown`] it must be
-    /// tried again, since its writers and producers may be waiting.
+    /// tried again, since its writers and producers may be waiting. The client's patience is for
+    /// all the steps together, and each call starts from the first, so give the next call more.
     pub async fn relocate(&self, what: Move) -> Result<(), Failure> {
         let answer = self.request(move |task, caller| {
             task.calls.insert(task.session.relocate(what), caller);

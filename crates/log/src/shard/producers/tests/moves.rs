@@ -91,6 +91,63 @@ fn a_piece_that_comes_after_the_last_does_not_set_a_producer_back() {
 }
 
 #[test]
+fn two_movers_whose_pieces_end_at_different_producers_leave_none_behind() {
+    for is_first_finishing in [true, false] {
+        let (mut old, mut new) = homes(Shard::new(HERE), 64);
+        old.serve(0..2900, 64);
+        let first = piece(&mut old, 64, None).unwrap();
+        new.run(Command::Adopt(first.clone())).unwrap();
+        // Summaries are smaller, so the other mover's first piece reaches further.
+        let table = &mut old.state.producers;
+        table.limits.windows = 170_000;
+        table.limit_windows(&Spaces::default());
+        let second = piece(&mut old, 64, None).unwrap();
+        assert!(second.next_step().is_some() && second.next_step() != first.next_step());
+        new.run(Command::Adopt(second.clone())).unwrap();
+        _ = (old.restart(), new.restart());
+
+        let order = if is_first_finishing { [first, second] } else { [second, first] };
+        for mut previous in order {
+            while let Some(next) = piece(&mut old, 64, Some(&previous)) {
+                new.run(Command::Adopt(next.clone())).unwrap();
+                previous = next;
+            }
+            (0..2900).for_each(|source| _ = new.send_all(source, 0, 0..64));
+            (0..2900).for_each(|source| assert!(new.send(source, 1).is_ok()));
+            assert_eq!(new.state.counters.slices, 2900);
+        }
+    }
+}
+
+#[test]
+fn a_move_goes_on_without_a_stream_that_either_home_retires_between_two_pieces() {
+    let doomed = Tag::local(HERE, 99, 0);
+    for is_by_old in [true, false] {
+        let (mut old, mut new, mut what) = (Shard::new(HERE), Shard::new(THERE), move_of(64));
+        what.tags.push(doomed);
+        old.serve(0..2000, 64);
+        for source in [0, 1999] {
+            let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
+            super::doubts::publish(&mut old, Item::new(doomed, 1, serial, &b"x"[..])).unwrap();
+        }
+        new.run(Command::Expect(what.clone())).unwrap();
+        let Ok(Answer::Sealed(mut previous)) = old.run(Command::Seal(what)) else { panic!() };
+        new.run(Command::Adopt(previous.clone())).unwrap();
+        assert!(previous.next_step().is_some());
+        let shard = if is_by_old { &mut old } else { &mut new };
+        shard.run(Command::Retire(Vec::from_iter([99..100, 200..201]).into())).unwrap();
+        while let Some(next) = piece(&mut old, 64, Some(&previous)) {
+            new.run(Command::Adopt(next.clone())).unwrap();
+            previous = next;
+        }
+        new.restart();
+        (0..2000).for_each(|source| _ = new.send_all(source, 0, 0..64));
+        assert_eq!((new.state.counters.slices, new.state.counters.repeats), (0, 2000 * 64));
+        assert_eq!(new.send(0, 1), Ok(4000));
+    }
+}
+
+#[test]
 fn a_producer_that_either_home_forgets_between_two_pieces_is_in_doubt() {
     for is_by_old in [true, false] {
         let (mut old, mut new) = homes(Shard::new(HERE), 64);
