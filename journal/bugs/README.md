@@ -7,6 +7,8 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A drain that could not end waited in silence, even after it was undone](a-drain-that-cannot-end-says-so.md)
 - [A shard never started if one of its founders died while it was being added](a-new-shard-outlives-a-node.md)
 - [A task thread that knew only dead addresses never ran its tasks, while its worker counted as up](a-new-task-thread-finds-the-cluster.md)
+- [A jump of both clocks for two seconds left all later clicks unbilled](a-pause-carries-watermarks-ahead.md)
+- [After a long pause, groups that nobody used kept new ones out](a-pause-keeps-new-groups-out.md)
 - [The tests' probe for free ports could keep the port from its user](a-probe-kept-its-port.md)
 - [In chaos runs, a restarted process's first connections could escape a partition](a-restarted-process-escaped-its-cut.md)
 - [A shard that had never started waited for ever for a dead node that it was once to move to](a-shard-that-never-started-waited-for-a-dead-heir.md)
@@ -23,6 +25,8 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
 - [A user could undo the change that was to lock that user out](changed-user-undoes-the-change.md)
+- [`tagline chaos` failed a node that had made room](chaos-fills-a-disk-in-vain.md)
+- [After a full restart, one shard without a leader put consumers out of their groups](checked-commits-hold-up-heartbeats.md)
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
 - [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
@@ -37,6 +41,8 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
 - [A consumer that slept after it was refused was served unchecked](consumer-sleeps-through-its-refusal.md)
 - [A copy of the control shard filled a disk to the brim if that shard held more than the catalog](control-shard-copy-fills-the-disk.md)
+- [A replica never caught up if its shard's state took a while to cross the link](copy-waits-behind-its-own-snapshots.md)
+- [A leader kept the lead although the only majority that it reached had a hung disk](cut-off-leader-beside-a-hung-disk.md)
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
 - [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
@@ -48,13 +54,14 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A replica whose state has diverged serves wrong answers until digests are compared](diverged-replica-serves.md)
 - [A controller went on confirming edits behind a record that nobody could decode](edits-after-an-undecodable-record.md)
 - [A producer whose batches are all equal is refused from its next epoch on](equal-batches-are-refused-after-a-new-epoch.md)
-- [Events that follow a watermark of `Time::MAX` are taken in an order that depends on timing](events-after-the-end-of-time.md)
-- [A consumer at an expired offset gets no error while records that were given up follow the trim](expired-offset-before-a-loss-gives-no-error.md)
+- [Events that followed a watermark of `Time::MAX` were taken in an order that depended on timing](events-after-the-end-of-time.md)
+- [A consumer at an expired offset got no error while records that were given up followed the trim](expired-offset-before-a-loss-gives-no-error.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
 - [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
 - [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
+- [A skip could lose more than it said](forced-skip-loses-later-records.md)
 - [Another cluster's folder was adopted if its manifests were damaged, and was written to if it started first](foreign-folder.md)
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
@@ -70,16 +77,20 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
 - [Healing after the loss of a rack filled the survivors' disks, and then not even a deletion worked](healing-fills-every-disk.md)
 - [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
+- [With an attribution of hundreds of millions of years, billing charged clicks that came before their impression](huge-attribution-charges-early-clicks.md)
 - [A leader whose disk hung kept its lead if another node was sick](hung-leader-beside-an-unvisited-node.md)
 - [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
+- [`log explain` and `job state --at` could call a retained position gone](inspection-overtaken-by-a-trim.md)
 - [When a Java producer's batch expired, the unanswered batches behind it were stored twice](java-doubles-behind-an-expired-batch.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
+- [The last reading of a chaos run could lose a race with retention](last-reading-races-retention.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
-- [A leader counts on a follower that cannot write, although another could serve (open)](leader-counts-on-a-follower-that-cannot-write.md)
-- [A librdkafka consumer deadlocks if it loses every node while it checks its position](librdkafka-deadlocks-in-a-check.md)
+- [A leader counts on a follower that cannot write, although another could serve](leader-counts-on-a-follower-that-cannot-write.md)
+- [A librdkafka consumer deadlocks if every node seems down while it checks its position](librdkafka-deadlocks-in-a-check.md)
 - [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
+- [A restarted node that had heard no peer said that its disk was full](lone-node-says-its-disk-is-full.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
 - [Consumers could not pass a partition's first or last record after it was given up](lost-first-record-loops-consumers.md)
 - [A record that every replica had lost stopped its shard's retention, with no warning and no way out](lost-record-stops-retention-in-silence.md)
@@ -89,6 +100,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A worker that ran through a restore committed charges for clicks that the restore had undone](marker-outlives-restore.md)
 - [A member could push a tag's offsets past 2^60, and then no replica loaded its checkpoint](member-pushes-offsets-too-far.md)
 - [Under lasting overload, a node's memory grew with the number of its producers](memory-under-lasting-overload.md)
+- [The metrics could show a stalled job as well, with no sign of doubt](metrics-hide-an-unconfirmed-lag.md)
 - [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
@@ -98,6 +110,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
+- [A group was given its offset in a deleted topic for the new topic of that name](old-offset-in-a-topic-made-again.md)
 - [The waiting clicks of one impression id were all released in one commit, which killed each worker in turn.](one-hot-impression-id-kills-every-worker.md)
 - [A jump of one node's monotonic clock deleted fresh records and groups' offsets](one-monotonic-clock-jumps.md)
 - [One reader could take all of a node's memory, by subscriptions or by slow fetches](one-reader-takes-all-memory.md)
@@ -106,7 +119,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
 - [A shard stopped if one follower was full and the other could not hear the leader](one-way-cut-beside-a-full-follower.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
-- [Older Sarama, and a few other retries, can have a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
+- [Older Sarama, and a few other retries, had a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md)
 - [After an outage of over a day, producers are refused until an operator accepts the clocks](outage-of-over-a-day.md)
 - [A window's partial aggregate of over 4 MiB stopped its job for good.](oversized-pane-stops-a-job-for-good.md)
@@ -117,6 +130,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [After franz-go had purged a topic, its next records were acknowledged and not stored](purged-topic-drops-records.md)
 - [A query waited for ever on a former leader whose disk hung on reads](query-waits-for-a-hung-read.md)
+- [The leader of a quiescent shard kept the lead although its disk alone was full](quiescent-leader-keeps-the-lead-on-a-full-disk.md)
 - [A shard lost its majority with one rack, while a replica moved within that rack](rack-lost-while-a-replica-moves.md)
 - [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
 - [A reader stayed with a follower whose disk took 300 ms for every page](reader-stays-on-a-crawling-follower.md)
@@ -132,20 +146,24 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
+- [An operator's reset of a group with kafka-python was reported as done, and was not](reset-by-kafka-python-is-undone.md)
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
 - [Consumers skipped records after a restore that took less than a second](restore-within-a-second.md)
 - [A run of `simulate retention` could end before it had seen what the streams keep](retention-run-ends-before-its-survey.md)
 - [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
+- [A stored batch was called out of order where its producer's numbers had wrapped to zero](retry-at-the-wrap-is-refused.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
 - [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
-- [A run of `simulate room` can demand a record of disks that kept records fill (open)](room-run-ends-on-full-disks.md)
+- [A run of `simulate room` could demand a record of disks that kept records fill](room-run-ends-on-full-disks.md)
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
+- [`shard skip` without `--force` gave up an entry whose good copy was on a node that was cut off](skip-gives-up-an-acknowledged-entry.md)
 - [A follower with a slow disk was taken for absent in a new term](slow-follower-taken-for-absent-in-a-new-term.md)
+- [A slow handover started again for ever](slow-handover-starts-again-for-ever.md)
 - [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
 - [After a takeover, `split_late` behind another operator took late events to be on time.](split-late-forgets-its-watermark.md)
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
@@ -159,6 +177,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A limit on a whole stream deleted records while the stream was far below it](stream-limit-deletes-far-below-it.md)
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
+- [A fetch from the middle of a batch could come back empty](tail-drops-the-batch-being-read.md)
 - [A takeover waited for ever on a follower whose disk hung](takeover-reads-from-a-hung-disk.md)
 - [A thread that was given a task stalled its other tasks for a quarter of a second](taking-a-task-stalled-its-thread.md)
 - [A task that was stuck while it restored its state was never replaced.](task-stuck-in-restoring.md)
@@ -177,6 +196,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
+- [`tagline up` never got ready, and started no workers, if a full follower had been left behind](up-waits-for-a-full-follower.md)
 - [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
 - [The upgrade that adds `Job::rejects` was refused.](upgrade-cannot-add-rejects.md)
 - [A user was told that a stalled job was well](user-is-told-a-stalled-job-is-well.md)

@@ -30,3 +30,8 @@ All of it was done by reading, unless a test is named. No fix was undone.
 | Resets by kafka-python | Sound, and its test rests on no timing. A kafka-python consumer outside a group that has asked for offsets on the same connection also loses the epoch of a commit within the saved one's epoch. Such a commit is not checked against a restore. |
 | The backward search for the offset that a trim ends at | Sound. It is bounded by the trim point and the trim's end, so a failure or a gap can only give too low an offset, which calls nothing expired that is kept. Only an administrator may ask it. |
 | The order of late events | Sound. Events with equal digests have equal aggregates, so their order does not show. The test for the end of time cannot overflow, and with the greatest lateness it is still met only by `Time::MAX`. |
+
+## A second reading of the changed test
+
+Someone who did not write it read the change to `no_offsets_of_a_deleted_topic_are_given_for_its_successor`. The old test was wrong to expect that every node knows of a topic at once.
+The new one is as strict: any offset fails it, and each node must still come to answer `NOT_LEADER_OR_FOLLOWER`.
