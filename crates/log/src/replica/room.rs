@@ -16,6 +16,7 @@ use raft::eraftpb;
 use super::Replica;
 use super::entry::{self, Decoded, Payload};
 use super::message::Message;
+use crate::health::Fitness;
 use crate::node::Context;
 use crate::store::Space;
 use crate::{Command, NodeId, ShardId, WriterId};
@@ -24,7 +25,8 @@ use crate::{Command, NodeId, ShardId, WriterId};
 const ABSENCE_TICKS: u64 = 100;
 /// The same for its first answer in a term, which waits until its disk has that term.
 const FIRST_ANSWER_TICKS: u64 = 400;
-/// A voter that is critically short of room is passed over after so long without storing an entry.
+/// A voter that is sick or critically short of room is passed over after so long without storing an
+/// entry.
 const STALL_TICKS: u64 = 400;
 /// How often a leader tells a full follower that it is needed, and for how long that holds.
 const REMINDER_TICKS: u64 = 10;
@@ -54,8 +56,9 @@ impl UnansweredTicks {
     }
 }
 
-/// The voters that lack entries and are critically short of room. Such a one still answers
-/// heartbeats if its disk refuses writes, so only time tells it from one with an append in flight.
+/// The voters that lack entries and are sick or critically short of room. Such a one still answers
+/// heartbeats if its disk hangs or refuses writes, so only time tells it from one with an append in
+/// flight.
 #[derive(Default)]
 pub(super) struct Stalls(BTreeMap<NodeId, Stall>);
 
@@ -121,8 +124,9 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &self.raft.raft;
         let waiting = self.state.members.voters.iter().filter_map(|&node| {
-            let is_full = node != cx.me && cx.space_of(node) >= Space::Critical;
-            let matched = is_full.then(|| raft.prs().get(node.0.into()))??.matched;
+            let may_be_stuck = node != cx.me
+                && (cx.space_of(node) >= Space::Critical || cx.fitness(node) == Fitness::Sick);
+            let matched = may_be_stuck.then(|| raft.prs().get(node.0.into()))??.matched;
             let stall = leadership.stalls.0.get(&node).filter(|it| it.matched == matched);
             let ticks = stall.map_or(0, |it| it.ticks);
             (matched < raft.raft_log.last_index()).then_some((node, Stall { matched, ticks }))

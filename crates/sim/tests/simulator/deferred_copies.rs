@@ -196,3 +196,18 @@ fn a_full_follower_is_not_called_on_while_the_other_is_nearly_full_and_slow_but_
     give_room(&stage);
     stage.finish();
 }
+
+#[test]
+fn a_trim_does_not_wait_for_a_follower_whose_disk_hangs_if_a_full_one_can_serve() {
+    let mut stage = cluster();
+    stage.disk(SMALL).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.run_for(ms(5000));
+    stage.slow_disk(LARGE, ms(60_000));
+    trim(&mut stage, user, bulk(1));
+
+    stage.slow_disk(LARGE, ms(1));
+    stage.run_for(ms(60_000));
+    stage.finish();
+}
