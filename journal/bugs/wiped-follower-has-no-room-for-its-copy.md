@@ -7,8 +7,8 @@
 - Nodes 3 and 4 were wiped, and their disks are smaller than what the shards keep. A replica that has lost entries may not [defer its copy](full-follower-is-needed.md), since it may have been one of the majority that had those records. Each copies until 13 KB or less is free, and waits.
 - Node 1 has no byte left. The simulator replaced its machine with one that has a large disk, on which it stored 480 KB. At the end of a later fault, the simulator gave that disk the capacity of the first machine's, which is less than that. To the node, this is another program that takes its room for good.
 
-Seeds 41001476 and 41003364 end the same way, two of 4,000 consecutive ones. In each, one replica of three has lost entries and another has no byte left.
-In the first, the replica that lost entries has no room for its copy. In the second it has room, but only the full one has the latest entries, and no leader is elected. Neither was examined further.
+Seed 41001476, one of 4,000 consecutive ones, ends the same way. One replica of three has lost entries and has no room for its copy, and another has no byte left. It was not examined further.
+Seed 41003364 looks alike, but is [another bug](only-complete-log-is-on-a-full-disk.md).
 
 **What was tried.** Nothing was changed. If a wiped replica deferred its copy, a committed record could stay on a minority of disks. It would be safe where the leader knows that a majority has the records without it, which has not been tried.
 With 96 KiB of room given to node 1 as an experiment, the cluster recovered. The simulator should also give a replaced machine one capacity and keep to it, which would change the faults of existing seeds.

@@ -14,6 +14,9 @@ use crate::store::Space;
 
 /// A voter that owes an acknowledgement is given up on after so many of the leader's periods.
 const UNANSWERED_PERIODS: u32 = 15;
+/// A sick voter is taken to hang after so many. One that is only slow still lets entries commit, and
+/// an election that needs its vote takes far longer than they do.
+const HUNG_PERIODS: u32 = 100;
 
 /// For each voter that lacks entries: how far it has acknowledged, and for how many periods that has stood.
 #[derive(Default)]
@@ -46,10 +49,14 @@ impl Replica {
             (&self.leadership.as_ref()?.steering.standstills, &self.state.members);
         let has_room = |node| node == cx.me || cx.space_of(node) == Space::Plenty;
         let answers = |node| known.get(&node).is_none_or(|it| it.1 < UNANSWERED_PERIODS);
-        let is_sick =
-            |node| node != cx.me && cx.is_heard(node) && cx.fitness(node) == Fitness::Sick;
+        let is_hung = |node| {
+            node != cx.me
+                && cx.is_heard(node)
+                && cx.fitness(node) == Fitness::Sick
+                && known.get(&node).is_some_and(|it| it.1 >= HUNG_PERIODS)
+        };
         let is_cut_off = members.is_quorum(has_room)
-            && members.voters.iter().any(|&node| !has_room(node) || is_sick(node))
+            && members.voters.iter().any(|&node| !has_room(node) || is_hung(node))
             && !members.is_quorum(|node| has_room(node) && answers(node));
         let is_able = |&node: &NodeId| {
             self.streak(node) > 0

@@ -26,6 +26,7 @@ mod rewinds;
 mod ruined;
 mod sample;
 mod sick;
+mod slow_majorities;
 mod sluggish;
 mod stage;
 mod stalls;
