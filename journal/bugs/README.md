@@ -88,6 +88,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [The last reading of a chaos run could lose a race with retention](last-reading-races-retention.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
 - [A leader counts on a follower that cannot write, although another could serve](leader-counts-on-a-follower-that-cannot-write.md)
+- [A leader counted on a follower whose disk hung, although a full one could serve](leader-counts-on-a-follower-whose-disk-hangs.md)
 - [A librdkafka consumer deadlocks if every node seems down while it checks its position](librdkafka-deadlocks-in-a-check.md)
 - [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
 - [A restarted node that had heard no peer said that its disk was full](lone-node-says-its-disk-is-full.md)
@@ -119,6 +120,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
 - [A shard stopped if one follower was full and the other could not hear the leader](one-way-cut-beside-a-full-follower.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
+- [No leader is elected while the only complete log is on a disk with no byte left (open)](only-complete-log-is-on-a-full-disk.md)
 - [Older Sarama, and a few other retries, had a batch stored again under a new epoch](other-libraries-double-under-a-new-epoch.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md)
 - [After an outage of over a day, producers are refused until an operator accepts the clocks](outage-of-over-a-day.md)
