@@ -10,6 +10,11 @@
 Only a leader sends entries, so node 3 stays empty although it has room. Without a leader, no trim can commit and free node 1.
 In [the similar bug](wiped-follower-has-no-room-for-its-copy.md), it is the wiped replica that lacks room.
 
+Seeds 53000308 and 53000929 end the same way, at `414251b` and `4abde0e`. The first shows that no disk need be lost: a replica that has restarted cannot tell whether it has forgotten entries.
+
+- In 53000308, node 2 has no byte left, and its log of shard 2 ends at entry 71. Nodes 1 and 3 have room, and have come back from power cuts with logs that end at 68 and 63. Neither backs a log that is behind node 2's.
+- In 53000929, node 1 has no byte left, and its log ends at entry 130. Node 3 was wiped and has copied up to 125, and node 2 has restarted, is nearly full and ends at 102.
+
 **What was tried.** Nothing was changed. The shard recovers by itself once that disk is given room. Do not vouch for the other replicas, since they lack acknowledged records.
 A fix would let a replica fetch committed entries from a peer that does not lead, or keep room for a vote and the log's tail in a preallocated file. Neither has been tried.
 

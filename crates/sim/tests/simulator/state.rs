@@ -164,3 +164,34 @@ fn a_job_that_does_not_announce_its_keys_is_restored_in_full_and_goes_on() {
     assert_eq!(scene.count("had not announced"), 1);
     scene.finish();
 }
+
+/// How many markers the keeper of the accounts replays in each of several lives of this length.
+fn replays_in_lives_of(life_ms: u64) -> Vec<u64> {
+    let mut scene = Scene::new(0.0);
+    let keeper = scene.job.tasks()[1];
+    let live = |_| {
+        scene.lose(true);
+        let (heir, end, mut replayed) = (scene.worker, scene.world.now() + ms(life_ms), 0);
+        while scene.world.now() < end {
+            scene.pay(1);
+            scene.world.run_for(ms(20));
+            let report = scene.job.report(&mut scene.world, heir, keeper).unwrap_or_default();
+            replayed = report.restored_slices.max(replayed);
+        }
+        replayed
+    };
+    let replays = (0..10).map(live).collect();
+    scene.finish();
+    replays
+}
+
+#[test]
+#[should_panic(expected = "each restore replays more than the last")]
+fn known_issue_a_task_that_is_restarted_every_second_never_trims_its_changelog() {
+    // The state is two accounts throughout.
+    let is_bounded = |replays: &[u64]| replays[9] <= 2 * replays[2];
+    let replays = replays_in_lives_of(2500);
+    assert!(replays[2] > 0 && is_bounded(&replays), "longer lives do not trim: {replays:?}");
+    let replays = replays_in_lives_of(1000);
+    assert!(is_bounded(&replays), "each restore replays more than the last: {replays:?}");
+}
