@@ -153,7 +153,10 @@ impl Standing {
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
         let is_over = self.is_vouched && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
-        let is_new = self.is_first_life && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
+        // But a folder that may stand in for an unmounted disk must hear whether its peers' do too.
+        let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
+        let is_new =
+            has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
         if !is_new && (!is_over || self.awaits_only_copy(own, placement)) {
             let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;

@@ -1,6 +1,6 @@
 //! A shard most of whose nodes start on empty folders stops, and goes on when their disks are back.
 
-use tagline_log::{NodeId, Role};
+use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Fate, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -47,5 +47,39 @@ fn vouching_for_one_of_them_goes_on_from_the_disk_that_is_left() {
     NODES[..2].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
     stage.wait_for("the shard to stop", |it| it.role(NODES[0]) == Role::Stranded);
     stage.vouch(NODES[0]);
+    stage.finish();
+}
+
+#[test]
+fn two_empty_folders_do_not_found_a_new_shard_one_after_the_other() {
+    let (mut stage, [sound, early, late, ..], new) = (Stage::group(3), NODES, ShardId(1));
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    [early, late].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    let disks = [early, late].map(|node| (node, stage.disk(node).snapshot()));
+    [early, late].into_iter().for_each(|node| stage.restart(node, |disk| disk.wipe()));
+    stage.wait_for("the shard to stop", |it| it.role(early) == Role::Stranded);
+    stage.run_for(ms(1000));
+
+    stage.stop(late, Stop::PowerCut);
+    [sound, early].into_iter().for_each(|node| stage.tell_of_unmade_shards(node));
+    stage.run_for(ms(10));
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(new, Placement::new(NODES[..3].to_vec()));
+    stage.announce(topology);
+    [sound, early].into_iter().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(2000));
+    stage.start(late).unwrap();
+    stage.offer_topology(late);
+    stage.run_for(ms(2000));
+
+    stage.isolate(sound);
+    stage.run_for(ms(3000));
+    let producer = stage.user_at(early);
+    stage.client(producer).publish(&[((Tag::local(new, 100, 0), 1, 20), None)]);
+    stage.run_for(ms(5000));
+    for (node, real) in disks {
+        stage.restart(node, |disk| disk.restore(&real));
+    }
     stage.finish();
 }
