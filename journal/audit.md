@@ -915,3 +915,31 @@ Both were right again at `7673f23`, after the fix for A, with 91,125 acknowledge
 - **D. `chaos --grow` could not read `bids` again**, and so did not show that what was acknowledged was kept. One partition answered `OffsetOutOfRange`. The likely cause is in the checker. Inputs are kept for two minutes and then trimmed as often as every second,
   and `trial/history.rs` starts at the first offset, and tries only twice. It does not print offsets, so a wrong first offset cannot be ruled out. Any run that lasts over two minutes can meet this.
 - **E. A consumer of the second run of 611 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as its stacks showed, and the audit hung in `close`. The cluster was well. It had got over the fault of C, though that took about 80 s.
+
+## The thirteenth round
+
+By an auditor who wrote none of the product, on a release build of `4abde0e`, with folders in memory, on a machine whose load was 40 to 55 on 32 cores.
+Runs 505, 611, 652, 709, 804, 806 to 810, 812, 901, 902, 904, 905, 907, 908, 910, 913, 1201 and 1202 were each made once, with their usual seeds, and all 21 were right.
+They have wrong clocks, TLS, moves, restores, full disks and a topic that is made again. Of 1,545,299 acknowledged records, none was lost or stored twice, and no row of billing was wrong.
+That leaves out the records that restores and skips undo on purpose. The twelfth round's findings C and E did not show in 611, but the load was far lower.
+
+`test_refusals` and `test_tools` were right. Nine cases were run once, and held: `lone-node-says-its-disk-is-full`, `skip-gives-up-an-acknowledged-entry`, `expired-offset-before-a-loss-gives-no-error`, `old-offset-in-a-topic-made-again`,
+`one-monotonic-clock-jumps`, `a-pause-carries-watermarks-ahead`, `user-is-told-a-stalled-job-is-well`, `forgotten-producer-doubles` and `new-epoch-doubles-a-retry`.
+Nothing else was repeated, so no other job than billing ran, and no Java, Sarama or franz-go client. T1 to T3 are still unmeasured.
+
+Two scenes were set by hand on a single node, with the clocks of `tests/cases/idle_producers.py`.
+
+- **Both clocks jumped eight days.** The records and a group's offset were kept, whereas a build from before [the fix](bugs/one-monotonic-clock-jumps.md) lost the offset.
+  The scene says nothing about forgotten producers: a retry on a crowded shard was answered as a duplicate with no offset, but so it was with no jump.
+- **Both clocks ran three hours ahead, in steps of two seconds.** All 20 records of a stream that keeps them for an hour were gone within 46 real seconds. With right clocks all 20 were there after 34.
+  The page of that fix admits this, and we know of no way for nodes to tell it from real time. But P7 makes no exception, and the README does not list it.
+
+All results were compared with the README's known issues and limits. **Now 47 promises held, 35 are broken, and 3 were not checked.** Only B13 and L13 were seen to break, and the others are broken by reading.
+
+| promise | change |
+| --- | --- |
+| O18, O19 | They hold again, since a lone node no longer says that its disk is full. |
+| B13, L13 | Clocks that all run fast delete records early. B13 was broken by a jump of both clocks before, and L13 had held. |
+| K5, K8 | A coordinator that has yet to hear that [a topic was made again](bugs/old-offset-in-a-topic-made-again.md) can lose a commit, or give an old offset. K5 was broken by a jump of both clocks before, and K8 had held. |
+| B1, B9, L1, L5 | They had held, but older entries touch them: [doubled retries](bugs/other-libraries-double-under-a-new-epoch.md), takeovers that read all timers, [a shard that is rolled back whole](bugs/shard-rolled-back-whole.md) and [a diverged replica](bugs/diverged-replica-serves.md). Nothing has got worse. |
+| B10, B15, J2, K4, K11, L2, L4, L10, L12, O4 | They are still broken, by known issues that have changed. |
