@@ -49,6 +49,18 @@ The host kept the machine's cores waiting for about 1 s at most during each turn
 | cores of log nodes | 3.63 (3.59 to 3.68) | 3.76 (3.73 to 3.77) |
 | cores of workers | 2.02 (2.01 to 2.16) | **2.67** (2.63 to 2.73) |
 
+## Billing again, at `4abde0e`
+
+The first command was repeated in the same way after later fixes. All six runs were right. The cost is as before.
+
+| billing | `76aff74` | `4abde0e` |
+| --- | --- | --- |
+| p50 | 9.7 (8.8 to 9.8) | 9.8 (9.4 to 10.0) |
+| p99 | 17.2 (17.0 to 78.3) | 17.5 (16.4 to 19.2) |
+| cores of log nodes and workers | 5.92 (5.72 to 6.08) | **7.35** (7.07 to 7.36) |
+
+In the run with a p99 of 78.3, the host kept the machine's cores waiting for 10 s. The failover and the takeover were not measured again.
+
 ## What was not measured
 
 All runs kept up with their load, but they are shorter than a window, so none counts as [held](../docs/billing.md). They had a sixtieth of the default attribution's state.

@@ -58,6 +58,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A consumer at an expired offset got no error while records that were given up followed the trim](expired-offset-before-a-loss-gives-no-error.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
 - [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
+- [Clocks that all run fast age records early (open)](fast-clocks-age-records-early.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
 - [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
@@ -162,6 +163,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
+- [A task that keeps restarting never trims its changelog, so each restore is longer (open)](short-lives-never-trim-the-changelog.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [`shard skip` without `--force` gave up an entry whose good copy was on a node that was cut off](skip-gives-up-an-acknowledged-entry.md)
 - [A follower with a slow disk was taken for absent in a new term](slow-follower-taken-for-absent-in-a-new-term.md)
@@ -195,6 +197,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
+- [Two folders whose disks were not mounted founded a new shard, and its records went with them](unmounted-founders-of-a-new-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)

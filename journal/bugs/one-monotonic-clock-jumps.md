@@ -48,5 +48,5 @@ newcomers wait that much longer. A snapshot has one number less, which changed f
 
 ## What remains
 
-A jump still ends the sessions of that coordinator's consumers, which costs a rebalance. Clocks that all run fast, or jump by under three seconds at a time, are believed.
+A jump still ends the sessions of that coordinator's consumers, which costs a rebalance. [Clocks that all run fast](fast-clocks-age-records-early.md), or jump by under three seconds at a time, are believed.
 The logged time follows a jump of both clocks, since that is what a suspension looks like. If the wall clocks are then put back by over 30 minutes, producers are refused until an operator accepts them.

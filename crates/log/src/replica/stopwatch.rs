@@ -102,6 +102,19 @@ mod tests {
         run(leads).elapsed_ns / 1_000_000_000
     }
 
+    /// Right clocks give the very same readings to a node that looks every two seconds.
+    #[test]
+    #[should_panic(expected = "records age by more than has passed")]
+    fn known_issue_clocks_that_all_run_fast_age_records_early() {
+        let dials = |real_second: u64| {
+            let time = Duration::from_secs(2 * real_second);
+            Dials { monotonic: time, wall_ns: time.as_nanos() as u64, running: time }
+        };
+        let stopwatch = (1..=100).map(dials).fold(Stopwatch::start(dials(0)), Stopwatch::at);
+        let aged_ns = stopwatch.elapsed_ns - stopwatch.paused_ns;
+        assert!(aged_ns <= 100_000_000_000, "records age by more than has passed");
+    }
+
     #[test]
     fn a_leap_of_both_clocks_is_a_pause_in_whichever_order_they_make_it() {
         for first in [(WEEK, 0), (0, WEEK), (WEEK, WEEK)] {
