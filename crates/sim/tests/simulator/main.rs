@@ -5,6 +5,7 @@ mod clean_stops;
 mod clocks;
 mod crowd;
 mod deferred_copies;
+mod doubtful_founders;
 mod full_disks;
 mod histories;
 mod holes;
