@@ -106,6 +106,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
+- [A shard took half a minute over a copy that it needed (open)](needed-copy-is-slow.md)
 - [A node with a new disk waited for ever beside two whole peers](new-disk-beside-drained-nodes.md)
 - [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
@@ -173,6 +174,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
 - [A task that turned without committing was never replaced.](stalled-task-is-never-replaced.md)
+- [A standby that had caught up could seem to be restoring for ever](standby-seems-to-restore-for-ever.md)
 - [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
 - [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
 - [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)
@@ -193,11 +195,13 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
+- [A shard that is added on two nodes that are still making up for lost disks does not start](two-wiped-founders-stop-a-new-shard.md)
 - [After a record of the catalog that could not be decoded, nodes took the catalog before it for the current one](undecodable-record-leaves-an-old-catalog.md)
 - [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
 - [Two folders whose disks were not mounted founded a new shard, and its records went with them](unmounted-founders-of-a-new-shard.md)
+- [Two spare nodes whose disks are not mounted found a new shard, and its records go with their folders](unmounted-spare-nodes-found-a-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)

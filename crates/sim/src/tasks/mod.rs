@@ -279,7 +279,8 @@ impl Deployment {
         Ok(std::mem::take(&mut world.client(again).output))
     }
 
-    fn duties_of(&mut self, worker: WorkerId) -> &mut BTreeMap<TaskId, Duty> {
+    /// What a worker will be told at its next briefing.
+    pub fn duties_of(&mut self, worker: WorkerId) -> &mut BTreeMap<TaskId, Duty> {
         self.duties.get_mut(&worker).expect("the worker lives")
     }
 }

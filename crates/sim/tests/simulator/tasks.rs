@@ -165,6 +165,20 @@ fn a_standby_may_die_or_freeze_at_every_step_of_its_promotion() {
 }
 
 #[test]
+fn a_standby_that_is_taken_away_and_given_back_while_its_thread_is_busy_reports_again() {
+    let mut scene = Scene::new(SETUP);
+    let (standby, task) = (scene.standby(), scene.job.tasks()[0]);
+    scene.world.run_for(ms(2500));
+    scene.job.hang(&mut scene.world, standby, task, ms(100));
+    let duties = std::mem::take(scene.job.duties_of(standby));
+    scene.job.brief(&mut scene.world, standby);
+    scene.world.run_for(ms(20));
+    *scene.job.duties_of(standby) = duties;
+    scene.job.brief(&mut scene.world, standby);
+    scene.wait_until(|it| it.is_all(standby, Phase::Following));
+}
+
+#[test]
 fn two_zombies_with_a_change_of_log_leader_between_them_are_both_refused() {
     let mut scene = Scene::new(SETUP);
     let mut zombies = vec![scene.first];

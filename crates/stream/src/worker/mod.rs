@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tagline_batch::Unpacker;
-use tagline_control::{Duties, JobId, TaskId, TaskReport};
+use tagline_control::{Duties, Duty, JobId, TaskId, TaskReport};
 use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
 
 use cpu::ThreadCpu;
@@ -134,7 +134,14 @@ impl Worker {
         let mut recipes = BTreeMap::<JobId, Recipe>::new();
         for (&task, &duty) in &duties.tasks {
             match self.runners.get_mut(&task) {
-                Some(runner) if runner.duty() == duty => continue,
+                Some(runner) if runner.duty() == duty => {
+                    // A busy thread misses duties that are soon replaced. If those lacked a standby,
+                    // its report was dropped, and it has no claim whose change would bring another.
+                    if duty == Duty::Standby {
+                        self.reported.remove(&task);
+                    }
+                    continue;
+                }
                 Some(runner) => {
                     runner.reassign(&mut Link { session, owners: &mut self.owners, task }, duty)
                 }
