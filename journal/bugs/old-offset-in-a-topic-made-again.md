@@ -7,20 +7,26 @@ topic's first records. Likewise, `ListOffsets` at such a node gave 0 as the end 
 **Cause.** A deletion is confirmed once [the topic's shards](writes-go-to-the-deleted-topic.md) have retired it. A coordinator went by its node's copy of the catalog alone, which can be
 half a second older, or more until a dead link is noticed. And a retired partition was described as an empty one.
 
-**Fix.** Before it answers `OffsetFetch`, a coordinator asks the shard of each topic's first partition whether that has been retired. If so, it answers `COORDINATOR_LOAD_IN_PROGRESS` until its catalog
-has caught up. `ListOffsets` and `OffsetForLeaderEpoch` answer `NOT_LEADER_OR_FOLLOWER` for a retired partition. Clients retry both errors.
+**Fix.** Before it answers `OffsetFetch` or saves an `OffsetCommit`, a coordinator makes sure that no deletion of the topic has been confirmed (`kafka/src/api/deletions.rs`). If it cannot, it answers
+`COORDINATOR_LOAD_IN_PROGRESS`. `ListOffsets` and `OffsetForLeaderEpoch` answer `NOT_LEADER_OR_FOLLOWER` for a retired partition. Clients retry both errors.
 
-**Test.** `no_offsets_of_a_deleted_topic_are_given_for_its_successor` in `tagline/tests/kafka/deletions.rs`.
+A confirmed deletion is known to every shard of the topic, and to the control shard, so the word of any one of them is enough. The coordinator asks its own shard if that has a partition of the topic, and otherwise another.
+If that one is silent, it asks all the others and the control shard. From the control shard it learns where the catalog's log ends, and then waits until its node has read that far.
 
-**Cost.** `OffsetFetch` takes one more question to each of those shards, and up to a second more while one of them has no leader.
-Every request pays that second, and a connection's requests are served in turn. So during such an outage a client that asks for one partition or one group at a time takes a second for each,
-and one that sends more than one such request a second, without waiting for answers, holds up its own heartbeats. This was found by reading, and not timed.
+At first only `OffsetFetch` was checked, at the shard of the topic's first partition, and it was answered unchecked if that was silent for a second. A commit for the new topic was saved under the old one,
+was acknowledged, and was gone once the node had caught up.
 
-**What remains.** All of it needs a node that has yet to hear of the deletion.
+**Tests.** `no_offsets_of_a_deleted_topic_are_given_for_its_successor` and `a_coordinator_with_an_old_catalog_saves_no_commit_under_the_deleted_topic`, which was an expected failure, are in `tagline/tests/kafka/deletions.rs`.
+Beside the check, `a_deleted_topic_never_passes_whichever_shards_are_silent` and `a_live_topic_is_doubted_only_if_all_its_shards_and_the_control_shard_are_silent` cover silent shards without I/O.
 
-- Its coordinator saves a commit for the new topic under the old one. The commit is acknowledged, and is gone once the node has caught up. A consumer fetches its offsets before it commits, so this takes a tool that only
-  commits, or a change of coordinator in between. The expected failure is `known_issue_a_coordinator_with_an_old_catalog_saves_a_commit_under_the_deleted_topic`. The same check would make every commit wait for its partitions' leaders.
-- If the old topic's shard is silent for a second, the coordinator answers unchecked. A refusal would keep a group from all its topics while one shard is down.
-- By reading, a fetch by name at such a leader gets `OFFSET_OUT_OF_RANGE`. That is also what sends a consumer of the old topic back to the start, so it was left.
+Two scenes were also run by hand, on five nodes and with a topic of one partition. In the first, its shard retired the topic, and then three nodes were paused. Before the fix the coordinator gave the old offset and took commits, and now it refuses both.
+In the second, the topic was alive, and two nodes were paused so that only its shard lost its leader. Every fetch and commit succeeded.
 
-The first two would go if a deletion also waited for every shard that keeps groups, and a coordinator's journal took no record from an older catalog. Then no stream could be deleted while any of those shards is down or full.
+**Cost.** A commit waits for one more question to a shard, which is a round of Raft, and so does `OffsetFetch`. This was not timed under load.
+While that shard has no leader, one request of a connection waits for a second, or two if further shards are silent, and those shards are then passed over for three seconds.
+If the control shard and all the shards of a topic are silent together, commits for that topic are refused, though not those for other topics. So is a whole `OffsetFetch` that would give an offset in it.
+A commit is also refused if its coordinator's own shard takes over three seconds to answer and no other shard answers in its place. No format changed.
+
+To make a deletion wait for every shard that keeps groups would have spared the other shards these questions. But no stream could then be deleted while any of those is down.
+
+**What was left as it is.** By reading, a fetch by name at a leader that has yet to hear of the deletion gets `OFFSET_OUT_OF_RANGE`. That is also what sends a consumer of the old topic back to the start.

@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use tagline_control::{Admin, Catalog, Stream};
-use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Tag};
+use tagline_log::{ADMISSION_TIME, Client, Foreign, NodeId, ShardId, Stamp, Tag};
 use tagline_security::{Gatekeeper, Login};
 use tokio::sync::watch;
 
@@ -37,6 +37,8 @@ pub struct Host {
     pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     /// The node's copy of the catalog.
     pub catalog: watch::Receiver<Catalog>,
+    /// How far the node has read the control shard's log, and the catalog as of there.
+    pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     /// Whether the node has started on a folder that was not empty, and so may be a backup.
     pub has_restarted: bool,
     /// The way to change the catalog.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tagline_log::{Client, ClusterIdentity, NodeId, Role, Server, ShardId};
+use tagline_log::{Client, ClusterIdentity, NodeId, Role, Server, ShardId, Stamp};
 use tokio::sync::watch;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,6 +40,7 @@ type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 pub struct Agent {
     catalog: watch::Receiver<Catalog>,
     routing: watch::Receiver<Catalog>,
+    progress: watch::Receiver<following::Progress>,
     tasks: JoinSet<()>,
 }
 
@@ -86,7 +87,7 @@ impl Agent {
             reporter,
             gap_reporter,
         ));
-        tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress));
+        tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress.clone()));
         tasks.spawn(following::follow_peers(
             client.clone(),
             server.id(),
@@ -104,7 +105,7 @@ impl Agent {
         ));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
-        Self { catalog, routing, tasks }
+        Self { catalog, routing, progress, tasks }
     }
 
     /// The newest catalog that this node has from the log, itself or through a peer. Its version is
@@ -117,6 +118,12 @@ impl Agent {
     /// their disks. That may be old, so it is for finding streams, and never for judging logins.
     pub fn routing_catalog(&self) -> watch::Receiver<Catalog> {
         self.routing.clone()
+    }
+
+    /// The stamp of the last entry that this node has read from the catalog's log, and the catalog
+    /// after it. Whoever knows where that log ends can tell whether this is current.
+    pub fn logged_catalog(&self) -> watch::Receiver<(Stamp, Catalog)> {
+        self.progress.clone()
     }
 
     /// Waits until a part of the agent has crashed, after which the node should too.

@@ -8,6 +8,7 @@ mod create_partitions;
 mod create_topics;
 mod delete_groups;
 mod delete_topics;
+mod deletions;
 mod describe_configs;
 mod describe_groups;
 mod fetch;

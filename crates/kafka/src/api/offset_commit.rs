@@ -16,6 +16,7 @@ use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use tagline_control::Right;
 use tagline_log::{ShardId, Stamp, Tag};
 
+use super::deletions::doubted_spaces;
 use super::list_offsets::describe;
 use super::{Call, Library, code_of};
 use crate::door::{PATIENCE, tag_of};
@@ -36,12 +37,12 @@ type Positions = BTreeMap<Partition, (Tag, Committed)>;
 pub struct SilentShards(BTreeMap<ShardId, Instant>);
 
 impl SilentShards {
-    fn may_ask(&self, shard: ShardId, now: Instant) -> bool {
+    pub fn may_ask(&self, shard: ShardId, now: Instant) -> bool {
         self.0.get(&shard).is_none_or(|&since| now >= since + PATIENCE)
     }
 
     /// The pauses of other shards begin again too, or two of them could take turns for ever.
-    fn note(&mut self, shard: ShardId, asked: Instant, now: Instant) {
+    pub fn note(&mut self, shard: ShardId, asked: Instant, now: Instant) {
         self.0.retain(|_, since| asked < *since + PATIENCE);
         self.0.values_mut().for_each(|since| *since = now);
         self.0.insert(shard, now);
@@ -116,10 +117,20 @@ async fn commit(
     {
         drop_inherited_epochs(&seat, group, &mut offsets)?;
     }
-    let unchecked = move_back_to_cuts(call, &seat, group, &mut offsets).await?;
-    let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
-    let offsets = checked.map(|(partition, (_, committed))| (partition, committed)).collect();
-    seat.surely(|coordinator, now| coordinator.commit(now, group, user, who, offsets)).await??;
+    let mut unchecked = move_back_to_cuts(call, &seat, group, &mut offsets).await?;
+    let tags = || offsets.values().map(|&(tag, _)| tag);
+    let doubted = doubted_spaces(call, group, tags().map(|tag| tag.space()).collect()).await?;
+    unchecked.extend(tags().filter(|tag| doubted.contains(&tag.space())));
+    seat.surely(|coordinator, now| {
+        // If the topic has been deleted since the check, its successor may have an offset by now.
+        let catalog = call.door.catalog();
+        let tags = offsets.values().map(|&(tag, _)| tag);
+        unchecked.extend(tags.filter(|tag| catalog.is_dead_space(tag.space())));
+        let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
+        let offsets = checked.map(|(partition, (_, committed))| (partition, committed)).collect();
+        coordinator.commit(now, group, user, who, offsets)
+    })
+    .await??;
     Ok(unchecked)
 }
 

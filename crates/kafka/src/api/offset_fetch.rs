@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
@@ -13,15 +12,11 @@ use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicNam
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
-use super::list_offsets::is_retired;
+use super::deletions::doubted_spaces;
 use super::{Call, code_of};
 use crate::answer_budget::COPY_PATIENCE;
 use crate::groups::{Committed, Ledger, Partition, Seat};
 use crate::leader_epoch::NO_EPOCH;
-use crate::partitions::ask_in_lots;
-
-/// A topic whose shard is silent for this long must not keep a group from its other topics.
-const DELETION_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The partitions of each topic, in order and without repeats.
 type Wanted = BTreeMap<TopicName, Vec<i32>>;
@@ -79,7 +74,7 @@ async fn offsets<'a>(
     wanted: Option<&Wanted>,
 ) -> Result<(Offsets, Option<SemaphorePermit<'a>>), ResponseError> {
     let seat = call.caller.seat(group)?;
-    check_for_deletions(call, &seat, group, wanted).await?;
+    let doubted = doubted_spaces(call, group, spaces_to_check(call, &seat, group, wanted)?).await?;
     let bytes = seat.hastily(|coordinator, _| match wanted {
         None => coordinator.ledger().offset_bytes_of(group),
         // The rest of the copy is in proportion to the request, and is counted with that.
@@ -104,34 +99,34 @@ async fn offsets<'a>(
     offsets.retain(|(topic, _), committed| {
         call.caller.may_see(topic) && !catalog.is_dead_space(committed.space)
     });
+    if offsets.values().any(|committed| doubted.contains(&committed.space)) {
+        return Err(CoordinatorLoadInProgress);
+    }
     Ok((offsets, turn))
 }
 
-/// Fails while this node's catalog has one of the topics although it has been deleted. A deletion is
-/// confirmed once the topic's shards know of it, and the coordinator may hear of it later.
-async fn check_for_deletions(
+/// The spaces that the wanted offsets are in, or that a commit might put them in meanwhile.
+fn spaces_to_check(
     call: &Call<'_>,
     seat: &Seat,
     group: &str,
     wanted: Option<&Wanted>,
-) -> Result<(), ResponseError> {
+) -> Result<BTreeSet<u32>, ResponseError> {
     let catalog = call.door.catalog();
-    let first_tag =
-        |topic: &str| catalog.stream(topic).filter(|_| call.caller.may_see(topic))?.tag(0);
-    let tags = match wanted {
-        Some(wanted) => Vec::from_iter(wanted.keys().filter_map(|topic| first_tag(topic))),
-        None => seat.hastily(|coordinator, _| {
-            let partitions =
-                coordinator.ledger().offsets(group).into_iter().flat_map(|it| it.keys());
-            let topics = BTreeSet::from_iter(partitions.map(|(topic, _)| topic.as_str()));
-            topics.into_iter().filter_map(first_tag).collect()
-        })?,
-    };
-    let client = &call.door.host.client.with_patience(DELETION_PATIENCE);
-    let answers =
-        ask_in_lots(tags, |&tag| catalog.home(tag), |shard, lot| client.describe(shard, lot));
-    let is_outdated = answers.await.iter().flatten().flatten().any(is_retired);
-    if is_outdated { Err(CoordinatorLoadInProgress) } else { Ok(()) }
+    let mut spaces: BTreeSet<_> = seat.hastily(|coordinator, _| {
+        let ledger = coordinator.ledger();
+        let space_of = |((topic, _), it): (&Partition, &Committed)| {
+            call.caller.may_see(topic).then_some(it.space)
+        };
+        match wanted {
+            None => ledger.offsets(group).into_iter().flatten().filter_map(space_of).collect(),
+            Some(wanted) => named(ledger, group, wanted).filter_map(space_of).collect(),
+        }
+    })?;
+    let topics = wanted.into_iter().flat_map(Wanted::keys);
+    spaces.extend(topics.filter_map(|topic| Some(call.caller.visible_stream(topic).ok()?.space)));
+    spaces.retain(|&space| !catalog.is_dead_space(space));
+    Ok(spaces)
 }
 
 /// Those of the wanted offsets that the group has.

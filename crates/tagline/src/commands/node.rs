@@ -222,6 +222,7 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         client,
         leading,
         catalog,
+        logged_catalog: agent.logged_catalog(),
         has_restarted,
         admin: admin.clone(),
         gatekeeper,

@@ -38,14 +38,17 @@ fn no_offsets_of_a_deleted_topic_are_given_for_its_successor() {
             Err(other) => Err(other),
         });
     }
-    // The coordinator does answer if the topic's shard is too slow to ask.
-    until(|| Ok(cluster.leader().committed() == Err(CoordinatorLoadInProgress)));
+    until(|| match cluster.leader().committed() {
+        Ok(offset) => panic!("the group was given {offset:?}"),
+        Err(error) => Ok(error == CoordinatorLoadInProgress),
+    });
 }
 
 #[test]
-#[should_panic(expected = "a commit was saved under the deleted topic")]
-fn known_issue_a_coordinator_with_an_old_catalog_saves_a_commit_under_the_deleted_topic() {
+fn a_coordinator_with_an_old_catalog_saves_no_commit_under_the_deleted_topic() {
     let cluster = cluster_with_old_catalogs();
-    persist(|| cluster.leader().commit(&offset_commit(2, String::new())));
-    panic!("a commit was saved under the deleted topic");
+    until(|| match cluster.leader().commit(&offset_commit(2, String::new())) {
+        Ok(()) => panic!("a commit was saved under the deleted topic"),
+        Err(error) => Ok(error == CoordinatorLoadInProgress),
+    });
 }
