@@ -11,7 +11,7 @@ It missed only records that were gone, but [the guarantees](../../docs/guarantee
 Retention takes that offset from a slice that it has seen at or next to the trim point, so it can be too low but never too high. Too high a one would send a consumer at a lost offset past sound records.
 
 **Tests.** The case `expired-offset-before-a-loss-gives-no-error`, which CI runs, was broken before the fix. The model in `control/src/retention/round/tests/model.rs` checks every trim, among losses, holds and failures:
-no offset that is kept is called expired, and every sound slice that goes is, unless a call has failed in that round or another leader has trimmed. `offsets_count_as_expired_only_once_their_trim_has_been_made` covers the shard's part.
+no offset that is kept is called expired, and every sound slice that goes is, unless another leader has trimmed in that round. `offsets_count_as_expired_only_once_their_trim_has_been_made` covers the shard's part.
 
 **A second fix.** The offset was at first found by forward searches, which fail if damage follows the trim point. That is just where a limit on age, or the hold of a job that has stopped, brings a trim.
 The store now answers a search for the last slice at or below a stamp (`Query::LastThrough`), which later damage does not hinder. It replaces a bisection of the offsets.
@@ -20,8 +20,14 @@ On a real node, 20 records expired while the next was damaged, and that was then
 
 **Cost.** Format 17 changed: an expiry, a tag's state and its description each have one more number, and there is one more query. A trim whose offset the round does not already know takes one more search. This has not been timed.
 
-**What remains.** A trim names no offset if that search fails too, because the shard is busy or the index is damaged at that place. It is made all the same, or damage could keep records from expiring.
-Nor is an offset recorded if a hold is placed during the round and keeps part of the trim back. If no later trim names one before a loss follows, a consumer at an offset that this one trim removed gets no error.
-One at an earlier offset does. `known_issue_a_trim_whose_every_search_fails_names_the_offsets_that_it_removes` is expected to fail.
+**A third fix.** A trim named no offset if that search failed too, as on a busy shard. It is now put off until the search succeeds, for up to 60 rounds, which take at least a minute. Other partitions are trimmed meanwhile.
+And no offset was recorded if a hold came during the round and kept part of the trim back. The leader now leaves such a trim out of its proposal, going by the holds in its state and in its entries in flight
+(`log/src/replica/expiries.rs`). The next round sees the hold, and trims up to it. Had every replica made that choice as it applied the entry, the meaning of existing logs would have changed, and with it the format.
 
-**A fix is left to try.** A trim whose search has failed could wait a few rounds, and a shard could skip an expiry that a new hold would cut short. That would leave only a damaged index.
+The tests are `a_trim_waits_until_its_offsets_can_be_looked_up`, the model, which no longer excuses a round in which a call has failed, and those in `log/tests/cluster/expiries.rs`.
+This costs a trim up to 60 rounds, so `a_search_that_runs_into_damage_keeps_nothing_from_expiring` now runs that many for the damaged partition. It still demands that the other is trimmed in the first.
+
+**What remains.** It takes damage at the trim point itself. If the search fails for 60 rounds in a row, the trim is made without an offset. To wait for ever would close this gap, but a damaged index
+could then keep records from expiring until the disk is full, which is the greater harm. `known_issue_a_trim_whose_searches_fail_for_a_minute_names_the_offsets_that_it_removes` is expected to fail.
+The search also passes over records that damage has taken from the leader, so it names too low an offset if those are the last that the trim removes. If every replica has lost them, no node knows which of their offsets had expired.
+In both cases, if no later trim names an offset before a loss follows, a consumer at an offset that only this trim removed gets no error. One at an earlier offset does.

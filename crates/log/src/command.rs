@@ -101,6 +101,7 @@ pub enum Command<B = Bytes> {
         version: u64,
         /// Each tag, the last stamp that is to go, and an offset below which no slice has a later
         /// stamp. That becomes its [`TagInfo::expired_below`], unless a hold keeps the trim back.
+        /// The leader therefore leaves such a trim out altogether, if its offset is above zero.
         trims: Vec<(Tag, Stamp, u64)>,
     },
     /// Gives up slices, so that reads pass over them. The leader takes it only for ranges that it

@@ -24,7 +24,7 @@ use tagline_log::{
     TagInfo,
 };
 
-use round::{Floors, Round};
+use round::{Delays, Floors, Round};
 use sizes::Usage;
 pub use sizes::{SizeReport, Sizes, StreamSize};
 
@@ -57,6 +57,7 @@ pub trait Cluster {
 pub struct Trimmer {
     floors: Floors,
     usage: Usage,
+    delays: Delays,
     /// The last policy that the shard took from this node.
     policy: Policy,
     /// What the last complete round started from, and until when another would find nothing new.
@@ -122,7 +123,7 @@ impl Trimmer {
         };
         let expired = try_join_all(BTreeSet::from_iter(limits).into_iter().map(older_than)).await?;
         let round = Round { cluster, catalog, shard, expired: expired.into_iter().collect() };
-        round.run(&tags, &mut self.floors, &mut self.usage).await?;
+        round.run(&tags, &mut self.floors, &mut self.usage, &mut self.delays).await?;
         Ok(tags.iter().filter_map(|info| round.pause(info)).fold(LONGEST_PAUSE, Duration::min))
     }
 }

@@ -24,6 +24,13 @@ const SEEKS_AT_ONCE: usize = 128;
 /// [`Partition::ends`].
 const REMEMBERED_ROUNDS: u32 = 64;
 
+/// For how many rounds in a row a trim is put off because its offset cannot be looked up. It is then
+/// made without one, or an index that stays damaged would keep records from ever expiring.
+const UNNAMED_ROUNDS: u32 = 60;
+
+/// For each tag whose trim had no offset in the last round, for how many rounds that has been so.
+pub(super) type Delays = BTreeMap<Tag, u32>;
+
 /// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
 /// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
 pub(super) type Floors = BTreeMap<Tag, (Retention, Mark, VecDeque<Mark>)>;
@@ -70,6 +77,7 @@ impl<C: Cluster> Round<'_, C> {
         tags: &[TagInfo],
         floors: &mut Floors,
         usage: &mut Usage,
+        delays: &mut Delays,
     ) -> Result<(), Failure> {
         let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
         for some in releases.chunks(MAX_OPERATION_TAGS) {
@@ -108,10 +116,16 @@ impl<C: Cluster> Round<'_, C> {
             .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
             .collect();
         let mut unnamed = Vec::from_iter(trims.iter_mut().filter(|(.., offset)| *offset == 0));
+        let mut failed = Delays::new();
         for some in unnamed.chunks_mut(SEEKS_AT_ONCE) {
             let named = join_all(some.iter_mut().map(|trim| self.name_offset(trim))).await;
             outcome = outcome.and(self.first_failure(&named).await?);
+            for ((tag, ..), _) in some.iter().zip(named).filter(|(_, named)| named.is_err()) {
+                failed.insert(*tag, delays.get(tag).map_or(1, |it| it.saturating_add(1)));
+            }
         }
+        *delays = failed;
+        trims.retain(|(tag, ..)| delays.get(tag).is_none_or(|&rounds| rounds > UNNAMED_ROUNDS));
         trims.extend(remnants);
         for some in trims.chunks(MAX_OPERATION_TAGS) {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };

@@ -13,6 +13,7 @@ use super::Replica;
 use super::awaited_input::{AwaitedInput, LeftOut};
 use super::clock_reader::ClockReader;
 use super::entry::{self, Payload};
+use super::expiries::{Holds, drop_held_trims};
 use super::follower_lag::FollowerLag;
 use super::room::{Stalls, UnansweredTicks, takes_room};
 use super::steering::Steering;
@@ -56,6 +57,7 @@ struct InFlight {
     /// One for each command.
     askers: Vec<(Asker, LeftOut)>,
     queries: Vec<(Asker, Query)>,
+    holds: Holds,
 }
 
 impl Leadership {
@@ -204,6 +206,9 @@ impl Replica {
                 }
             }
             leadership.queued_bytes -= bytes;
+            let unapplied = leadership.in_flight.iter().map(|entry| &entry.holds);
+            let unapplied = (leadership.term == self.applied.term).then_some(unapplied);
+            let holds = drop_held_trims(&mut commands, &self.state, unapplied);
 
             let (clock, now) = leadership.clock_reader.take(self.shard, &self.state.clock, cx);
             leadership.promised = leadership.promised.max(now);
@@ -237,6 +242,7 @@ impl Replica {
                 is_in_value_log,
                 askers,
                 queries,
+                holds,
             });
         }
     }

@@ -16,6 +16,7 @@ mod copier;
 mod cut_off;
 mod election;
 mod entry;
+mod expiries;
 mod feed;
 mod follower_lag;
 mod halt;

@@ -119,7 +119,7 @@ impl Tags {
         self.states.get(&tag).map_or(&[], |state| &state.guests)
     }
 
-    pub(super) fn holds(&self, tag: Tag) -> &[(HolderId, Stamp)] {
+    pub fn holds(&self, tag: Tag) -> &[(HolderId, Stamp)] {
         self.states.get(&tag).map_or(&[], |state| &state.holds)
     }
 

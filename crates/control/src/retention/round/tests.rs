@@ -95,31 +95,52 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
     (tags, catalog)
 }
 
-#[test]
-fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
-    let (tags, catalog) = orders(Retention::DEFAULT);
-    for sound in [None, Some(Stamp(10))] {
-        let cluster = DamagedShard { sound, missing: Vec::new(), trims: RefCell::default() };
+/// The trims of each of so many rounds, if the first 50 records have expired and no trim takes effect.
+/// `sound` is given the round's number.
+fn rounds(tags: &[TagInfo], count: u32, sound: impl Fn(u32) -> Option<Stamp>) -> Vec<Vec<Trim>> {
+    let catalog = orders(Retention::DEFAULT).1;
+    let (mut floors, mut usage, mut delays) = Default::default();
+    let round = |number| {
+        let (sound, missing) = (sound(number), Vec::new());
+        let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
         let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
         let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-        let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
-        assert_eq!(outcome, Some(Err(Refusal::Busy.into())), "it must be tried again");
-        let trims = Vec::from_iter(cluster.trims.take().into_iter().map(|it| (it.0, it.1)));
+        let outcome = round.run(tags, &mut floors, &mut usage, &mut delays).now_or_never();
+        let is_whole = sound == Some(Stamp::MAX);
+        assert!(is_whole || outcome == Some(Err(Refusal::Busy.into())), "it must be tried again");
+        cluster.trims.take()
+    };
+    (0..count).map(round).collect()
+}
+
+#[test]
+fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
+    let tags = orders(Retention::DEFAULT).0;
+    for sound in [None, Some(Stamp(10))] {
+        let rounds = rounds(&tags, UNNAMED_ROUNDS + 1, |_| sound);
+        let other = (tags[1].tag, Stamp(50), 50);
+        assert!(rounds.iter().all(|it| it.contains(&other)), "another partition has to wait");
+        let trims = Vec::from_iter(rounds.last().unwrap().iter().map(|it| (it.0, it.1)));
         assert_eq!(trims, [0, 1].map(|at| (tags[at].tag, Stamp(50))));
     }
 }
 
-/// The trim of a partition whose first 50 records have expired, and whose searches fail after `sound`.
+/// The first trim of a partition whose searches fail after `sound`.
 fn trim_beside_damage(sound: u64, hold: Option<u64>) -> (u64, u64) {
-    let (mut tags, catalog) = orders(Retention::DEFAULT);
+    let mut tags = orders(Retention::DEFAULT).0;
     tags[0].holds.extend(hold.map(|it| (HolderId(u64::MAX), Stamp(it))));
-    let (sound, missing) = (Some(Stamp(sound)), Vec::new());
-    let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
-    let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
-    let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-    round.run(&tags[..1], &mut Floors::new(), &mut Usage::default()).now_or_never();
-    let (_, end, offset) = cluster.trims.take()[0];
+    let (_, end, offset) = rounds(&tags[..1], 1000, |_| Some(Stamp(sound))).concat()[0];
     (end.0, offset)
+}
+
+#[test]
+fn a_trim_waits_until_its_offsets_can_be_looked_up() {
+    let tags = orders(Retention::DEFAULT).0;
+    for failures in [1, UNNAMED_ROUNDS] {
+        let sound = |round| (round >= failures).then_some(Stamp::MAX);
+        let trims = rounds(&tags[..1], failures + 1, sound).concat();
+        assert_eq!(trims, [(tags[0].tag, Stamp(50), 50)], "a consumer would get no error");
+    }
 }
 
 /// Otherwise the records that it removes would pass for lost ones, once the damage is given up.
@@ -131,7 +152,7 @@ fn a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes() {
 
 #[test]
 #[should_panic(expected = "a consumer at one of these would get no error")]
-fn known_issue_a_trim_whose_every_search_fails_names_the_offsets_that_it_removes() {
+fn known_issue_a_trim_whose_searches_fail_for_a_minute_names_the_offsets_that_it_removes() {
     let (end, offset) = trim_beside_damage(10, None);
     assert_eq!(end, 50);
     assert_eq!(offset, 50, "a consumer at one of these would get no error");
@@ -146,7 +167,9 @@ fn nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up()
     let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
     let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp::ZERO)].into();
     let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-    let outcome = round.run(&tags, &mut Floors::new(), &mut Usage::default()).now_or_never();
+    let outcome = round
+        .run(&tags, &mut Floors::new(), &mut Usage::default(), &mut Delays::new())
+        .now_or_never();
     assert_eq!((outcome, cluster.trims.take()), (Some(Ok(())), vec![]));
 }
 
@@ -175,7 +198,9 @@ impl Lossy {
         let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
         let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(expired))].into();
         let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-        let outcome = round.run(&tags[..1], &mut self.floors, &mut Usage::default()).now_or_never();
+        let outcome = round
+            .run(&tags[..1], &mut self.floors, &mut Usage::default(), &mut Delays::new())
+            .now_or_never();
         assert_eq!(outcome, Some(Ok(())));
         self.trimmed = cluster.trims.take().first()?.1;
         Some(self.trimmed.0)

@@ -18,7 +18,7 @@ struct Model {
     slices: Vec<(Mark, bool)>,
     info: TagInfo,
     searches: usize,
-    /// Whether a call has failed in this round, or another leader has trimmed.
+    /// Whether another leader has trimmed in this round.
     is_disturbed: bool,
 }
 
@@ -98,7 +98,6 @@ impl Cluster for RefCell<Model> {
         if !model.is_calm {
             model.change();
             if model.rng.random_bool(0.1) {
-                model.is_disturbed = true;
                 return Err(Failure::Unknown);
             }
         }
@@ -138,7 +137,11 @@ fn round(cluster: &RefCell<Model>, floors: &mut Floors) {
     let catalog = orders(model.retention).1;
     drop(model);
     let round = Round { cluster, catalog: &catalog, shard: SHARD, expired };
-    round.run(&tags, floors, &mut Usage::default()).now_or_never().unwrap().ok();
+    round
+        .run(&tags, floors, &mut Usage::default(), &mut Delays::new())
+        .now_or_never()
+        .unwrap()
+        .ok();
 }
 
 fn any_retention(rng: &mut StdRng) -> Retention {
