@@ -24,5 +24,9 @@ A type with a hand-written visitor is probed up to 256 times more for each of th
 **What remains.** A part that is read only after some other value, such as a large magic number, or after two values together, is not compared
 (`known_issue_a_part_that_is_read_only_after_a_large_number_can_change_its_type`). No probe can close that gap. Whatever values it tries, there is a 64-bit kind that it
 does not, and two versions that differ only behind that kind answer every probe alike. To refuse all hand-written visitors would refuse honest types of other crates.
-What could work is to store a hash of its layout with each value, and stop a task that reads another. That finds the change only after the upgrade, and we did not build it.
+The stored bytes cannot close it either, because they name no types: the byte 2 is the `u64` 2 and the `i64` 1, and each version writes back exactly what it has read.
+
+So no fix is possible that goes by the two programs' probes and by state as it is stored now. One that stores more is possible, and was not attempted. It would keep a hash of its layout with each such value, and stop a task that reads another.
+That changes the format of every job's state, and it finds the change only after the upgrade has been accepted.
+
 A program built with `panic = "abort"` still ends if a type panics.
