@@ -2,7 +2,7 @@
 
 | seam | promise | outcome |
 | --- | --- | --- |
-| A topic is made again, and a group's coordinator has an old catalog | A topic that is made again holds nothing of the old. | [The old offset was given](../bugs/old-offset-in-a-topic-made-again.md). It is fixed, but a commit can still be saved under the old topic. |
+| A topic is made again, and a group's coordinator has an old catalog | A topic that is made again holds nothing of the old. | [The old offset was given](../bugs/old-offset-in-a-topic-made-again.md). It is fixed, and so are commits that were saved under the old topic. |
 | The same, and any node is asked for the topic's end | A query reflects all that was acknowledged. | It gave 0. That has the same cause, and is fixed. |
 | A stream is deleted, or a job removed, between two steps of a move | Nothing is written after the confirmation. | It held, by reading: the policy goes to both homes, and each step leaves out what is retired. |
 | A job starts on an output that is being moved | Only a job writes its outputs. | It held, by reading: the start is refused, and a later move gives the new home its policy first. |
