@@ -1,10 +1,16 @@
-# A shard took half a minute over a copy that it needed (open)
+# A copy that commits needed waited half a minute for peers that were gone
 
-**How it showed.** Seed 61001001 of `simulate state` fails with "waited 30s for the cluster to recover". It was one of about 23,000 fresh seeds of that subject. No record was lost or doubled.
+**How it showed.** Seed 61001001 of `simulate state` failed with "waited 30s for the cluster to recover". It was one of about 23,000 fresh seeds of that subject. No record was lost or doubled.
 
-**Cause.** This is not confirmed. Node 2 begins a copy at 2.6 s, after it has slowed its copying to the lowest rate, 128 KiB/s. Two of the shard's five replicas are then destroyed.
-Node 2 begins its next copy only at 31 s, and the replacements are added at 33 s. They are still copying when the wait ends. So the shard is slow and not stuck, and the lead is that a copy stays throttled although the shard is waiting for it.
+**Cause.** The pacer was suspected, and is not the cause: a trace of every page shows that the copying node got none at all from 4.4 s to 28.7 s, with allowance to spare.
+A replica asks its peers for a page in turn, and doubles its wait after each request that times out, from half a second up to eight. Two of the five replicas had been destroyed, and for some seconds
+the others could not serve. The requests to the two dead ones took the wait to its limit, and each further round then spent 16 s on them. They could not be removed from the group, since that commit needed the copy.
 
-**What was tried.** Nothing yet.
+**Fix.** A peer that has said nothing at all since its previous request gets only the shortest wait, and its timeout does not double the wait for the others (`log/src/replica/copier/slow_links.rs`).
+Followers seldom hear each other, so once a request has timed out, each further one goes with a probe, which a living node echoes without its disk. A peer that is only slow therefore gets its long wait as before.
+A page that is still arriving also prolongs the wait as before. Only the time at which a request is repeated has changed, so safety does not depend on any of this.
 
-**Test.** `known_issue_a_shard_that_has_lost_two_of_five_can_take_half_a_minute_over_a_copy` in `crates/sim/tests/simulator/sample.rs` runs that seed. There is no case.
+**Tests.** In `crates/sim/tests/simulator/lagging.rs`, `a_copy_that_commits_need_does_not_wait_long_for_peers_that_are_gone` builds the scene for outages of eight lengths, and fails without the fix.
+`a_copy_still_waits_for_followers_that_are_only_slow_to_read` guards the other side. The seed passes. There is no case.
+
+**Cost.** Two small messages for each request after a timeout, of a kind that the protocol already had. A peer that dies just before it is asked can still cost one long wait.

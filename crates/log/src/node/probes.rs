@@ -2,6 +2,7 @@
 //!
 //! They are sent only while another link loses packets and neither of its ends has been found sick.
 //! Each is echoed back and forth, because messages that are sent together share one packet.
+//! A copy whose requests time out also sends one with each request, to learn whether the peer lives.
 
 use super::Route;
 use super::context::Context;
@@ -30,6 +31,11 @@ impl Context {
                 self.send_contents(peer, Route::Live, Contents::Probe { echoes: ECHOES });
             }
         }
+    }
+
+    /// Has `peer` send something back, which needs neither its disk nor a replica.
+    pub fn ask_for_echo(&mut self, peer: NodeId) {
+        self.send_contents(peer, Route::Live, Contents::Probe { echoes: 1 });
     }
 
     pub(super) fn echo_probe(&mut self, peer: NodeId, echoes: u8) {

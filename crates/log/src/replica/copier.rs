@@ -31,7 +31,7 @@ const PAGES_PER_WANT: usize = 1 << MAX_DOUBLINGS;
 pub(super) const MAX_DOUBLINGS: u8 = 3;
 /// Whether the copy gains on its shard is judged after so many pages.
 const PAGES_PER_LAP: u32 = 8;
-/// When a request is taken for lost. Doubles while no page comes, in case it is only slow.
+/// When a request is taken for lost. [Doubles](slow_links) while no page comes from peers that live.
 const PATIENCE_TICKS: u32 = 50;
 
 #[derive(Default)]
@@ -39,9 +39,11 @@ pub(super) struct Copier {
     pub wants: VecDeque<Want>,
     /// The request for the first want, if one is out.
     pub request: Option<u64>,
-    /// The peer that the last request went to, and when.
+    /// The peer that the last request went to, and when each peer was last asked.
     asked: Option<NodeId>,
-    asked_tick: u64,
+    asked_ticks: BTreeMap<NodeId, u64>,
+    /// Whether that peer had said nothing at all since its previous request.
+    is_asked_silent: bool,
     last_id: u64,
     /// Ticks until that request is given up, or until the next may be sent.
     wait_ticks: u32,
@@ -143,7 +145,7 @@ impl Copier {
     pub fn handle_tick(&mut self) {
         self.wait_ticks = self.wait_ticks.saturating_sub(1);
         if self.wait_ticks == 0 && self.request.is_some() {
-            self.timeouts += 1;
+            self.timeouts += u32::from(!self.is_asked_silent);
             self.fail();
         }
     }
@@ -323,8 +325,7 @@ impl Replica {
             let request = Message::Copy { id, tags, through, past: self.past, doublings };
             let peer = peers[copier.turn % peers.len()];
             self.send(peer, request, cx);
-            (self.copier.asked, self.copier.asked_tick) = (Some(peer), cx.ticks);
-            self.copier.wait_ticks = PATIENCE_TICKS << self.copier.timeouts.min(4);
+            self.copier.begin_wait(peer, cx);
             (self.copier.request, self.copier.last_id) = (Some(id), id);
         }
     }

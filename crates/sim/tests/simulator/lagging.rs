@@ -1,7 +1,8 @@
-//! A leader reports the replicas that do not keep up, whatever they take themselves for.
+//! A leader reports the replicas that do not keep up, whatever they take themselves for, and their
+//! copies catch up.
 
 use tagline_log::{NodeId, Role, Tag, Tuning};
-use tagline_sim::{Shape, World, ms};
+use tagline_sim::{Shape, Stop, World, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
 
@@ -89,4 +90,44 @@ fn a_copy_gains_on_a_shard_that_grows_by_more_than_two_pages_in_each_sync() {
 #[should_panic(expected = "failed: after")]
 fn known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_pages() {
     catches_up_under_load(256, 30, 80);
+}
+
+/// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.
+fn group_with_a_copy_beginning() -> Stage {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    stage.isolate(NODES[4]);
+    (0..300).for_each(|_| _ = stage.save(writer, ORDERS));
+    stage.heal();
+    stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
+    stage
+}
+
+#[test]
+fn a_copy_that_commits_need_does_not_wait_long_for_peers_that_are_gone() {
+    // Peers are asked in turn, so the outage ends at each point of a round.
+    for outage_ms in (10_000..40_000).step_by(4100) {
+        let mut stage = group_with_a_copy_beginning();
+        NODES[1..3].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+        stage.isolate(NODES[4]);
+        stage.run_for(ms(outage_ms));
+        assert_eq!(stage.role(NODES[4]), Role::CatchingUp);
+        stage.heal();
+        let healed_at = stage.now();
+        stage.writer(HOME);
+        let waited = stage.now() - healed_at;
+        assert!(waited < ms(5000), "a commit took {waited:?} after an outage of {outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_copy_still_waits_for_followers_that_are_only_slow_to_read() {
+    let mut stage = group_with_a_copy_beginning();
+    stage.slow_reads(NODES[0], ms(60_000));
+    NODES[1..4].iter().for_each(|&node| stage.slow_reads(node, ms(1500)));
+    let deadline = stage.now() + ms(120_000);
+    while stage.role(NODES[4]) == Role::CatchingUp {
+        assert!(stage.now() < deadline, "the copy never ended");
+        stage.run_for(ms(100));
+    }
 }

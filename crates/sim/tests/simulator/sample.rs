@@ -96,13 +96,6 @@ fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
 }
 
 #[test]
-#[should_panic(expected = "waited 30s for the cluster to recover")]
-fn known_issue_a_shard_that_has_lost_two_of_five_can_take_half_a_minute_over_a_copy() {
-    let breaches = Trial { subject: Subject::State, ..Trial::new(61_001_001) }.run().breaches;
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-#[test]
 fn a_job_keeps_every_promise_on_a_sample_that_reaches_its_rare_branches() {
     passes_and_reaches(Subject::Job, 25, &JOB_BRANCHES);
 }
