@@ -54,4 +54,4 @@ All of these were taken while the machine was busy with other work (load average
 - A replay cuts chunks at other entries than the task did, and could leave survivors that nobody wrote again: 4.5 MB of changelog for
   1 MB of state, in a test that had passed by luck. A takeover now reviews those chunks at once.
 - A standby cannot rewrite survivors, because it writes nothing. It keeps their chunk until it sees the task do so.
-- A standby a few milliseconds behind would be trimmed past whenever state is tiny. Trims are sent a second after they became safe.
+- A standby a few milliseconds behind would be trimmed past whenever state is tiny. Trims are sent a second after they became safe, except [the first after a takeover](bugs/short-lives-never-trim-the-changelog.md).

@@ -170,6 +170,12 @@ impl Deployment {
         job.revision += 1;
     }
 
+    /// Has the job keep its markers for so long beyond need. It must come before any task starts.
+    pub fn keep_history(&mut self, history: Duration) {
+        let params = &mut Arc::make_mut(&mut self.job).plan.release.params;
+        params.insert("history".into(), format!("{}ms", history.as_millis()));
+    }
+
     /// Lets a worker's tasks fail, which otherwise ends the run.
     pub fn allow_failures(&self, world: &mut World, worker: WorkerId) {
         world.client(worker).may_fail = true;

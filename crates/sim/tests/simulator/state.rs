@@ -18,9 +18,13 @@ struct Scene {
 impl Scene {
     /// The job with several sealed indexes, whose entries later payments will recall.
     fn new(cache_fault_chance: f64) -> Self {
+        Self::with(|job| job.cramp_memory(cache_fault_chance))
+    }
+
+    fn with(adjust: impl FnOnce(&mut Deployment)) -> Self {
         let mut world = World::new(SHAPE, 1);
         let mut job = Deployment::new(&mut world, SETUP);
-        job.cramp_memory(cache_fault_chance);
+        adjust(&mut job);
         let worker = job.hire(&mut world);
         let mut scene = Self { world, job, worker, paid: 0 };
         scene.hand_over(worker);
@@ -166,8 +170,7 @@ fn a_job_that_does_not_announce_its_keys_is_restored_in_full_and_goes_on() {
 }
 
 /// How many markers the keeper of the accounts replays in each of several lives of this length.
-fn replays_in_lives_of(life_ms: u64) -> Vec<u64> {
-    let mut scene = Scene::new(0.0);
+fn replays_in_lives_of(mut scene: Scene, life_ms: u64, lives: usize) -> Vec<u64> {
     let keeper = scene.job.tasks()[1];
     let live = |_| {
         scene.lose(true);
@@ -180,18 +183,30 @@ fn replays_in_lives_of(life_ms: u64) -> Vec<u64> {
         }
         replayed
     };
-    let replays = (0..10).map(live).collect();
+    let replays = (0..lives).map(live).collect();
     scene.finish();
     replays
 }
 
 #[test]
-#[should_panic(expected = "each restore replays more than the last")]
-fn known_issue_a_task_that_is_restarted_every_second_never_trims_its_changelog() {
-    // The state is two accounts throughout.
-    let is_bounded = |replays: &[u64]| replays[9] <= 2 * replays[2];
-    let replays = replays_in_lives_of(2500);
-    assert!(replays[2] > 0 && is_bounded(&replays), "longer lives do not trim: {replays:?}");
-    let replays = replays_in_lives_of(1000);
-    assert!(is_bounded(&replays), "each restore replays more than the last: {replays:?}");
+fn a_task_trims_its_changelog_however_short_its_lives_are() {
+    // The state is two accounts throughout, and the keeper saves 50 markers a second.
+    for life_ms in [300, 1000, 2500] {
+        let replays = replays_in_lives_of(Scene::new(0.0), life_ms, 20);
+        let most = *replays.iter().max().unwrap();
+        assert!(most <= 150, "each restore replays more than the last: {replays:?}");
+        // A short replay can end before it is reported.
+        assert!(most > 0 || life_ms < 2500, "no replay was reported");
+    }
+}
+
+#[test]
+fn short_lives_neither_cut_a_jobs_history_short_nor_keep_it_for_ever() {
+    let scene = Scene::with(|job| {
+        job.cramp_memory(0.0);
+        job.keep_history(ms(3000));
+    });
+    // That history is 150 markers, and the lives save 1,500 in all.
+    let replays = replays_in_lives_of(scene, 500, 60);
+    assert!(replays[20..].iter().all(|replay| (150..500).contains(replay)), "{replays:?}");
 }

@@ -14,7 +14,7 @@ use super::inputs::{Input, Reached};
 use crate::millis;
 
 /// After a longer gap between two looks at the clock, the worker was paused or its clock has jumped.
-const MAX_GAP: Duration = Duration::from_secs(3);
+pub(super) const MAX_GAP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -30,7 +30,7 @@ impl Task {
     pub fn pass_time(&mut self, now: Duration) -> bool {
         let last_look = self.catch_up.last_look.replace(now).unwrap_or(now);
         let elapsed = now.saturating_sub(last_look).min(MAX_GAP);
-        self.pinning.running_time += elapsed;
+        self.pinning.pass_time(now);
         // While the log does not answer, a partition only seems quiet.
         let end = std::mem::replace(&mut self.catch_up.changelog_end, self.markers.end());
         let may_rise = self.markers.is_saved_to(end) && !self.step.is_deferring();

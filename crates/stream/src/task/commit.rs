@@ -51,6 +51,7 @@ impl Cadence {
 impl Task {
     /// The next record to append, if one is due. Call it after every turn, until it gives none.
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
+        self.pinning.pass_time_if_young(now);
         if self.has_changes() || self.cadence.is_wanted {
             self.cadence.changed_at.get_or_insert(now);
         }

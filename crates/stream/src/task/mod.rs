@@ -281,7 +281,7 @@ impl Task {
             }
         });
         self.inputs.regroup(self.pacing.apart());
-        self.pinning.resume(self.lanes[0].graph.history);
+        self.inherit_trims();
         self.suspect = suspect;
         self.cadence.is_opening = instance == 1;
         Ok(())

@@ -2,6 +2,9 @@
 //!
 //! Pins are worked out at a commit, and given out a whole sweep after that commit was saved. So
 //! they are safe whoever runs the task next, and a standby that is a little behind is not cut off.
+//!
+//! An instance may end before its second sweep. So its successor trims the changelog as far as the
+//! commit that it restored allows, as soon as it has saved a marker of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,12 +13,15 @@ use tagline_control::TaskId;
 use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 
 use super::Task;
+use super::catch_up::MAX_GAP;
 use super::history::SavedTrims;
 use super::inputs::Input;
 use crate::flow::Feed;
 
 /// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
 const LAST_REPEAT_SWEEPS: u32 = 32;
+/// Until a task has run for this long, it does not rely on sweeps to tell it the time.
+const YOUTH: Duration = Duration::from_secs(1);
 
 /// Holds to place, and then trims to make.
 #[derive(Default)]
@@ -48,15 +54,28 @@ pub(super) struct Pinning {
     idle_sweeps: u32,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
     delayed: VecDeque<(Duration, Position)>,
-    /// The clock for those. It leaves out the leaps of the worker's: see [`Task::pass_time`].
-    pub running_time: Duration,
+    /// The clock for those. It leaves out the leaps of the worker's.
+    running_time: Duration,
+    /// What the worker's clock showed when that was last moved on.
+    last_look: Option<Duration>,
+    /// The trim of the changelog that earlier instances may not have lived to make, with the place
+    /// up to which markers must be saved first.
+    inherited: Option<(u64, Position)>,
     pub saved_trims: SavedTrims,
 }
 
 impl Pinning {
-    /// Takes over the trims for which earlier instances were waiting.
-    pub fn resume(&mut self, history: Duration) {
-        self.delayed = self.saved_trims.resume(history).collect();
+    pub fn pass_time(&mut self, now: Duration) {
+        let last_look = self.last_look.replace(now).unwrap_or(now);
+        self.running_time += now.saturating_sub(last_look).min(MAX_GAP);
+    }
+
+    /// Moves the clock on whenever that doubles it, so that half of even the shortest life counts.
+    pub fn pass_time_if_young(&mut self, now: Duration) {
+        let doubles = |last_look| now.saturating_sub(last_look) > self.running_time;
+        if self.running_time < YOUTH && self.last_look.is_none_or(doubles) {
+            self.pass_time(now);
+        }
     }
 
     /// What to give out in a sweep that has no new pins.
@@ -82,6 +101,26 @@ impl Pinning {
 }
 
 impl Task {
+    /// Takes over the trims of earlier instances. Called when the replay has ended, so that all that
+    /// the task knows is in saved markers.
+    pub(super) fn inherit_trims(&mut self) {
+        let (history, pinning) = (self.lanes[0].graph.history, &mut self.pinning);
+        pinning.delayed = pinning.saved_trims.resume(history).collect();
+        let trim = match history.is_zero() {
+            true => self.markers.trim_point(self.changelog.needed_from()),
+            false => pinning.delayed.iter().rfind(|it| it.0.is_zero()).map(|it| it.1),
+        };
+        pinning.inherited = trim.map(|trim| (self.markers.end() + 1, trim));
+    }
+
+    /// Gives the inherited trim once, when a saved marker shows that the log has what was replayed.
+    pub fn poll_inherited_trim(&mut self) -> Option<(ShardId, Tag, Stamp)> {
+        let Pinning { inherited, withheld_until, .. } = &mut self.pinning;
+        let (_, trim) =
+            inherited.take_if(|(place, _)| self.markers.is_saved_to(*place.max(withheld_until)))?;
+        Some((trim.shard, self.markers.tag(), trim.stamp))
+    }
+
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
     pub fn sweep(&mut self) -> Option<Pins> {
         if !self.markers.is_saved_to(self.pinning.withheld_until) {

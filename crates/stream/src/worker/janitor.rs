@@ -1,7 +1,8 @@
 //! Holds, trims and the measuring of lag, for all of a thread's tasks at once.
 //!
 //! Each shard gets one round at a time: holds, then trims, then a question about where the tasks'
-//! inputs end. What arises meanwhile is merged, so a shard that is down causes no backlog.
+//! inputs end. What arises meanwhile is merged, so a shard that is down causes no backlog. Only
+//! the first trim of each instance's changelog does not wait its turn.
 //!
 //! Holds and trims follow from markers, and would delete what a log that is restored from a backup
 //! still needs. So all chores are dropped when a connection breaks, and tasks hand them in afresh.
@@ -87,6 +88,12 @@ impl Janitor {
         for (shard, tag, stamp) in pins.trims {
             self.chores(tag, shard).trims.insert(tag, stamp);
         }
+    }
+
+    /// Trims a changelog in a round of its own, for a task that may not live until the next sweep.
+    pub fn trim_now(&mut self, (shard, tag, stamp): (ShardId, Tag, Stamp), session: &mut Session) {
+        let chores = Chores { trims: [(tag, stamp)].into(), ..Chores::default() };
+        self.go_on(Round { shard, chores }, session);
     }
 
     pub fn measure(

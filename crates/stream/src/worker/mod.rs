@@ -178,6 +178,7 @@ impl Worker {
             }
             let was_steady = runner.is_steady();
             runner.handle_event(now, &mut Link { session, owners: &mut self.owners, task }, event);
+            runner.trim_inherited(&mut self.janitor, session);
             // A saved marker seldom gives a task anything to do.
             match was_steady && runner.is_steady() {
                 true => self.schedule(now, task),

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tagline_control::TaskId;
-use tagline_log::NodeId;
+use tagline_log::{NodeId, Session};
 
 use super::{FIRST_BACKOFF, Runner, State};
 use crate::Time;
+use crate::task::Task;
 use crate::worker::janitor::{End, Janitor, Seen};
 use crate::worker::link::Link;
 
@@ -57,6 +58,13 @@ impl Runner {
             self.report.held_by = watermark.and_then(|it| it.1);
         }
         pins.into_iter().for_each(|pins| janitor.pin(pins));
+    }
+
+    /// Has the changelog trimmed for earlier instances, if the marker that was just saved allows it.
+    pub fn trim_inherited(&mut self, janitor: &mut Janitor, session: &mut Session) {
+        if let Some(trim) = self.task.as_mut().and_then(Task::poll_inherited_trim) {
+            janitor.trim_now(trim, session);
+        }
     }
 
     /// Takes word of where some of the task's tags end, and says whether the task needs a turn.
