@@ -19,6 +19,10 @@ The first four were found by reading, and the others failed under load. None of 
 descriptor is open, and a program that another test is starting has such copies for a moment. That cause is inferred, and was not observed. `FileDisk` now unlocks
 its folder when it is dropped, which the test in `log/src/store/disk/file.rs` shows.
 
+Three more races were found by reading, and none was seen to fail. `control/halts.rs` looked for a line in the nodes' log as soon as `status` showed the halt, although a thread of
+its own writes that log. It now waits for the line. It also needed two logs to end in the newest term, which an election just before the pause can prevent. Every node is now
+given the newest log and its term. In `control/stalls.rs`, a view that had no jobs because the catalog came too late passed for a confirmed one. Such a view says so, and is asked for again.
+
 `kafka/failover.rs` waited in vain once, for a minute after it had killed every node. The test waits until the killed processes have ended, which `Process` judged by their ids alone.
 The machine's ids came round every 11 s, and those processes were about as old, so the likely cause is that a new thread had one of the ids. That too is inferred.
 `Process` now remembers when its process started, and neither waits for nor signals a later one. A cluster also prints its nodes' logs when a test fails.

@@ -2,34 +2,36 @@
 
 use std::sync::Arc;
 
-use tagline_log::store::{Entry, FileDisk, Identity, Store, StoreConfig};
+use tagline_log::store::{Ballot, Entry, FileDisk, Identity, RecoveredShard, Store, StoreConfig};
 use tagline_log::{ClusterIdentity, NodeId, ShardId};
 use tagline_testbed::cluster::LocalCluster;
 
-use crate::rig::{cluster, connect, kill, log_node, status_when};
+use crate::rig::{cluster, connect, eventually, kill, log_node, status_when};
 
-/// Adds one and the same entry of nonsense to a shard's log on each stopped node, and gives its
-/// index. A log of an older term gets it from its next leader.
+/// Gives each stopped node the newest log of a shard, with an entry of nonsense after it, whose
+/// index it returns. The logs may differ, since an entry or an election may have been under way.
 fn plant_nonsense(cluster: &LocalCluster, name: &ClusterIdentity, shard: ShardId) -> u64 {
     let stores = [1, 2, 3].map(|id| {
         let disk = FileDisk::open(cluster.home().join(format!("cluster/node-{id}"))).unwrap();
         let identity = Identity { cluster: name.clone(), node: NodeId(id) };
-        let (store, found) =
+        let (store, mut found) =
             Store::open(Arc::new(disk), &identity, StoreConfig::default()).unwrap();
-        let log = &found.shards[&shard];
-        let base =
-            log.checkpoint.as_ref().map(|checkpoint| (checkpoint.end.term, checkpoint.end.index));
-        let end = log.entries.last().map(|entry| (entry.term, entry.index)).or(base).unwrap();
-        (store, end, log.entries.clone())
+        (store, found.shards.remove(&shard).unwrap())
     });
-    let (_, (term, last), longest) = stores.iter().max_by_key(|&(_, end, _)| end).unwrap();
-    let (term, last, mut entries) = (*term, *last, longest.clone());
+    let base = |log: &RecoveredShard| log.checkpoint.as_ref().map(|it| (it.end.term, it.end.index));
+    let end = |log: &RecoveredShard| log.entries.last().map(|it| (it.term, it.index)).or(base(log));
+    let (_, newest) = stores.iter().max_by_key(|(_, log)| end(log)).unwrap();
+    let ((term, last), mut entries) = (end(newest).unwrap(), newest.entries.clone());
     entries.push(Entry { term, index: last + 1, kind: 0, data: "nonsense".into() });
-    // A log that ends in the same term is a prefix of the longest, and may lack an entry in flight.
-    let prefixes = Vec::from_iter(stores.into_iter().filter(|(_, end, _)| end.0 == term));
-    assert!(prefixes.len() >= 2, "there was no election");
-    for (mut store, (_, end), _) in prefixes {
-        store.append(shard, entries.iter().filter(|entry| entry.index > end).cloned().collect());
+    for (mut store, log) in stores {
+        if log.ballot.term < term {
+            store.set_ballot(shard, Ballot { term, vote: 0, ..log.ballot });
+        }
+        let has = |entry: &&Entry| {
+            base(&log).is_some_and(|(_, index)| entry.index <= index)
+                || log.entries.iter().any(|it| (it.term, it.index) == (entry.term, entry.index))
+        };
+        store.append(shard, entries.iter().skip_while(has).cloned().collect());
         while let Some(job) = store.poll_job() {
             store.handle_done(job.run());
         }
@@ -59,7 +61,10 @@ async fn status_names_the_command_that_skips_an_entry_even_on_the_catalogs_own_s
     })
     .await;
     assert!(nodes.iter().all(|node| !node.has_ended()));
-    assert!(cluster.output().contains(&format!("it cannot decode entry {index}")));
+    // A thread of its own writes a node's log, so the line can come after the status.
+    let complaint = format!("it cannot decode entry {index}");
+    eventually("a node logs why", async || cluster.output().contains(&complaint).then_some(()))
+        .await;
     let refusal = cluster.cli().run(&["shard", "skip", "0", "1"]).unwrap_err();
     assert!(refusal.to_string().contains("no replica of shard 0 has stopped at entry 1"));
 

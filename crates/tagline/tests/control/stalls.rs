@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use serde_json::{Value, json};
 use tagline_control::status::Status;
-use tagline_control::{Admin, Phase};
+use tagline_control::{Admin, AdminError, Phase};
 use tagline_stream::program::{StartArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Out, Sink, Source};
 use tagline_testbed::cluster::{Layout, LocalCluster, Role};
@@ -54,9 +54,15 @@ async fn await_stall(admin: &Admin) -> Status {
         .await
 }
 
-/// What a command prints once the log has answered it in time. It says so if the log has not.
+/// What a command prints once the log has answered it in time. It says so if the log has not, or if
+/// the catalog came too late to show any job. No other failure is excused.
 async fn confirmed(cluster: &LocalCluster, line: &str) -> String {
-    let print = async || Some(tagline(cluster, line)).filter(|it| !it.contains("(unconfirmed)"));
+    let is_final =
+        |it: &String| !it.contains("(unconfirmed)") && !it.contains("the catalog cannot be read");
+    let print = async || match cluster.cli().run(&Vec::from_iter(line.split(' '))) {
+        Err(error) if error.to_string().contains(&AdminError::Unavailable.to_string()) => None,
+        printed => Some(printed.unwrap()).filter(is_final),
+    };
     eventually("the log confirms the lag", print).await
 }
 
@@ -116,7 +122,8 @@ async fn an_idle_job_is_not_stalled_without_a_worker_until_input_comes() {
     tagline(&cluster, "stream write touches -K : a: b: c:");
     tokio::time::sleep(A_WHILE).await;
     kill(cluster.cli().status().unwrap().nodes_of(Role::Worker).next().unwrap().process()).await;
-    assert_eq!(lags_and_stalls(&admin.status().await), [(0, false); 2]);
+    let status = status_when(&admin, "the catalog is read", |it| it.has_catalog).await;
+    assert_eq!(lags_and_stalls(&status), [(0, false); 2]);
 
     tagline(&cluster, "stream write touches -K : a: a:");
     assert_eq!(await_stall(&admin).await.jobs[0].lag, 2);
