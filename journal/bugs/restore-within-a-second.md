@@ -5,18 +5,15 @@ Both consumers missed the first 19 clicks of a partition. The case is `restore-w
 
 **Cause.** A batch's epoch is the second of its stamp. The first batches after the restore had the same epoch as the last that it undid, so that epoch ended after them.
 
-**Fix.** A node does not start until the oldest file in its folder has been there for a second, by its inode's time of change (`commands/fresh_copy.rs`).
-A backup is copied into place after the nodes have stopped, so the new history begins in a later second.
+**Two fixes that fell short.** A node first waited until the oldest file in its folder was a second old, and then also until a rename or an `rsync -a` of the folder was.
+A snapshot that is rolled back has only old times, and so has a backup at which a link, a mount or `--dir` is pointed. Those were not waited for.
 
-**Tests.** The case failed three times of three before the fix, and CI runs it. `a_node_waits_until_a_copied_folder_is_a_second_old` checks the length of the wait.
+**Fix.** A node that starts on a folder that is not empty waits until the next second of its clock begins (`commands/next_second.rs`). It no longer looks at its files' times.
+The undone history ended before the process began, so the new one begins in a later second, however the backup was put in place.
 
-**Cost.** Up to a second at a start on a folder that has just been copied or made. Other restarts do not wait.
+**Tests.** CI runs the case. With the argument `in-place` it starts the node on the backup where it lies. That failed four times of four before this fix, and held five times of five after it.
+`a_restarted_node_waits_until_the_next_second_begins` checks the length of the wait. It replaces the tests of the files' times, and the expected failure for a link.
 
-**A second fix.** Three ways to restore were not waited for. A rename leaves all the files old, and `rsync -a` leaves old those that are the same. Both set the folder's time of change apart from its
-time of modification, which a node's own writes never do, so the node now also waits until that is a second old. And a time in the future, as a file server may give, meant no wait. It now means one second.
-The three tests are in `fresh_copy.rs`, and each failed before. The one for `rsync` imitates it. A node whose clock is behind its oldest file now starts a second later, and so may a
-secured one that starts twice within a second, because it sets its folder's mode.
+**Cost.** Every restart of a node takes up to a second longer, and half a second on average. A node cannot know, before it has started, whether all the others were stopped too.
 
-**What remains.** A snapshot that is rolled back has only old times, and so has a backup at which a link, a mount or `--dir` is pointed. They are not waited for. See
-`known_issue_a_backup_that_is_linked_into_place_is_not_waited_for`. A wait at every start would cure that, and would slow every restart by up to a second. It was not tried.
-Neither helps if the old leader's clock was ahead of the new one's by more than the restore took.
+**What it assumes.** The old leader's clock was not ahead of the new one's by more than the restore took.

@@ -25,8 +25,8 @@ use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use super::fresh_copy::time_to_wait;
 use super::mounts::check_mounted;
+use super::next_second::time_to_wait;
 use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
@@ -168,10 +168,11 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let has_restarted = !is_empty(&args.dir);
-    if !has_restarted {
+    if has_restarted {
+        tokio::time::sleep(time_to_wait(SystemTime::now())).await;
+    } else {
         check_mounted(&args.dir)?;
     }
-    tokio::time::sleep(time_to_wait(&args.dir, SystemTime::now())).await;
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
