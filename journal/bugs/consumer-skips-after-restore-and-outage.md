@@ -26,7 +26,7 @@ The first two are enough without an outage, if metadata is slow and the log has 
 So does librdkafka 2.6, on each new connection, while it knows a higher epoch from before a restore.
 An idle librdkafka may wait half a second more for a check at the same leader. None of this was measured.
 
-**What remains.** A client is still [served unchecked](consumer-skips-after-restore.md) if it gets no metadata from any node for that long while its leader is up, or never forgets its epoch.
+**Since then.** The refusal of a client that names another epoch [no longer ends after ten seconds](consumer-skips-after-restore.md), and the last of those tests has gone with that limit. That page says what remains.
 
 **A deadlock in the client.** With this fix and [the next](restore-within-a-second.md), run 908 held 5 times of 6. In one, a librdkafka 2.16.1 consumer stopped reading and hung in `close`, on a healthy cluster.
 That has [a page of its own](librdkafka-deadlocks-in-a-check.md).

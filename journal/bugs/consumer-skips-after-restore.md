@@ -26,15 +26,35 @@ as librdkafka is, unless it opens its connection as franz-go does, with the corr
 `a_librdkafka_that_hides_what_it_is_checks_too` and the case `renamed-consumer-skips-after-restore`, in which librdkafka 2.6 skipped a record. It costs an unknown client that knows no epochs, numbers its requests from 1 and uses Fetch 9 or later
 ten seconds at each new connection on which it starts beyond offset 0.
 
+**A fourth fix.** Before 2.8, librdkafka ignores metadata without epochs, and checks only when it is told a higher epoch than it has ever known. A restored leader seldom has one, so the client was
+served unchecked once its refusal had timed out. So was any client that got no metadata for ten seconds. In `old-librdkafka-skips-after-restore`, 2.1 and 2.3 skipped a record in two runs of two, and 2.6 read nothing more in one.
+
+- Such a librdkafka is now told its leader's epoch plus the seconds on the shard's clock (`api/rising_epochs.rs`). A restore takes terms back, but not time. So is a client of an unknown name that may be librdkafka.
+- Each rise costs a check, so a connection keeps its reading of the clock for a whole term. It takes a new one only when its fetches are being refused, or after 16 requests for metadata that were under 30 s apart.
+- A client that names another epoch than its leader's is refused until it has checked, or names a different one. That no longer times out, and does not in Kafka either.
+  Nor does the refusal of Java or librdkafka that names none.
+
+Raising the epochs of all clients was rejected. They would need a replicated counter, and so a new format, or else would rise with the clock and make librdkafka 2.16 check more often, which can
+[deadlock it](librdkafka-deadlocks-in-a-check.md). Java, franz-go, and a librdkafka from 2.8 on that gives its version are told what they were told before.
+
+The tests are `a_consumer_that_never_forgets_is_refused_until_its_epoch_has_risen` and `a_consumer_that_gets_no_metadata_is_refused_for_as_long_as_it_names_another_epoch_or_none`, which were expected failures,
+and `only_a_librdkafka_that_cannot_forget_is_told_an_epoch_that_rises_within_a_term`. The tests that had a client with another epoch served after ten seconds now have it served once it has heard of its leader.
+That case and `renamed-consumer-skips-after-restore` held in every run.
+
+It costs those clients more checks. Through six restarts of single nodes under load, 2.1, 2.3 and 2.6 made 46 to 60, against 30 to 48 before. A renamed 2.16 made 36 against 32, and so may meet its deadlock a little more often.
+None missed or repeated a record, and none waited longer. Between faults they made no check at their default settings, and one for each partition every three or four seconds when they asked for metadata five times a second.
+They ignore the hints in refusals, whose epochs are lower, and find a new leader through metadata. In one run of six restarts, the longest wait of a 2.6 producer went from 0.14 s to a second. A new reading costs the shard a query. They must be restarted if the log's time is put back,
+and once in 2043, when the added seconds wrap. If a restore undoes a move, the clock needs twelve days to make up for it, and a consumer that cannot forget is refused until it is restarted
+(`known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move`). Before, it skipped records or stayed at the wrong node.
+
 **What remains, and why no fix is possible.** A client that knows no epochs, such as kcat with librdkafka 2.0, sends only an offset. Take two runs in which a restore cuts the log at 100,
 and it then grows to 250. In one the consumer had read the undone log up to 200, and slept since. In the other it has read the restored log up to 200 from a node that then died.
 The new leader gets the same fetch at 200 in both. The first needs to go back, and the protocol's only means is `OFFSET_OUT_OF_RANGE`, at which the second would jump to the end and lose records.
 Only a gap in the offsets after every restore would tell them apart, and offsets are promised to have none. See `known_issue_a_consumer_that_knows_no_epochs_skips_after_a_restore`.
 
-Committed offsets have [a page of their own](committed-offsets-lose-their-epoch.md). A client that names its old epoch
-and gets no metadata for ten seconds while its leader is up is served unchecked, or after two if the restored leader has that same epoch
-(`known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore`).
-librdkafka 2.6.1 is in that position even with metadata: its trace shows that it ignores metadata without epochs, so it checks only if the restored leader's epoch is higher than the one that it knew.
-`renamed-consumer-skips-after-restore` therefore fails about every other time. Other versions before 2.16 were not traced. See `known_issue_a_consumer_that_never_forgets_skips_if_the_restored_leader_has_its_old_epoch`.
-No fix was tried; one would have to make leaders' epochs rise across a restore.
+Java, or librdkafka from 2.8 on, is still served unchecked if the restored leader has the very epoch that it knew, and it gets no metadata for two seconds while that leader is up
+(`known_issue_a_consumer_that_gets_no_metadata_skips_if_the_restored_leader_has_its_epoch`). It sends the same fetches as one that has only reconnected and has had its metadata over an older connection,
+which would never check and so cannot be refused for ever. Rising epochs for these clients would cure it, at the price of their hints and of more checks. That was not tried.
+
+Committed offsets have [a page of their own](committed-offsets-lose-their-epoch.md).
 Two later bugs have pages of their own: [an outage after the restore](consumer-skips-after-restore-and-outage.md), and [a restore within one second](restore-within-a-second.md).

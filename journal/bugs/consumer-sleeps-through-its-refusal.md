@@ -13,4 +13,4 @@ A pause of ten seconds was enough, or of two if the restored leader has the epoc
 **Cost.** A client that never checks, and waits for over a second between fetches, is refused 2 or 11 times on a new connection, however long that takes.
 At their default settings, librdkafka 2.0, 2.6 and 2.16 read on after a restart about as soon as before.
 
-**What remains.** A client that keeps fetching for those two or ten seconds, and gets no metadata, is still served unchecked. That is in the README's known issues.
+**What remains.** A client that keeps fetching for those two seconds, and gets no metadata, is still served unchecked if the restored leader has the epoch that it knew. That is in the README's known issues.

@@ -23,6 +23,10 @@ const ORIGIN_S: u64 = 1_600_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 /// Room for half a million terms, and for a thousand moves of one partition.
 const EPOCHS_PER_MOVE: u64 = 1 << 20;
+/// The seconds that are added to a leader's epoch count from 2026, and from zero again in 2043.
+/// That leaves room for five hundred moves.
+const RISE_ORIGIN_S: u64 = 1_767_225_600;
+const RISE_PERIOD_S: u64 = 1 << 29;
 
 /// Where a leader stands in the history of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,11 @@ pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
     i32::try_from(epoch).unwrap_or(i32::MAX).saturating_add(BATCH_EPOCHS.end)
 }
 
+/// A leader's epoch with its shard's time added, so that it soon rises beyond any that a restore undid.
+pub fn rising_epoch(epoch: i32, time_ms: u64) -> i32 {
+    epoch.saturating_add(((time_ms / 1000).wrapping_sub(RISE_ORIGIN_S) % RISE_PERIOD_S) as i32)
+}
+
 /// Whether a leader can have this epoch.
 pub fn is_a_leaders(epoch: i32) -> bool {
     epoch >= BATCH_EPOCHS.end
@@ -63,4 +72,27 @@ pub fn batch_epoch(stamp: Stamp) -> i32 {
 /// The lowest stamp whose batch has a later epoch than this. None if it is not a batch's.
 pub fn first_stamp_after(epoch: i32) -> Option<Stamp> {
     is_a_batchs(epoch).then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the epoch has risen so many seconds after a restore that took it back by `undone`.
+    fn has_risen(undone: u64, after_s: u64) -> bool {
+        let (restored, then_ms) = (BATCH_EPOCHS.end + 8, 1_800_000_000_000);
+        let known = rising_epoch(restored + undone as i32, then_ms);
+        rising_epoch(restored, then_ms + after_s * 1000) > known
+    }
+
+    #[test]
+    fn a_rising_epoch_makes_up_for_each_undone_term_in_two_seconds() {
+        assert!(has_risen(0, 1) && has_risen(2 * 5, 11));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is still refused after a day")]
+    fn known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move() {
+        assert!(has_risen(EPOCHS_PER_MOVE, 86_400), "it is still refused after a day");
+    }
 }

@@ -15,6 +15,8 @@ pub enum Library {
     Librdkafka {
         /// It has known leader epochs since version 2.1.
         knows_epochs: bool,
+        /// Since version 2.8, metadata without epochs has made it forget those that it knew.
+        can_forget: bool,
     },
     Java,
     FranzGo,
@@ -36,7 +38,8 @@ impl Library {
             name if name.starts_with("confluent-kafka")
                 || [name, version].iter().any(|it| it.contains("rdkafka")) =>
             {
-                Self::Librdkafka { knows_epochs: librdkafka_release(version) >= Some((2, 1)) }
+                let is_from = |release| librdkafka_release(version) >= Some(release);
+                Self::Librdkafka { knows_epochs: is_from((2, 1)), can_forget: is_from((2, 8)) }
             }
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
@@ -49,7 +52,10 @@ impl Library {
     /// Tells a renamed librdkafka by a batch. It writes a leader epoch of 0, and franz-go one of -1.
     pub fn having_sent(self, batch: Batch) -> Self {
         match (self, batch.leader_epoch()) {
-            (Self::Unknown { .. }, 0) => Self::Librdkafka { knows_epochs: false },
+            // All of a client's connections must be told epochs of one kind.
+            (Self::Unknown { may_be_librdkafka }, 0) => {
+                Self::Librdkafka { knows_epochs: false, can_forget: !may_be_librdkafka }
+            }
             _ => self,
         }
     }
@@ -64,6 +70,15 @@ impl Library {
         matches!(
             self,
             Self::Librdkafka { .. } | Self::Java | Self::Unknown { may_be_librdkafka: true }
+        )
+    }
+
+    /// Whether it may never take a lower epoch, so that it needs ones that
+    /// [rise across a restore](super::rising_epochs).
+    pub fn needs_rising_epochs(self) -> bool {
+        matches!(
+            self,
+            Self::Librdkafka { can_forget: false, .. } | Self::Unknown { may_be_librdkafka: true }
         )
     }
 

@@ -28,6 +28,7 @@ mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod rights;
+mod rising_epochs;
 mod sasl;
 mod setbacks;
 mod settled;
@@ -77,6 +78,7 @@ pub struct Caller<'a> {
     library: Mutex<Library>,
     /// The spaces of the streams whose partitions it has been told of.
     described: Mutex<FxHashSet<u32>>,
+    readings: Mutex<rising_epochs::Readings>,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// Whether it has produced to a stream that is not bulk.
@@ -110,6 +112,7 @@ impl<'a> Caller<'a> {
             login,
             library: library.into(),
             described: Mutex::default(),
+            readings: Mutex::default(),
             validations: Mutex::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,

@@ -230,7 +230,10 @@ mod tests {
 
     impl Connection {
         fn of_librdkafka() -> Self {
-            Self { library: Library::Librdkafka { knows_epochs: true }, ..Self::default() }
+            Self {
+                library: Library::Librdkafka { knows_epochs: true, can_forget: true },
+                ..Self::default()
+            }
         }
 
         fn answer(&mut self, first: u32, code: i16) -> PartitionProduceResponse {

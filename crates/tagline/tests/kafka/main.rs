@@ -15,6 +15,7 @@ mod outputs;
 mod produce;
 mod renumbering;
 mod resets;
+mod rising_epochs;
 mod strays;
 mod undecodable;
 mod wire;

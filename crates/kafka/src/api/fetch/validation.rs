@@ -7,7 +7,9 @@
 //! franz-go checks whenever it is refused, so it is refused once. Java and librdkafka check when they
 //! learn of a leader's epoch. A new connection's first metadata has [none](crate::api::metadata), so
 //! they are refused until they name one. One that they name at once may be from before the restore,
-//! so then they are refused until they have checked, or have had time to ask for metadata.
+//! so then they are refused until they have checked, or name another. A client that needs
+//! [rising epochs](crate::api::rising_epochs) is soon told another. Any other client may already know the
+//! epoch in which this node leads, and is then let through once it has had time to ask for metadata.
 //! In an outage there is no metadata to be had, so that time counts only while this node leads.
 //! A client that sleeps asks for none, so a long gap between its fetches counts as a short one.
 //!
@@ -26,9 +28,9 @@ use crate::leader_epoch::is_a_leaders;
 
 /// Clients that use earlier versions of Fetch know no epochs.
 const EPOCH_VERSION: i16 = 9;
-/// A client that has not named its leader's epoch after being refused by it for so long never will.
+/// A client of an unknown library that names no epoch after being refused for so long knows none.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// For so long after a connection's first fetch, the epochs that it names are in doubt.
+/// For so long, a client that names this node's own epoch may have it from before a restore.
 const METADATA_TIME: Duration = Duration::from_secs(2);
 /// The most that the time between two fetches counts for. Clients that are awake try again sooner.
 const MAX_GAP: Duration = Duration::from_secs(1);
@@ -46,6 +48,8 @@ pub struct Validations {
     time_awake: Duration,
     partitions: FxHashMap<Tag, Progress>,
     served: FxHashSet<Tag>,
+    /// Whether a fetch has been refused since the client last asked for metadata here.
+    has_refused: bool,
     /// The last question about each partition that was put off, and when it first came.
     put_off: FxHashMap<Tag, (Question, Instant)>,
 }
@@ -63,8 +67,11 @@ enum Progress {
     Refused,
     /// It has named no epoch since this time, so the next that it names is news to it.
     Forgotten(Duration),
-    /// It named an epoch that this node did not lead in, so it had heard no news by this time.
-    Outdated(Duration),
+    /// It has named this epoch since this time, and may have it from before a restore.
+    Outdated(i32, Duration),
+    /// It has named another epoch since, so it has begun a check if it can make one. It is refused
+    /// once more, because that fetch may have overtaken the check.
+    Informed,
     /// It was told that its position holds up to this offset. Java drops that answer if metadata
     /// without an epoch has come meanwhile.
     Checked(u64),
@@ -80,6 +87,11 @@ impl Validations {
     /// Whether this connection has carried records of the partition. No restore has come since.
     pub fn is_served(&self, tag: Tag) -> bool {
         self.served.contains(&tag)
+    }
+
+    /// Whether a fetch has been refused since the last call.
+    pub fn take_refusal(&mut self) -> bool {
+        std::mem::take(&mut self.has_refused)
     }
 
     /// Whether librdkafka has been asking this for so long that no earlier fetch can move it on.
@@ -109,7 +121,7 @@ impl Validations {
     ) -> Result<Tag, ResponseError> {
         let has_epoch = is_a_leaders(want.leader_epoch);
         let can_check = match library {
-            Library::Librdkafka { knows_epochs } => knows_epochs,
+            Library::Librdkafka { knows_epochs, .. } => knows_epochs,
             Library::Java | Library::FranzGo => true,
             Library::Unknown { may_be_librdkafka } => has_epoch || may_be_librdkafka,
             Library::KafkaPython | Library::Other => false,
@@ -121,10 +133,11 @@ impl Validations {
         self.time_awake += gap.min(MAX_GAP);
         let now = self.time_awake;
         let is_new = now < METADATA_TIME;
-        let is_current = || own_epoch() == Some(want.leader_epoch);
+        let is_current =
+            || !library.needs_rising_epochs() && own_epoch() == Some(want.leader_epoch);
         let may_be_franz_go = !library.must_forget_epochs();
         let will_check =
-            matches!(library, Library::Librdkafka { .. }) && want.leader_epoch == FORGOTTEN;
+            !matches!(library, Library::Unknown { .. }) || want.leader_epoch == FORGOTTEN;
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if want.offset == 0 => Progress::Admitted,
@@ -136,19 +149,21 @@ impl Validations {
                 if now - at > PATIENCE { Progress::Admitted } else { Progress::Forgotten(at) }
             }
             _ if !has_epoch => Progress::Forgotten(now),
-            Some(Progress::Outdated(at)) if own_epoch().is_some() => {
-                let wait = if is_current() { METADATA_TIME } else { PATIENCE };
-                if now - at > wait { Progress::Admitted } else { Progress::Outdated(at) }
+            Some(Progress::Informed) => Progress::Admitted,
+            Some(Progress::Outdated(epoch, _)) if epoch != want.leader_epoch => Progress::Informed,
+            Some(waiting @ Progress::Outdated(_, at)) if is_current() => {
+                if now - at > METADATA_TIME { Progress::Admitted } else { waiting }
             }
-            _ if !is_current() => Progress::Outdated(now),
+            _ if !is_current() => Progress::Outdated(want.leader_epoch, now),
             _ if is_new => Progress::Refused,
             _ => Progress::Admitted,
         };
         self.partitions.insert(tag, progress);
+        self.has_refused |= !matches!(progress, Progress::Admitted);
         match progress {
             Progress::Admitted => Ok(tag),
             // This may last, so the client must be shown the way to the leader.
-            Progress::Forgotten(_) | Progress::Outdated(_) if own_epoch().is_none() => {
+            Progress::Forgotten(_) | Progress::Outdated(..) if own_epoch().is_none() => {
                 Err(NotLeaderOrFollower)
             }
             _ => Err(FencedLeaderEpoch),
@@ -166,6 +181,7 @@ mod tests {
     use crate::leader_epoch::NO_EPOCH;
 
     const EPOCH: i32 = (1 << 30) + 8;
+    const RENAMED: [&str; 2] = ["exchange", "1.0"];
 
     /// Whether a new connection's first fetch from the middle of a partition is refused.
     fn is_made_to_check(software: [&'static str; 2], version: i16, leader_epoch: i32) -> bool {
@@ -219,10 +235,18 @@ mod tests {
     }
 
     #[test]
-    fn a_consumer_that_has_not_heard_of_its_leader_is_refused_for_long_but_not_for_ever() {
-        for named in [EPOCH - 2, EPOCH + 2, NO_EPOCH] {
-            let fetches = Vec::from_iter((0..=11).map(|second| (second, named, Some(EPOCH))));
-            assert_eq!(librdkafka_is_admitted_at(&fetches), Some(11), "{named}");
+    fn a_consumer_that_has_not_heard_of_its_leader_is_served_once_it_has() {
+        for named in [EPOCH - 2, EPOCH + 2] {
+            let fetches = [(0, named), (1, EPOCH), (2, EPOCH)].map(|it| (it.0, it.1, Some(EPOCH)));
+            assert_eq!(librdkafka_is_admitted_at(&fetches), Some(2), "{named}");
+        }
+    }
+
+    #[test]
+    fn an_unknown_client_that_names_no_epoch_is_refused_for_long_but_not_for_ever() {
+        for apart_s in [1, 60] {
+            let fetches = Vec::from_iter((0..20).map(|it| (it * apart_s, NO_EPOCH, Some(EPOCH))));
+            assert_eq!(first_admitted(RENAMED, 16, &fetches), Some(11 * apart_s));
         }
     }
 
@@ -236,10 +260,8 @@ mod tests {
 
     #[test]
     fn a_consumer_that_sleeps_after_every_fetch_is_not_refused_for_ever() {
-        for (named, minute) in [(EPOCH, 2), (EPOCH - 2, 11), (NO_EPOCH, 11)] {
-            let fetches = Vec::from_iter((0..20).map(|it| (it * 60, named, Some(EPOCH))));
-            assert_eq!(librdkafka_is_admitted_at(&fetches), Some(minute * 60), "{named}");
-        }
+        let fetches = Vec::from_iter((0..20).map(|it| (it * 60, EPOCH, Some(EPOCH))));
+        assert_eq!(librdkafka_is_admitted_at(&fetches), Some(120));
     }
 
     #[test]
@@ -250,16 +272,30 @@ mod tests {
 
     /// librdkafka 2.6 ignores metadata without epochs, and fetches as if it had only reconnected.
     #[test]
-    #[should_panic(expected = "it reads on unchecked")]
-    fn known_issue_a_consumer_that_never_forgets_skips_if_the_restored_leader_has_its_old_epoch() {
-        let fetches = [0, 1, 3].map(|second| (second, EPOCH, Some(EPOCH)));
-        assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
+    fn a_consumer_that_never_forgets_is_refused_until_its_epoch_has_risen() {
+        for software in [["librdkafka", "2.6.1"], RENAMED] {
+            let mut fetches = Vec::from_iter((0..=600).map(|second| (second, EPOCH, Some(EPOCH))));
+            fetches.extend([601, 602].map(|second| (second, EPOCH + 1, Some(EPOCH))));
+            assert_eq!(first_admitted(software, 16, &fetches), Some(602), "it reads on unchecked");
+        }
     }
 
     #[test]
+    fn a_consumer_that_gets_no_metadata_is_refused_for_as_long_as_it_names_another_epoch_or_none() {
+        let (librdkafka, java) = (["librdkafka", "2.16.1"], ["apache-kafka-java", "4.1.0"]);
+        for (software, none) in [(librdkafka, NO_EPOCH), (java, NO_EPOCH), (RENAMED, FORGOTTEN)] {
+            for named in [EPOCH - 2, EPOCH + 2, none] {
+                let fetches = Vec::from_iter((0..=600).map(|second| (second, named, Some(EPOCH))));
+                assert_eq!(first_admitted(software, 16, &fetches), None, "it reads on unchecked");
+            }
+        }
+    }
+
+    /// It sends the same fetches as one that has only reconnected, and has its metadata from elsewhere.
+    #[test]
     #[should_panic(expected = "it reads on unchecked")]
-    fn known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore() {
-        let fetches = Vec::from_iter((0..=11).map(|second| (second, EPOCH + 2, Some(EPOCH))));
+    fn known_issue_a_consumer_that_gets_no_metadata_skips_if_the_restored_leader_has_its_epoch() {
+        let fetches = [0, 1, 3].map(|second| (second, EPOCH, Some(EPOCH)));
         assert_eq!(librdkafka_is_admitted_at(&fetches), None, "it reads on unchecked");
     }
 
