@@ -33,6 +33,7 @@ served unchecked once its refusal had timed out. So was any client that got no m
 - Each rise costs a check, so a connection keeps its reading of the clock for a whole term. It takes a new one only when its fetches are being refused, or after 16 requests for metadata that were under 30 s apart.
 - A client that names another epoch than its leader's is refused until it has checked, or names a different one. That no longer times out, and does not in Kafka either.
   Nor does the refusal of Java or librdkafka that names none.
+- One rise serves for all of a stream's partitions on one shard. Without that, a renamed 2.16 that was assigned nine partitions one by one made 45 checks. With it, it makes three, as before.
 
 Raising the epochs of all clients was rejected. They would need a replicated counter, and so a new format, or else would rise with the clock and make librdkafka 2.16 check more often, which can
 [deadlock it](librdkafka-deadlocks-in-a-check.md). Java, franz-go, and a librdkafka from 2.8 on that gives its version are told what they were told before.
@@ -41,8 +42,8 @@ The tests are `a_consumer_that_never_forgets_is_refused_until_its_epoch_has_rise
 and `only_a_librdkafka_that_cannot_forget_is_told_an_epoch_that_rises_within_a_term`. The tests that had a client with another epoch served after ten seconds now have it served once it has heard of its leader.
 That case and `renamed-consumer-skips-after-restore` held in every run.
 
-It costs those clients more checks. Through six restarts of single nodes under load, 2.1, 2.3 and 2.6 made 46 to 60, against 30 to 48 before. A renamed 2.16 made 36 against 32, and so may meet its deadlock a little more often.
-None missed or repeated a record, and none waited longer. Between faults they made no check at their default settings, and one for each partition every three or four seconds when they asked for metadata five times a second.
+It costs those clients more checks. Through six restarts of single nodes under load, 2.1, 2.3 and 2.6 made 36 to 72, against 30 to 48 before. A renamed 2.16 made 32 both times, though it can make more.
+None missed or repeated a record, and none waited longer than the 2.8 s seen before. A consumer whose requests for metadata went to other nodes waited 5.5 s for a newly assigned partition. Between faults they made no check at their default settings, and one for each partition every three seconds when they asked for metadata five times a second.
 They ignore the hints in refusals, whose epochs are lower, and find a new leader through metadata. In one run of six restarts, the longest wait of a 2.6 producer went from 0.14 s to a second. A new reading costs the shard a query. They must be restarted if the log's time is put back,
 and once in 2043, when the added seconds wrap. If a restore undoes a move, the clock needs twelve days to make up for it, and a consumer that cannot forget is refused until it is restarted
 (`known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move`). Before, it skipped records or stayed at the wrong node.

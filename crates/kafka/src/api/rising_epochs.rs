@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use rustc_hash::FxHashSet;
 use tagline_log::{Leader, ShardId};
 use tokio::time::timeout;
 
@@ -35,10 +36,11 @@ pub struct Readings {
 
 impl Readings {
     /// Notes a request for metadata, and drops the readings if the client may need higher epochs.
-    fn note_request(&mut self, is_refused: bool, now: Instant) {
+    fn note_request(&mut self, refused: &FxHashSet<ShardId>, now: Instant) {
         let is_close = self.last_request.replace(now).is_some_and(|last| now - last < BURST_GAP);
         self.burst = if is_close { self.burst + 1 } else { 0 };
-        if is_refused || self.burst >= BURST_REQUESTS {
+        self.kept.retain(|shard, _| !refused.contains(shard));
+        if self.burst >= BURST_REQUESTS {
             self.kept.clear();
             self.burst = 0;
         }
@@ -54,8 +56,8 @@ pub async fn times_ms(
     caller: &Caller<'_>,
     leaders: &BTreeMap<ShardId, Leader>,
 ) -> BTreeMap<ShardId, u64> {
-    let is_refused = caller.validations.lock().take_refusal();
-    caller.readings.lock().note_request(is_refused, Instant::now());
+    let refused = caller.validations.lock().take_refused();
+    caller.readings.lock().note_request(&refused, Instant::now());
     let times = leaders.iter().map(async |(&shard, &Leader { term, .. })| {
         if let Some(time_ms) = caller.readings.lock().time_ms(shard, term) {
             return Some((shard, time_ms));
@@ -73,12 +75,14 @@ mod tests {
     use super::*;
 
     const SHARD: ShardId = ShardId(1);
+    const OTHER: ShardId = ShardId(2);
 
-    /// The numbers of those of forty requests, so many seconds apart, that need a new reading.
-    fn renewals(apart_s: u64, is_refused: bool) -> Vec<u64> {
+    /// Which of forty requests, so many seconds apart, need a new reading of `SHARD`.
+    fn renewals(apart_s: u64, refused: ShardId) -> Vec<u64> {
+        let refused = FxHashSet::from_iter([refused]);
         let (mut readings, start) = (Readings::default(), Instant::now());
         let renews = |nth: &u64| {
-            readings.note_request(is_refused, start + Duration::from_secs(nth * apart_s));
+            readings.note_request(&refused, start + Duration::from_secs(nth * apart_s));
             readings.kept.insert(SHARD, (3, 0)).is_none()
         };
         (0..40).filter(renews).collect()
@@ -86,13 +90,13 @@ mod tests {
 
     #[test]
     fn routine_requests_raise_no_epoch_and_so_cause_no_check() {
-        assert_eq!(renewals(300, false), [0]);
+        assert_eq!(renewals(300, OTHER), [0]);
     }
 
     #[test]
     fn the_epochs_of_a_client_that_is_refused_here_or_keeps_asking_rise() {
-        assert_eq!(renewals(300, true).len(), 40);
-        assert_eq!(renewals(1, false), [0, 16, 32]);
+        assert_eq!(renewals(300, SHARD).len(), 40);
+        assert_eq!(renewals(1, OTHER), [0, 16, 32]);
     }
 
     /// Another connection may have had a later reading in the old term.

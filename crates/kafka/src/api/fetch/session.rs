@@ -96,7 +96,15 @@ impl Session {
             };
             // A partition that was refused stays in its session without being named again.
             for want in &mut session.wants {
-                let admit = |tag| validations.admit(client, tag, want, || own_epoch(tag), now);
+                let admit = |tag| {
+                    validations.admit(
+                        client,
+                        (tag, catalog.home(tag)),
+                        want,
+                        || own_epoch(tag),
+                        now,
+                    )
+                };
                 want.tag = want.tag.and_then(admit);
             }
         }

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{self, FencedLeaderEpoch, NotLeaderOrFollower};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tagline_log::Tag;
+use tagline_log::{ShardId, Tag};
 
 use super::Want;
 use crate::api::Library;
@@ -48,8 +48,13 @@ pub struct Validations {
     time_awake: Duration,
     partitions: FxHashMap<Tag, Progress>,
     served: FxHashSet<Tag>,
-    /// Whether a fetch has been refused since the client last asked for metadata here.
-    has_refused: bool,
+    /// The shards for which a fetch has been refused since the client last asked for metadata here.
+    refused: FxHashSet<ShardId>,
+    /// The epoch that a client with rising epochs last named for each partition.
+    named: FxHashMap<Tag, i32>,
+    /// The last epoch that it was seen to change to, by a stream's space and a shard. It has learnt
+    /// that for all the stream's partitions there, and checked those that it had a position in.
+    learnt: FxHashMap<(u32, ShardId), i32>,
     /// The last question about each partition that was put off, and when it first came.
     put_off: FxHashMap<Tag, (Question, Instant)>,
 }
@@ -89,9 +94,9 @@ impl Validations {
         self.served.contains(&tag)
     }
 
-    /// Whether a fetch has been refused since the last call.
-    pub fn take_refusal(&mut self) -> bool {
-        std::mem::take(&mut self.has_refused)
+    /// The shards for which a fetch has been refused since the last call.
+    pub fn take_refused(&mut self) -> FxHashSet<ShardId> {
+        std::mem::take(&mut self.refused)
     }
 
     /// Whether librdkafka has been asking this for so long that no earlier fetch can move it on.
@@ -114,7 +119,7 @@ impl Validations {
     pub(super) fn admit(
         &mut self,
         (library, version): (Library, i16),
-        tag: Tag,
+        (tag, home): (Tag, ShardId),
         want: &Want,
         own_epoch: impl Fn() -> Option<i32>,
         now: Instant,
@@ -138,10 +143,18 @@ impl Validations {
         let may_be_franz_go = !library.must_forget_epochs();
         let will_check =
             !matches!(library, Library::Unknown { .. }) || want.leader_epoch == FORGOTTEN;
+        let (epoch, place) = (want.leader_epoch, (tag.space(), home));
+        if library.needs_rising_epochs()
+            && self.named.insert(tag, epoch).is_some_and(|before| before != epoch)
+            && has_epoch
+        {
+            self.learnt.insert(place, epoch);
+        }
         let progress = match self.partitions.get(&tag).copied() {
             Some(Progress::Admitted) => return Ok(tag),
             _ if want.offset == 0 => Progress::Admitted,
             Some(Progress::Checked(end)) if want.offset <= end => Progress::Admitted,
+            None if self.learnt.get(&place) == Some(&epoch) => Progress::Admitted,
             None if may_be_franz_go => Progress::Refused,
             _ if may_be_franz_go => Progress::Admitted,
             Some(Progress::Forgotten(_)) if has_epoch => Progress::Admitted,
@@ -150,16 +163,16 @@ impl Validations {
             }
             _ if !has_epoch => Progress::Forgotten(now),
             Some(Progress::Informed) => Progress::Admitted,
-            Some(Progress::Outdated(epoch, _)) if epoch != want.leader_epoch => Progress::Informed,
+            Some(Progress::Outdated(before, _)) if before != epoch => Progress::Informed,
             Some(waiting @ Progress::Outdated(_, at)) if is_current() => {
                 if now - at > METADATA_TIME { Progress::Admitted } else { waiting }
             }
-            _ if !is_current() => Progress::Outdated(want.leader_epoch, now),
+            _ if !is_current() => Progress::Outdated(epoch, now),
             _ if is_new => Progress::Refused,
             _ => Progress::Admitted,
         };
         self.partitions.insert(tag, progress);
-        self.has_refused |= !matches!(progress, Progress::Admitted);
+        self.refused.extend((!matches!(progress, Progress::Admitted)).then_some(home));
         match progress {
             Progress::Admitted => Ok(tag),
             // This may last, so the client must be shown the way to the leader.
@@ -174,7 +187,6 @@ impl Validations {
 #[cfg(test)]
 mod tests {
     use kafka_protocol::messages::{ApiVersionsRequest, RequestHeader};
-    use tagline_log::ShardId;
 
     use super::super::Topic;
     use super::*;
@@ -200,7 +212,17 @@ mod tests {
             .with_client_software_version(software[1].into());
         let header = RequestHeader::default().with_request_api_version(3).with_correlation_id(1);
         let tag = Tag::local(ShardId(1), 100, 0);
-        let want = |leader_epoch| Want {
+        let (mut validations, start) = (Validations::default(), Instant::now());
+        let client = (Library::of(&header, &hello), version);
+        let admitted = fetches.iter().find(|&&(second, named, own)| {
+            let now = start + Duration::from_secs(second);
+            validations.admit(client, (tag, ShardId(1)), &want(tag, named), || own, now).is_ok()
+        });
+        admitted.map(|fetch| fetch.0)
+    }
+
+    fn want(tag: Tag, leader_epoch: i32) -> Want {
+        Want {
             topic: Topic::Name(Default::default()),
             partition: 0,
             offset: 200,
@@ -211,14 +233,7 @@ mod tests {
             confirmed_end: None,
             records: Default::default(),
             told_end: None,
-        };
-        let (mut validations, start) = (Validations::default(), Instant::now());
-        let client = (Library::of(&header, &hello), version);
-        let admitted = fetches.iter().find(|&&(second, named, own)| {
-            let now = start + Duration::from_secs(second);
-            validations.admit(client, tag, &want(named), || own, now).is_ok()
-        });
-        admitted.map(|fetch| fetch.0)
+        }
     }
 
     fn librdkafka_is_admitted_at(fetches: &[(u64, i32, Option<i32>)]) -> Option<u64> {
@@ -278,6 +293,22 @@ mod tests {
             fetches.extend([601, 602].map(|second| (second, EPOCH + 1, Some(EPOCH))));
             assert_eq!(first_admitted(software, 16, &fetches), Some(602), "it reads on unchecked");
         }
+    }
+
+    #[test]
+    fn one_rise_serves_for_all_of_a_streams_partitions_on_one_shard_and_for_no_others() {
+        let mut validations = Validations::default();
+        let client = (Library::Unknown { may_be_librdkafka: true }, 16);
+        let mut admits = |(space, shard, index), named| {
+            let (tag, now) = (Tag::local(ShardId(shard), space, index), Instant::now());
+            validations
+                .admit(client, (tag, ShardId(shard)), &want(tag, named), || Some(EPOCH), now)
+                .is_ok()
+        };
+        assert_eq!([1, 2, 2].map(|rise| admits((100, 1, 0), EPOCH + rise)), [false, false, true]);
+        let others = [(100, 1, 1), (100, 2, 2), (101, 1, 0)];
+        assert_eq!(others.map(|it| admits(it, EPOCH + 2)), [true, false, false]);
+        assert!(!admits((100, 1, 3), EPOCH + 1));
     }
 
     #[test]
