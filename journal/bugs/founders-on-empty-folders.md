@@ -13,4 +13,6 @@ just the same, so it must do the same. Some input has to differ, and there are t
 - **A file outside the folder.** A service or a container may have no other place to write. And the file would refuse an operator who empties the folders in order to start again, which looks the same.
 - **Workers of the old cluster that keep calling.** They may be down too, and they also call when a new cluster is wanted.
 
+None of the three was built. A separate step that formats the folders would end the bug, at the price of the documented way to start a cluster.
+
 **What is at stake.** Neither cluster harms the other's disks. The stranded records can be read by starting the nodes on those folders again. If only some of the founders' disks are missing, no cluster is created, and a shard that [misses most of its disks](unmounted-disks-of-one-shard.md) stops.

@@ -25,7 +25,9 @@ Without such a peer no rule among the nodes can help. Take replicas A, B and C, 
 B and C have the same memory, disks and messages in both. In the first, only a minority is lost, so they must elect a leader. So they do in the second too, and the record is gone
 (`known_issue_a_restored_machine_is_not_noticed_if_all_who_heard_it_since_are_gone`). For the same reason, C takes the entries of a restored leader.
 Treating every long pause as a restart would stop the first case until A is back, and would still trust a clock that the snapshot may restore too. Only the hypervisor knows the difference.
+Some tell their guests through a generation id. A node could watch that, where there is one. This was not tried.
 
 The restored store also keeps its salt, so files of its two histories pass for sound if someone mixes them (`known_issue_a_machine_that_is_restored_with_its_memory_keeps_its_salt`).
+That part could be fixed: the manifest could record a checksum of each closed file's contents. It changes the format, and was not tried.
 
 **What to do instead.** Restore only a machine's disk, or kill the node's process before the restored machine has a network. A new process polls its peers like any other.

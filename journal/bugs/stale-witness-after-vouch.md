@@ -21,4 +21,4 @@ stop, or whose process is killed during it, is no obstacle. There are three new 
 
 W and S have the same memory, disks and messages in both. In the first, S must return on W's word, which is the purpose of a clean stop. So it does in the second too, and the two go on
 without the record (`known_issue_a_witness_that_is_cut_off_while_the_third_comes_back_keeps_a_stale_record`). A record that expired would only help if every vouch waited until it had, and would
-limit a clean stop to the same time. The second run needs an operator who vouches against a peer that is running, and then a rollback before the shard has healed.
+limit a clean stop to the same time. That was not tried, and nor was doing without witnesses. Either would give up the first run. The second run needs an operator who vouches against a peer that is running, and then a rollback before the shard has healed.

@@ -4,7 +4,7 @@
 
 **Cause.** An empty node waited only for most of the cluster's *nodes*. Its replicas then passed for old disks, which is safe only for a minority of a shard.
 
-**Fix.** An empty node to which its peers' topology gives a replica knows that it has lost its disk. It leaves the same note in its folder as one with damaged manifests, before it opens its store.
+**Fix.** An empty node that its peers' topology lists, [even without a replica](unmounted-spare-nodes-found-a-shard.md), knows that it has lost its disk. It leaves the same note in its folder as one with damaged manifests, before it opens its store.
 While the note is there, its replicas take part only where most voters have no such loss. Otherwise the shard stops, and `status` says to mount the disks or to vouch. The note outlasts restarts, and goes
 when the node has caught up. `--force-join` leaves none. The witness of a clean stop does not let such a replica back in. At first it did, so two empty folders could return one after the other,
 acknowledge records, and lose them when the disks were mounted (`simulate producers --seed 260944423289032`, and `a_witness_does_not_let_two_folders_whose_disks_are_not_mounted_acknowledge_a_record`).

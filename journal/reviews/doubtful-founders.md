@@ -1,6 +1,6 @@
 # Review of `225d9d1`: founders on folders that may have lost anything
 
-**Verdict.** Keep the fix. It only takes a short cut away, and no way round it was found for a folder that has noted its loss. Two neighbouring bugs are older than it, and are open.
+**Verdict.** Keep the fix. It only takes a short cut away, and no way round it was found for a folder that has noted its loss. Two neighbouring bugs are older than it. Their pages say what has been fixed since.
 
 - **Records can be lost** if [two spare nodes](../bugs/unmounted-spare-nodes-found-a-shard.md) start on empty folders, because a node without a replica notes no loss.
 - **A new shard does not start** if [two of its three founders](../bugs/two-wiped-founders-stop-a-new-shard.md) are still catching up after being wiped.

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Placement, Topology};
+use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Topology};
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
 const SAMPLE: usize = 8;
@@ -169,8 +169,8 @@ impl Startup {
         clusters.retain(|cluster, _| self.accepts(cluster));
         match (clusters.pop_first(), found) {
             (Some((cluster, (topology, _))), _) if clusters.is_empty() => {
-                let mut holders = topology.shards.values().flat_map(Placement::holders);
-                let has_lost = holders.any(|holder| holder == self.node) && !self.force_join;
+                // Even a node that holds no replica: what it is given goes when its disk is mounted.
+                let has_lost = topology.nodes.contains_key(&self.node) && !self.force_join;
                 match self.start(cluster, topology) {
                     Step::Start(..) if has_lost && *folder == FolderState::Empty => {
                         Step::Rejoin(cluster.clone(), topology.clone())

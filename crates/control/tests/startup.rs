@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use tagline_control::startup::{Answers, Startup, Step};
 use tagline_control::{Founder, genesis};
 use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterIdentity, Introduction, NodeId};
+use tagline_log::{ClusterIdentity, Introduction, NodeId, Topology};
 
 /// A founder's folder, and its process if it has one.
 struct Machine {
@@ -186,4 +186,23 @@ fn a_new_disk_rejoins_beside_its_shards_other_replicas_although_drained_nodes_ar
 fn an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced() {
     assert!(matches!(step_on_a_new_disk(&[1, 2, 4, 5], false), Step::Rejoin(..)));
     assert!(matches!(step_on_a_new_disk(&[1], true), Step::Start(..)));
+}
+
+#[test]
+fn an_empty_node_that_holds_no_replica_owns_up_to_its_loss_unless_it_is_new() {
+    let mut world = World::new(5, 1);
+    world.run();
+    let mut topology = world.machines[0].startup.genesis.clone().unwrap();
+    topology.shards.values_mut().for_each(|place| place.replicas = [1, 2, 3].map(NodeId).into());
+    let step = |topology: &Topology| {
+        let answer = |Machine { startup, folder, .. }: &Machine| {
+            let folder = FolderState::Used(folder.owner().unwrap().clone(), topology.clone());
+            (startup.address.clone(), Introduction { node: startup.node, folder, is_running: true })
+        };
+        let answers = world.machines[..4].iter().map(answer).collect();
+        world.machines[4].startup.decide(&FolderState::Empty, &answers, 0)
+    };
+    assert!(matches!(step(&topology), Step::Rejoin(..)));
+    topology.nodes.remove(&NodeId(5));
+    assert!(matches!(step(&topology), Step::Start(..)));
 }

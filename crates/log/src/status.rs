@@ -114,7 +114,8 @@ pub enum Role {
     /// It takes appends.
     Leader,
     /// Damage has taken entries that it may have acknowledged, and too many of its peers are
-    /// damaged too for anyone to tell. It backs no leader until an operator vouches.
+    /// damaged too for anyone to tell. It backs no leader, and a move to it does not end, until
+    /// an operator vouches.
     Stranded,
     /// It serves no client until it is mended. [`ReplicaStatus::halt`] says why.
     Halted,

@@ -334,9 +334,10 @@ impl Survey {
                 )
             }));
             let stranded = node.replicas.iter().filter(|it| it.role == log::Role::Stranded);
-            warnings.extend(stranded.map(|ReplicaStatus { shard, .. }| {
+            warnings.extend(stranded.map(|ReplicaStatus { shard, leader, .. }| {
+                let trouble = if leader.is_some() { "cannot finish its move" } else { "has stopped" };
                 format!(
-                    "shard {shard} has stopped: node {id}'s disk is damaged or has come back empty, \
+                    "shard {shard} {trouble}: node {id}'s disk is damaged or has come back empty, \
                      and too few others are sound to tell whether acknowledged records are lost. If \
                      it is only not mounted, restart the node on it. To go on with what is left, \
                      and delete what node {id} could not read, run `tagline node vouch {id}`"

@@ -7,6 +7,7 @@
 mod context;
 mod copy_pacer;
 mod envelope;
+mod loss_note;
 mod probes;
 mod push_limit;
 mod requests;
@@ -27,7 +28,7 @@ pub use tuning::Tuning;
 use crate::health::{self, Health};
 use crate::protocol::{RequestId, Response};
 use crate::replica::{Errand, Replica};
-use crate::store::{Disk, Done, Event, Identity, Job, LogEnd, OpenError, Store, StoreConfig};
+use crate::store::{Disk, Done, Event, Identity, Job, OpenError, Store, StoreConfig};
 use crate::{NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
 
 /// What a node needs besides its disk.
@@ -106,6 +107,8 @@ pub struct Node {
     pub(crate) certificate_expiry_s: Option<u64>,
     /// No process of this node has had a replica of any shard from this one on.
     first_unmade_shard: Option<ShardId>,
+    /// The shards from this one on were made after this process started, whoever else has run since.
+    first_young_shard: Option<ShardId>,
     other_processes: u64,
 }
 
@@ -171,6 +174,7 @@ impl Node {
             context,
             certificate_expiry_s: None,
             first_unmade_shard: None,
+            first_young_shard: None,
             other_processes: 0,
         };
         node.follow_topology();
@@ -203,7 +207,7 @@ impl Node {
                 )));
             }
             tracing::warn!("this node's topology is one that a restore has undone");
-            self.first_unmade_shard = None;
+            (self.first_unmade_shard, self.first_young_shard) = (None, None);
             let unknown = self.replicas.extract_if(.., |it, _| !topology.shards.contains_key(it));
             unknown.for_each(|(shard, mut replica)| delete(shard, &mut replica, cx));
         } else if topology.version <= cx.topology.version {
@@ -267,19 +271,6 @@ impl Node {
         }
         if cx.store.has_lost_track() && !self.replicas.is_empty() {
             self.make_up_for_loss();
-        }
-    }
-
-    /// A replica hears of its peers' logs only once the node has their topology. So when all have
-    /// heard, there is no other shard that the disk may have held.
-    fn make_up_for_loss(&mut self) {
-        match self.replicas.values().filter_map(Replica::lost).max() {
-            Some(LogEnd::MAX) => {}
-            Some(_) => self.context.store.discard_remains(),
-            None => {
-                tracing::info!("all that the damaged folder may have lost is made up for");
-                self.context.store.regain_track();
-            }
         }
     }
 

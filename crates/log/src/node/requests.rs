@@ -148,8 +148,10 @@ impl Node {
                 Reply::Status(self.status())
             }
             Inquiry::NoShardsFrom { shard, other_processes } => {
+                let shard = shard.max(self.context.topology.next_shard());
+                self.first_young_shard.get_or_insert(shard);
                 if other_processes == self.other_processes {
-                    self.first_unmade_shard = Some(shard.max(self.context.topology.next_shard()));
+                    self.first_unmade_shard = Some(shard);
                 }
                 Reply::Status(self.status())
             }

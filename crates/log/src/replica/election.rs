@@ -344,6 +344,19 @@ impl Replica {
         self.send_polls(cx);
     }
 
+    /// Says that the folder's loss took nothing of this shard. A rebuilt replica has a loss of its own.
+    pub fn trust_folder(&mut self) {
+        self.standing.lost.take_if(|_| self.mends == 0);
+    }
+
+    /// Whether its loss is one that no peer can make up for. A leader usually can, but not for the
+    /// newcomer to a shard with one replica, since sound voters never outnumber it.
+    pub(super) fn needs_vouching(&self) -> bool {
+        let is_single = self.state.members.old_group().len() == 1;
+        self.standing.is_stranded() && self.leader().is_none()
+            || is_single && self.lost() == Some(LogEnd::MAX)
+    }
+
     /// Ends the wait for peers, on an operator's word.
     pub fn vouch(&mut self, cx: &mut Context) {
         if self.peers_in_conflict(cx).len() > self.standing.poll().answers() {

@@ -311,7 +311,7 @@ impl Replica {
             _ if !self.standing.is_cleared() => Role::Returning,
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
-            _ if self.standing.is_stranded() && self.leader().is_none() => Role::Stranded,
+            _ if self.needs_vouching() => Role::Stranded,
             _ if self.is_behind() && !self.is_disk_hung(cx) => Role::CatchingUp,
             _ if self.is_caught_up() => Role::Follower,
             _ => Role::CatchingUp,

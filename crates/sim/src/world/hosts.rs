@@ -107,13 +107,11 @@ impl World {
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: self.tuning.clone(),
         };
-        let mut holders = self.topology().shards.values().flat_map(|place| place.holders());
-        let is_holder = holders.any(|holder| holder == node_on(id));
-        drop(holders);
+        let is_listed = self.topology().nodes.contains_key(&node_on(id));
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
         // A real node learns from its peers' topology that it is not new.
-        if host.life > 0 && is_holder && Store::inspect(&host.disk)? == FolderState::Empty {
+        if host.life > 0 && is_listed && Store::inspect(&host.disk)? == FolderState::Empty {
             Store::mark_as_lost(&host.disk)?;
         }
         let seed = self.rng.random();

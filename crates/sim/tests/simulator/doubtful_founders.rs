@@ -1,9 +1,13 @@
 //! Shards that are added on nodes whose folders were empty when they started.
 
+use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+/// Nodes 4 and 5 hold no replica.
+const WITH_SPARES: Shape = Shape { nodes: 5, shards: 1, replicas: 3 };
 
 /// Adds a shard, and tells the founders that are `running`.
 fn add_shard(stage: &mut Stage, founders: &[NodeId], running: &[NodeId]) -> ShardId {
@@ -72,43 +76,140 @@ fn three_empty_folders_of_five_do_not_found_a_shard_however_they_restart() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the new shard has no leader")]
-fn known_issue_a_shard_starts_once_two_wiped_founders_have_caught_up() {
-    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+/// Nodes 2 and 4 share no older shard, so each can catch up.
+fn add_shard_on_two_wiped_nodes() -> (Stage, ShardId) {
+    let mut stage = Stage::new(WITH_SPARES, None);
     let other = add_shard(&mut stage, &NODES[2..], &NODES);
     stage.wait_for("a leader", |it| it.leader(other).is_some());
     stage.run_for(ms(1000));
-    let wiped = [(NODES[1], HOME), (NODES[3], other)];
-    wipe(&mut stage, &wiped.map(|it| it.0));
+    wipe(&mut stage, &[NODES[1], NODES[3]]);
     let shard = add_shard(&mut stage, &NODES[1..4], &NODES);
+    (stage, shard)
+}
+
+#[test]
+fn a_shard_starts_once_two_wiped_founders_have_caught_up() {
+    let (mut stage, shard) = add_shard_on_two_wiped_nodes();
     stage.wait_for("both to catch up", |it| {
         let role = |(node, shard)| it.replica(node, shard).map(|it| it.role);
-        wiped.map(role) == [Some(Role::Follower); 2]
+        [(NODES[1], HOME), (NODES[3], ShardId(1))].map(role) == [Some(Role::Follower); 2]
     });
     takes_a_record(stage, shard);
 }
 
+/// A founder that has restarted cannot tell that the shard is younger than its folder.
 #[test]
-#[should_panic(expected = "an acknowledged record was lost")]
-fn known_issue_two_spare_nodes_whose_disks_are_not_mounted_lose_no_record() {
-    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
-    let (sound, spares) = (NODES[2], [NODES[3], NODES[4]]);
-    spares.into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
-    let disks = spares.map(|node| (node, stage.disk(node).snapshot()));
-    wipe(&mut stage, &spares);
-    stage.run_for(ms(1000));
-    let shard = add_shard(&mut stage, &NODES[2..], &NODES);
-    stage.run_for(ms(2000));
+#[should_panic(expected = "the new shard has no leader")]
+fn known_issue_a_shard_starts_although_two_wiped_founders_restart_before_they_have_caught_up() {
+    let (mut stage, shard) = add_shard_on_two_wiped_nodes();
+    [NODES[1], NODES[3]].into_iter().for_each(|node| stage.restart(node, |_| {}));
+    NODES.into_iter().for_each(|node| stage.offer_topology(node));
+    takes_a_record(stage, shard);
+}
 
-    stage.isolate(sound);
+/// Restarts `spares` on empty folders, and gives their real disks.
+fn unmount(stage: &mut Stage, spares: &[NodeId]) -> Vec<(NodeId, DiskSnapshot)> {
+    stage.run_for(ms(1000));
+    spares.iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let disks = Vec::from_iter(spares.iter().map(|&node| (node, stage.disk(node).snapshot())));
+    wipe(stage, spares);
+    stage.run_for(ms(1000));
+    disks
+}
+
+fn mount(stage: &mut Stage, disks: Vec<(NodeId, DiskSnapshot)>) {
+    disks.iter().for_each(|(node, real)| stage.restart(*node, |disk| disk.restore(real)));
+}
+
+/// Offers `shard` a record that only the nodes other than `cut_off` can get.
+fn publish_without(stage: &mut Stage, cut_off: NodeId, shard: ShardId, through: NodeId) {
+    stage.isolate(cut_off);
     stage.run_for(ms(3000));
-    let producer = stage.user_at(spares[0]);
+    let producer = stage.user_at(through);
     stage.client(producer).publish(&[((Tag::local(shard, 100, 0), 1, 20), None)]);
     stage.run_for(ms(5000));
-    for (node, real) in disks {
-        stage.restart(node, |disk| disk.restore(&real));
-    }
+}
+
+#[test]
+fn two_spare_nodes_whose_disks_are_not_mounted_lose_no_record() {
+    let mut stage = Stage::new(WITH_SPARES, None);
+    let disks = unmount(&mut stage, &NODES[3..]);
+    let shard = add_shard(&mut stage, &NODES[2..], &NODES);
+    stage.run_for(ms(2000));
+    publish_without(&mut stage, NODES[2], shard, NODES[3]);
+    mount(&mut stage, disks);
+    stage.finish();
+}
+
+#[test]
+fn a_shard_on_two_spares_with_new_disks_starts_once_an_operator_vouches_for_one() {
+    let mut stage = Stage::new(WITH_SPARES, None);
+    unmount(&mut stage, &NODES[3..]);
+    let shard = add_shard(&mut stage, &NODES[2..], &NODES);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.replica(NODES[3], shard).map(|it| it.role), Some(Role::Stranded));
+    stage.vouch(NODES[3]);
+    takes_a_record(stage, shard);
+}
+
+#[test]
+fn spares_with_new_disks_need_no_operator_once_they_have_copied_a_shard() {
+    let mut stage = Stage::new(WITH_SPARES, None);
+    unmount(&mut stage, &NODES[3..]);
+    stage.move_to(&NODES[2..]);
+    let shard = add_shard(&mut stage, &NODES[2..], &NODES);
+    takes_a_record(stage, shard);
+}
+
+#[test]
+fn a_heal_onto_a_spare_whose_disk_is_not_mounted_loses_no_record() {
+    let mut stage = Stage::new(Shape { nodes: 4, ..WITH_SPARES }, None);
+    let disks = unmount(&mut stage, &NODES[3..4]);
+    stage.destroy(NODES[0]);
+    stage.wait_for("the shard to heal", |it| it.operator.is_content(it));
+    publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    mount(&mut stage, disks);
+    stage.finish();
+}
+
+/// Begins to move a shard that has one replica to a spare whose disk is not mounted.
+fn move_only_replica() -> (Stage, Vec<(NodeId, DiskSnapshot)>) {
+    let mut stage = Stage::new(Shape { nodes: 2, shards: 1, replicas: 1 }, None);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    let disks = unmount(&mut stage, &NODES[1..2]);
+    stage.begin_move(&NODES[1..2]);
+    let until = stage.now() + ms(10_000);
+    stage.wait_for("ten seconds to pass", |it| it.now() > until);
+    stage.save(writer, ORDERS);
+    (stage, disks)
+}
+
+#[test]
+fn an_only_replica_does_not_move_to_a_spare_until_its_disk_is_mounted() {
+    let (mut stage, disks) = move_only_replica();
+    mount(&mut stage, disks);
+    stage.finish();
+}
+
+#[test]
+fn an_only_replica_moves_to_a_spare_with_a_new_disk_once_an_operator_vouches() {
+    let (mut stage, _) = move_only_replica();
+    assert_eq!(stage.role(NODES[1]), Role::Stranded);
+    stage.vouch(NODES[1]);
+    stage.finish();
+}
+
+/// The nodes cannot tell this from two disks that were replaced, after which the shard must serve.
+#[test]
+#[should_panic(expected = "an acknowledged record was lost")]
+fn known_issue_two_disks_that_are_mounted_over_folders_that_have_caught_up_lose_no_record() {
+    let mut stage = Stage::new(WITH_SPARES, None);
+    let disks = unmount(&mut stage, &NODES[3..]);
+    stage.move_to(&[NODES[1], NODES[2], NODES[3]]);
+    stage.move_to(&NODES[2..]);
+    publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    mount(&mut stage, disks);
     let breaches = stage.breaches();
     assert!(breaches.is_empty(), "an acknowledged record was lost: {breaches:?}");
 }
