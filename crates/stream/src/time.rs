@@ -248,6 +248,11 @@ impl Clock {
         }
     }
 
+    /// Whether it is that clock, or is held back by it.
+    pub fn follows(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0) || self.0.parents.iter().any(|it| it.follows(other))
+    }
+
     pub fn is_followed_alone(&self) -> bool {
         self.0.is_followed_alone.get()
     }

@@ -19,7 +19,7 @@ use super::sink::Detour;
 use super::source::Cap;
 use super::stored_type::StoredType;
 use crate::state::{SharedStore, View};
-use crate::task::{Origin, Outbox};
+use crate::task::{Origin, Outbox, SerialAnnouncer};
 use crate::time::Clock;
 use crate::{Data, Message, Params, Priority, Time};
 
@@ -42,8 +42,9 @@ pub(crate) struct Step {
     pub deferred: VecDeque<Deferred>,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,
-    /// How many lanes the task's stage has in all of its tasks.
+    /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
     pub stage_lanes: usize,
+    pub serial_announcers: Vec<SerialAnnouncer>,
     pub outbox: Outbox,
 }
 
@@ -255,7 +256,8 @@ pub(crate) struct Graph {
     /// [deferred](Step::deferred).
     pub source_clocks: Vec<Clock>,
     pub shuffles: Vec<Shuffle>,
-    /// The stages that have only one task, since events pass through them between two shuffles.
+    /// The stages that have only one task, since events pass through them between two shuffles, or since they
+    /// send a serial one.
     pub narrow_stages: BTreeSet<usize>,
     pub outputs: Vec<Output>,
     /// One for each output, until the job's function has returned.
@@ -336,6 +338,9 @@ impl Graph {
             }
             if it.received.needs_stamps() {
                 fact += ", with each event's own";
+            }
+            if it.is_serial {
+                fact += ", and every rise of them in line";
             }
             if it.group != number {
                 fact += &format!(", together with shuffle {}", it.group);

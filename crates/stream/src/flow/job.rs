@@ -57,6 +57,7 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
+        graph.choose_serial_shuffles();
         graph.complete_groups();
         graph.fixed = self.known.into_iter().collect();
         self.error.map_or(Ok(graph), Err)

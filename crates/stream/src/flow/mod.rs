@@ -16,6 +16,7 @@ mod pane_folder;
 mod parcels;
 mod process;
 mod scan;
+mod serial;
 mod session;
 mod shuffle;
 mod sink;

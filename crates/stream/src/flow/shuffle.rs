@@ -10,6 +10,7 @@
 //!
 //! ```text
 //! slice = (header, time, input record, [stamp], event)*
+//! serial slice = (rises | no rises, header, time, input record, [stamp], event)*
 //! header = [shuffle], [sender], watermark*          see `Link`
 //! ```
 
@@ -34,6 +35,8 @@ pub(crate) struct Shuffle {
     pub feed: Feed,
     /// Whether it sends each event to the task of its key.
     is_keyed: bool,
+    /// Whether one task sends it, with every rise of its watermark in line. See [`super::serial`].
+    pub is_serial: bool,
     /// The first shuffle of its group.
     pub group: usize,
     /// One of the shuffles that brought its events to the stage that sends them.
@@ -53,6 +56,8 @@ pub(crate) struct Link {
     pub carrier: usize,
     /// Whether the carrier has other shuffles too, so that each event must name its own.
     pub is_shared: bool,
+    /// Whether rises of watermarks come between its events.
+    pub is_serial: bool,
     /// This lane's number among the senders, if receivers sort the events of several.
     pub sender: Option<u32>,
     /// The shuffles whose watermarks go with each event, and the sender's clocks for them.
@@ -63,8 +68,20 @@ pub(crate) struct Link {
     pub modulus: u32,
 }
 
+/// Some shuffles, each with its new watermark.
+type Rises = Vec<(usize, Time)>;
+
 impl Link {
+    /// Takes the next item if it is a rise of watermarks. If this gives none, an event's header is next.
+    #[inline]
+    pub fn take_rises(&self, input: &mut &[u8]) -> Result<Rises, Misfit> {
+        if self.is_serial { take(input) } else { Ok(Rises::new()) }
+    }
+
     fn put_header(&self, shuffle: usize, out: &mut Vec<u8>) {
+        if self.is_serial {
+            put(out, &Rises::new());
+        }
         if self.is_shared {
             put(out, &shuffle);
         }
@@ -212,6 +229,7 @@ impl<T: Data> Stream<T> {
             to,
             feed,
             is_keyed,
+            is_serial: false,
             group: number,
             previous: previous.filter(|_| feed != Feed::Bulk),
             sent: self.clock,

@@ -131,7 +131,8 @@ impl<'a> Planner<'a> {
         // The first stage cannot use more tasks than it has partitions, so later ones get the rest.
         let first = tasks - (stages - 1) * later(tasks);
         let partitions = partitions.unwrap_or(first);
-        let first = first.min(partitions.max(inputs));
+        let narrow = &self.graph.narrow_stages;
+        let first = if narrow.contains(&0) { 1 } else { first.min(partitions.max(inputs)) };
         let rest = tasks - first;
         if stages == 1 && rest > 0 {
             return unfit(format!(
@@ -139,7 +140,7 @@ impl<'a> Planner<'a> {
             ));
         }
         // The last stage is never narrow.
-        let narrow = &self.graph.narrow_stages;
+        let narrow = Vec::from_iter(narrow.range(1..).copied());
         let (rest, wide) = (rest - narrow.len() as u32, stages - 1 - narrow.len() as u32);
         let mut counts = vec![first];
         counts.extend((0..wide).map(|stage| (rest + stage) / wide));

@@ -3,12 +3,14 @@
 //! Before a lane takes an event it is *settled*: every timer and window that its watermarks have reached
 //! is done, earliest first. So what a job computes does not depend on where a turn or a commit ends.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_control::Access;
 
 use super::sorter::Sorter;
+use super::watermarks::Gatherer;
 use super::{Fault, Origin, Task};
 use crate::encoding::Misfit;
 use crate::flow::{Action, Deferred, Due, Graph, Link, Step};
@@ -63,6 +65,7 @@ impl Lane {
             shuffle.link.get_or_init(|| Link {
                 carrier,
                 is_shared: carried.len() > 1,
+                is_serial: shuffle.is_serial,
                 sender: is_sorted.then_some(sender),
                 watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
                 stamps: Clock::least(stamped.map(|it| it.1).collect()),
@@ -110,6 +113,7 @@ impl Lane {
     pub fn receive(
         &mut self,
         step: &mut Step,
+        gatherers: &mut BTreeMap<usize, Gatherer>,
         (carrier, mut slice): (usize, &[u8]),
         skip: u64,
         mut admit: impl FnMut(u64) -> Option<Origin>,
@@ -119,10 +123,32 @@ impl Lane {
         let mut sorter = sorters.iter_mut().find(|it| it.sorts(carrier));
         let (mut watermarks, mut taken) = (Vec::new(), 0);
         for _ in 0..skip {
+            if !link.take_rises(&mut slice)?.is_empty() {
+                continue;
+            }
             let (shuffle, _) = link.take_header(&mut slice, &mut watermarks)?;
             (graph.shuffles.get(shuffle).ok_or(Misfit)?.receive)(None, &mut slice)?;
         }
         while let Some(origin) = admit(taken).filter(|_| !step.outbox.is_full()) {
+            if link.is_serial {
+                let is_done = match &mut sorter {
+                    Some(sorter) => release(graph, sorter, step)?,
+                    None => settle(graph, step),
+                };
+                if !is_done {
+                    break;
+                }
+            }
+            let rises = link.take_rises(&mut slice)?;
+            for &(shuffle, to) in &rises {
+                // A sorter takes events at once even while others are deferred, so it takes rises at once too.
+                sorter.iter().filter_map(|it| it.announced(shuffle)).for_each(|it| it.raise(to));
+                gatherers.get_mut(&shuffle).ok_or(Misfit)?.note(step, 0, to);
+            }
+            if !rises.is_empty() {
+                taken += 1;
+                continue;
+            }
             let (shuffle, sender) = link.take_header(&mut slice, &mut watermarks)?;
             let receive = &graph.shuffles.get(shuffle).ok_or(Misfit)?.receive;
             if let Some(sorter) = &mut sorter {
@@ -150,21 +176,29 @@ impl Lane {
     pub fn release_sorted(&mut self, step: &mut Step) -> Result<(), Misfit> {
         let Self { graph, sorters, .. } = self;
         for sorter in sorters {
-            loop {
-                sorter
-                    .watermarks()
-                    .for_each(|(it, to)| step.raise(&graph.shuffles[it].received, to));
-                if !(settle(graph, step) && sorter.has_due() && step.spend(DUE_FUEL)) {
-                    break;
-                }
-                let (shuffle, event, origin) = sorter.pop();
-                step.origin = Some(origin);
-                (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
-            }
+            release(graph, sorter, step)?;
             step.origin = None;
             while sorter.tidy() && step.spend(1) {}
         }
         Ok(())
+    }
+}
+
+/// Pushes on a sorter's events that are due, and does all that is due between and after them. Says no if the
+/// turn was over first.
+fn release(graph: &Graph, sorter: &mut Sorter, step: &mut Step) -> Result<bool, Misfit> {
+    loop {
+        sorter.watermarks().for_each(|(it, to)| step.raise(&graph.shuffles[it].received, to));
+        if !settle(graph, step) {
+            return Ok(false);
+        } else if !sorter.has_due() {
+            return Ok(true);
+        } else if !step.spend(DUE_FUEL) {
+            return Ok(false);
+        }
+        let (shuffle, event, origin) = sorter.pop();
+        step.origin = Some(origin);
+        (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
     }
 }
 
@@ -213,7 +247,11 @@ fn settle_while(
                 first = Some((due, operator));
             }
         }
-        let Some((due, operator)) = first else { return Some(true) };
+        let Some((due, operator)) = first else {
+            let Step { serial_announcers, lane, outbox, .. } = step;
+            serial_announcers.iter_mut().for_each(|it| it.note_settled(*lane, outbox));
+            return Some(true);
+        };
         if !(due.is_overdue || may_go_on(step)) {
             return Some(false);
         }

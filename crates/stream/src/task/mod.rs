@@ -19,6 +19,7 @@ mod outbox;
 mod pacing;
 mod pins;
 mod probation;
+mod serial;
 mod sorter;
 mod trail;
 mod turn;
@@ -45,6 +46,7 @@ use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
 use probation::Probation;
+pub(crate) use serial::SerialAnnouncer;
 use sorter::Sorter;
 pub(crate) use trail::Trail;
 use watermarks::{Announcer, Gatherer, stagger};
@@ -125,6 +127,8 @@ pub(crate) struct Task {
     id: TaskId,
     wiring: Rc<Wiring>,
     lanes: Vec<Lane>,
+    /// If it sends serial shuffles, the only lane of the first stage that may have something due. At first any may.
+    reading_lane: Option<usize>,
     step: Step,
     inputs: Inputs,
     pacing: Pacing,
@@ -189,7 +193,7 @@ impl Task {
             }
             let sending = lanes.iter().filter(|lane| lane.stage == it.from);
             let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
-            if let (false, Some(grain)) = (sent.is_empty(), grain) {
+            if let (false, Some(grain)) = (sent.is_empty() || it.is_serial, grain) {
                 announcers.push(Announcer::new(tag, number, Clock::least(sent), grain));
                 let [senders, receivers] =
                     [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
@@ -210,6 +214,7 @@ impl Task {
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
         let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
+        let serial_announcers = SerialAnnouncer::all(&lanes);
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {
             id: TaskId { job: wiring.job.id, index },
@@ -222,7 +227,8 @@ impl Task {
                 lane: 0,
                 deferred: VecDeque::new(),
                 stagger: wait,
-                stage_lanes,
+                stage_lanes: if serial_announcers.is_empty() { stage_lanes } else { 1 },
+                serial_announcers,
                 outbox,
             },
             markers: Markers::new(wiring.changelog(index)),
@@ -231,6 +237,7 @@ impl Task {
             probation: Probation::default(),
             meter: Meter::default(),
             suspect: None,
+            reading_lane: None,
             restored_slices: 0,
             wiring,
             lanes,

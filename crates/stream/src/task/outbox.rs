@@ -114,7 +114,22 @@ impl Outbox {
         hash: u32,
         encode: impl FnOnce(&mut Vec<u8>) -> usize,
     ) {
-        let tag = self.wiring.events(shuffle, to, self.wiring.layout.stages[to].task_for(hash));
+        let task = self.wiring.layout.stages[to].task_for(hash);
+        self.add_item(self.wiring.events(shuffle, to, task), encode);
+    }
+
+    /// Adds a small item to a shuffle, for every task of stage `to`.
+    pub(super) fn broadcast(&mut self, shuffle: usize, to: usize, encode: impl Fn(&mut Vec<u8>)) {
+        for task in 0..self.wiring.layout.stages[to].tasks {
+            self.add_item(self.wiring.events(shuffle, to, task), |out| {
+                encode(out);
+                0
+            });
+        }
+    }
+
+    #[inline]
+    fn add_item(&mut self, tag: Tag, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
         let (count, events) =
             self.shuffled.entry(tag).or_insert_with(|| (0, Vec::with_capacity(256)));
         let before = events.len();

@@ -131,6 +131,8 @@ impl Task {
             return Ok((0, true));
         } else if start < mark.offset {
             return Err(Fault::Lost(tag));
+        } else if is_source && !self.settle_other_lanes(input.lane()) {
+            return Ok((0, false));
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
         let mut end = mark.end_offset().min(start + most as u64).min(limit);
@@ -184,7 +186,8 @@ impl Task {
                 let origin =
                     |taken| Origin { tag, shard, offset: start + taken, record: None, stamp: None };
                 let admit = |taken| (start + taken < end).then(|| origin(taken));
-                offset += lane.receive(step, (shuffle, &slice.data), start - mark.offset, admit)?;
+                let (items, skip) = ((shuffle, &slice.data[..]), start - mark.offset);
+                offset += lane.receive(step, &mut self.gatherers, items, skip, admit)?;
             }
             Input::Watermarks { shuffle, .. } => {
                 self.gatherers

@@ -92,12 +92,16 @@ impl Gatherer {
 
     pub fn receive(&mut self, step: &mut Step, mut slice: &[u8]) -> Result<(), Misfit> {
         let (sender, watermark): (u32, Time) = take(&mut slice)?;
+        self.note(step, sender, watermark);
+        Ok(())
+    }
+
+    pub fn note(&mut self, step: &mut Step, sender: u32, watermark: Time) {
         let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
         if watermark > before {
             self.latest.insert(&sender, watermark);
             self.shift(step, before, watermark);
         }
-        Ok(())
     }
 
     /// Moves one sender in the census. The clock can rise only if that leaves a watermark empty.

@@ -3,6 +3,7 @@
 
 mod end_of_time;
 mod late_events;
+mod one_side;
 mod windows_and_joins;
 
 use std::time::Duration;
@@ -228,15 +229,6 @@ fn timers_of_the_wider_side() {
     });
 }
 
-/// An event of a partition that only the wider stream has is tied to no watermark of the narrower.
-#[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_timers_that_follow_only_the_narrower_of_two_streams_depend_on_timing() {
-    assert_timeless_with_widths([1, 3], |job| {
-        connected(job).process(Witness::of_left).write(Sink::json("out"));
-    });
-}
-
 #[test]
 fn timers_of_one_side() {
     assert_timeless(|job| connected(job).process(Witness::of_left).write(Sink::json("out")));
@@ -284,24 +276,6 @@ fn timers_of_one_side_beside_expiry_by_both() {
             Witness::with(state, Some(recent), timers)
         };
         connected(job).process(make).write(Sink::json("out"));
-    });
-}
-
-/// Which of them have fired before each event is certain. Their order since the last event is not, as a
-/// shuffle does not tell of every step of each watermark.
-#[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_after_a_shuffle_the_order_of_two_sides_timers_depends_on_timing() {
-    assert_timeless(|job| connected(job).process(Sides::new).write(Sink::json("out")));
-}
-
-/// The rows of such timers carry the watermark of both sides, of which they do not wait for one.
-#[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_after_a_shuffle_what_follows_one_sides_timers_depends_on_timing() {
-    assert_timeless(|job| {
-        let rows = by_key(connected(job).process(Witness::of_left));
-        rows.already_partitioned().process(Witness::new).write(Sink::json("out"));
     });
 }
 
