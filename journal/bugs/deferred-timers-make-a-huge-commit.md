@@ -27,7 +27,11 @@ A task in which no event waits does no more work than before, and no format chan
 
 **What is not limited.** Overdue timers still fire without a commit between them, as they do when nothing is deferred. The deferred events' own output is limited only by the input of one turn.
 
-**What is still open.** The timers that deferred events will set are not known yet, so each of them may repeat for a second of event time in one commit. A turn of 512 events whose timers repeat every
-millisecond would make 512,000 calls. Billing's timers do not repeat. The `known_issue_repeating_timers_...` test in `large_commits.rs` shows it.
-To count every deferred event as a timer would close the gap, but a partition with 5,000 events a second would then advance by only 14 ms for each round trip, and might never catch up under load.
+**Timers that deferred events set.** Those are not known when the events are deferred, so each could still repeat for a second of event time in one commit. A turn of 512 events whose timers repeat every
+millisecond would have made 512,000 calls. To count every deferred event as a timer would have closed the gap, but a partition with 5,000 events a second would then advance by only 14 ms for each round trip.
+
+Instead the task gives up. If a timer has set another during the deferred work, and the output has reached 768 KiB, nothing of it is committed. The task starts again and reads all of its state first,
+as it does for a key that was not announced (`run_deferred` in `lane.rs`). It then defers nothing, so that happens at most once on each worker. The cost is that one slow restore. Billing's timers set no others, so it never pays that.
+`so_do_repeating_timers_that_deferred_events_set` in `large_commits.rs` was the expected failure.
+
 [The pairs of an interval join](one-step-makes-a-huge-commit.md) are a separate bug.

@@ -1,7 +1,7 @@
 # All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.
 
 This is open. No result is wrong, but a commit that outgrows a worker would kill each successor too, as [a hot impression id](one-hot-impression-id-kills-every-worker.md) did.
-A second kind of step did the same, and [is fixed, but for one case](deferred-timers-make-a-huge-commit.md).
+A second kind of step did the same, and [is fixed](deferred-timers-make-a-huge-commit.md).
 
 **How it showed.** In a review, and then in the join's `known_issue_` test in `stream/tests/jobs/large_commits.rs`. It makes 4 MB of rows in one step, where a commit should have about 256 KiB.
 It has not been run at a size that kills a worker. The other tests there show that timers, windows and sessions that all fall due at once go into small commits.

@@ -44,21 +44,50 @@ for every partition. A pane takes one more byte, and an event in a join, or in a
 Behind a shuffle that is left unsorted, a late event waits in the task's state until every partition is beyond its stamp. Sessions, and windows after a shuffle, have one more store for that,
 and shuffles before sessions carry stamps. That store is in memory, with one entry for each event, and it grows while a partition is quiet.
 
-**What remains.** Where a window's rows are merged with shuffled events that are written out too, its panes are left unsorted along with those. Timing then decides whether the further row of a late event
-is late for a second window, which counts it once either way. `known_issue_a_window_of_rows_and_of_events_that_are_written_out_too_depends_on_timing` shows it. A further row could keep its event's stamp, which has not been tried.
+## Rows that are merged with other shuffled events
 
-After a shuffle, a timer of one side sees the other side's watermark only as far as the task has heard of it. That shows in `Out::watermark`, in
-what it finds expired, and in its order among other timers, also those of a later process. And where timers follow only the narrower of two streams, an event of a partition
-that only the wider has may come before or after any of them. Three `known_issue_` tests show this. We tried refusing such jobs at their start, and undid that: it also
-refused billing's own join behind a shuffle, whose results do not depend on timing, and `timers_on` is promised to work.
+**How it showed.** Timing decided whether the further row of a late event was late for a second window, which counted it once either way. That was found with events that are written out too,
+but it happened with any shuffled events, and with the rows of sessions.
 
-Take two runs in which a partition's left watermark passes a timer. In the first, another partition's right stream then stays quiet for ever. In the second, it has long
-been beyond the timer, but the task that reads it is down. The timer's task has received the same in both. In the first it must fire, since that is what `timers_on` is
-for, so it fires in the second too, with a right watermark that a live run would not have shown. Only the log could tell the two apart: each task would have to announce
-how far it has read in the log's order, and every such timer would wait for all of them. We did not build that.
+**Cause.** A row had no stamp, so the second window judged it by the merged watermark, of which one side was only as far as the task had heard.
 
-Nor can any other meaning of `timers_on` do without the log's order, not even one that differs from a live run. Let the left watermark pass a left timer first in partition 1, and the right watermark pass a right timer first in partition 2.
+**Fix.** Before such a merge, a further row keeps its event's stamp, and what a timer makes has the watermark of its own process (`flow/row_stamps.rs`). A pair keeps its stamp if a row completes it.
+
+The tests for that found two more bugs, which are fixed too:
+
+- Two shuffles that share their tags, such as two that lead to one output stream, gave each event the lesser of both watermarks as its stamp. A window that read only one of them could be beyond that.
+  A shuffle's watermark now counts for another's stamps only if it holds back all of their readers (`Graph::shares_stamps`).
+- Where a window's rows were shuffled again and connected with another stream, even ordinary timers depended on timing. The middle stage takes the panes and the other stream in no fixed order,
+  and each event was ranked by both watermarks. Such shuffles now have separate tags, and an event is ranked by its own watermark (`Graph::separate_carriers`).
+
+**Tests.** The second half of `outages/late_events.rs`, and the last four tests of `outages/windows_and_joins.rs`.
+
+**Cost.** A window before such a merge has one more table, with an entry for each further row that waits. A late row is now late for the second window even if the other stream is behind.
+Where the tags are separate, events wait for both streams, even in a job of one partition.
+
+## Timers that follow one side alone, after a shuffle
+
+**How it showed.** Such a timer saw the other side's watermark only as far as the task had heard of it. That showed in `Out::watermark`, in what it found expired, and in its order among other timers,
+also those of a later process. Where it followed the narrower of two streams, an event of a partition that only the wider has could come before or after it.
+We tried refusing such jobs at their start, and undid that: it also refused billing's own join behind a shuffle, and `timers_on` is promised to work.
+
+**Cause.** No meaning of `timers_on` can do without the log's order across partitions. Let the left watermark pass a left timer first in partition 1, and the right watermark pass a right timer first in partition 2.
 Then each passes the other timer. If partition 1 never takes its second step, the left timer must fire alone. If partition 2 never does, the right one must. So when both steps are taken, whichever is heard first decides.
 
-**A fix is left to try.** One task could read all partitions of such a job in the log's order, and send every step of both watermarks to every receiver, in line with the events. Every stage before those timers would then
-have a single task, also for a join whose results do not depend on timing, and sources that read `ahead` would not be helped. That has not been built either.
+**Fix.** The shuffles before such timers are *serial* (`flow/serial.rs`). One task reads all partitions in the log's order, and finishes what is due in one lane before another takes a record.
+It sends every rise of its watermarks to every receiver, in line with the events (`task/serial.rs`). A receiver does all that one item makes due before it takes the next. So all that it does follows from the log.
+Events are still sorted, so what did not depend on the log's order across partitions still does not.
+
+**Tests.** `outages/one_side.rs`. Its first three tests were the expected failures.
+
+**Cost.** Every stage before such timers has one task, even if the job's results would not have depended on timing. So one core limits the job's input, a slow shard delays all partitions, and the outputs of those stages are on one shard.
+Each rise of a watermark, of which there is at most one for each millisecond of event time and stream, takes about ten bytes for each receiver, and a commit. It counts as a record in the receiver's figures.
+Windows in those stages do not spread the sending of their panes over time. If several shuffles feed one of those stages on the way to the timers, they are sorted together. Throughput was not measured.
+Billing's join comes before its first shuffle, so its plan, its stores and its shuffles are as they were.
+
+**What is not promised.** These results follow from the log's order, as they always did within one partition. They may differ if the producers' records are logged in another order, or if a source reads `ahead`.
+
+## Jobs that were started before these two fixes
+
+A job that gets a serial shuffle, separate tags or a table of stamps has another shape. If it has state from an earlier build, its tasks refuse that state and leave it unchanged, so it must be started afresh.
+No other job's bytes change.

@@ -56,6 +56,8 @@ struct Dial {
     leads_to_sorter: Cell<bool>,
     /// Whether a window or a join asks what its partition's watermark was at each event.
     needs_stamps: Cell<bool>,
+    /// Whether the rows of windows and timers must bring stamps too.
+    needs_row_stamps: Cell<bool>,
     /// Whether its events reach a sink without waiting in a window.
     is_prompt: Cell<bool>,
     owner: Owner,
@@ -79,6 +81,7 @@ impl Dial {
             is_denied_order: Cell::new(false),
             leads_to_sorter: Cell::new(false),
             needs_stamps: Cell::new(false),
+            needs_row_stamps: Cell::new(false),
             is_prompt: Cell::new(false),
             owner: Owner::Other,
             is_followed_alone: Cell::new(false),
@@ -222,6 +225,18 @@ impl Clock {
         }
         self.0.needs_stamps.set(true);
         self.0.parents.iter().for_each(Self::demand_stamps);
+    }
+
+    /// Asks for stamps on the rows of the timers before it, and of the nearest windows.
+    pub fn demand_row_stamps(&self) {
+        for parent in self.0.parents.iter().filter(|it| it.0.owner == Owner::Other) {
+            parent.0.needs_row_stamps.set(true);
+            parent.demand_row_stamps();
+        }
+    }
+
+    pub fn needs_row_stamps(&self) -> bool {
+        self.0.needs_row_stamps.get()
     }
 
     /// Notes that its events are written to a stream.

@@ -26,6 +26,7 @@ pub(crate) struct Deferred {
     pub lane: usize,
     pub time: Time,
     pub origin: Option<Origin>,
+    pub row_stamp: Time,
     pub action: Action,
 }
 
@@ -45,8 +46,8 @@ impl Step {
 
     #[cold]
     pub fn defer(&mut self, action: Action) {
-        let Self { lane, time, origin, .. } = *self;
-        self.deferred.push_back(Deferred { lane, time, origin, action });
+        let Self { lane, time, origin, row_stamp, .. } = *self;
+        self.deferred.push_back(Deferred { lane, time, origin, row_stamp, action });
     }
 
     /// Does something now, or behind any events that wait.

@@ -29,6 +29,8 @@ pub(crate) struct Step {
     pub time: Time,
     /// The record that it came from.
     pub origin: Option<Origin>,
+    /// The [stamp](Step::stamp) of what comes from a window or a timer, or else `Time::MIN`.
+    pub row_stamp: Time,
     /// The worker's monotonic time. It may affect only when things happen.
     pub now: Duration,
     /// How much more work fits in this turn, in units of about one event.
@@ -40,6 +42,8 @@ pub(crate) struct Step {
     /// An event that waits for its state, and all that is to happen after it. Their input counts as
     /// read, so the task must not commit until there is none.
     pub deferred: VecDeque<Deferred>,
+    /// Whether a timer has set another since the task last went on with what is deferred.
+    pub has_repeating_timers: bool,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,
     /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
@@ -53,7 +57,7 @@ impl Step {
     /// that by as much as the slowest sender happens to be.
     #[inline]
     pub fn stamp(&self, clock: &Clock) -> Time {
-        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(Time::MIN))
+        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(self.row_stamp))
     }
 
     /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
@@ -249,6 +253,8 @@ impl NamedStore {
     }
 }
 
+type OptionalStore = Box<dyn FnOnce(&mut Graph)>;
+
 #[derive(Default)]
 pub(crate) struct Graph {
     pub inlets: Vec<Inlet>,
@@ -265,6 +271,12 @@ pub(crate) struct Graph {
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     pub stores: Vec<NamedStore>,
+    /// Each may add a store once the job's function has returned.
+    pub(super) optional_stores: Vec<OptionalStore>,
+    /// The clock of each place where two streams meet.
+    pub(super) merges: Vec<Clock>,
+    /// The clock of each window and join that asks for [stamps](Step::stamp).
+    pub(super) stamp_readers: Vec<Clock>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
     pub pairings: Vec<Pairing>,
@@ -341,6 +353,9 @@ impl Graph {
             }
             if it.is_serial {
                 fact += ", and every rise of them in line";
+            }
+            if it.apart_after.is_some() {
+                fact += ", apart from those that other shuffles feed";
             }
             if it.group != number {
                 fact += &format!(", together with shuffle {}", it.group);

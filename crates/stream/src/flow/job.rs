@@ -59,6 +59,8 @@ impl Job {
         let mut graph = self.graph.take();
         graph.choose_serial_shuffles();
         graph.complete_groups();
+        graph.separate_carriers();
+        graph.choose_row_stamps();
         graph.fixed = self.known.into_iter().collect();
         self.error.map_or(Ok(graph), Err)
     }

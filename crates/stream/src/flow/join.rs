@@ -28,6 +28,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let mut clocks = [self.stream.clock.clone(), right.stream.clock.clone()];
         if self.stream.stage == right.stream.stage {
             let both = Clock::least(clocks.to_vec());
+            self.stream.graph.borrow_mut().merges.push(both.clone());
             clocks.fill(both);
         }
         let (left, right) = (self.stamped(&clocks[0]), right.stamped(&clocks[1]));
@@ -50,7 +51,7 @@ type Stamped<T> = (T, Time);
 
 impl<K: Key, L: Data> Keyed<K, L> {
     fn stamped(self, clock: &Clock) -> Keyed<K, Stamped<L>> {
-        clock.demand_stamps();
+        self.stream.graph.borrow_mut().read_stamps(clock);
         let Self { stream, key_of, shuffle, sides } = self;
         let next = stream.sibling();
         let (outlet, clock) = (next.outlet.clone(), clock.clone());

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::chores::Chores;
 use super::deferred::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use super::graph::{Due, Graph, Operator, Outlet, Step};
+use super::timers::{Side, Timers};
 use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
@@ -83,7 +84,8 @@ impl<T> Out<'_, T> {
     pub(super) fn emit_stamped(&mut self, time: Time, stamp: Time, event: T) {
         let origin = self.step.origin;
         self.step.origin.iter_mut().for_each(|it| it.stamp = Some(stamp));
-        self.emit_at(time, event);
+        Pulse::beat();
+        self.step.with_row_stamp(stamp, |step| self.outlet.push_at(step, time, event));
         self.step.origin = origin;
     }
 
@@ -91,36 +93,6 @@ impl<T> Out<'_, T> {
     pub fn emit_at(&mut self, time: Time, event: T) {
         Pulse::beat();
         self.outlet.push_at(self.step, time, event);
-    }
-}
-
-/// One of two streams that were [connected](Keyed::connect).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// The one on which `connect` was called.
-    Left,
-    /// Its argument.
-    Right,
-}
-
-/// Event-time timers, for any number of keys. Made by [`State::timers`].
-pub struct Timers<K> {
-    agenda: Rc<RefCell<Agenda<K, ()>>>,
-    clock: Clock,
-    /// How far time has come for the timer that the process is handling, if it is.
-    firing: Rc<Cell<Option<Time>>>,
-}
-
-impl<K: Key> Timers<K> {
-    /// Has [`Process::on_timer`] called for `key` once the watermark is at or above `time`.
-    /// Setting the same timer twice is the same as once.
-    pub fn set(&mut self, key: &K, time: Time) {
-        self.agenda.borrow_mut().entry(time, key);
-    }
-
-    /// The watermark that these timers follow.
-    pub fn watermark(&self) -> Time {
-        self.firing.get().map_or_else(|| self.clock.get(), |time| time.min(self.clock.foreseen()))
     }
 }
 
@@ -178,6 +150,9 @@ impl<K: Key> State<K> {
     }
 
     /// Timers that follow the watermark of one side alone, if the input has two.
+    ///
+    /// What they find of the other side depends on the order of the records in the log. So if a shuffle comes
+    /// before them, every earlier stage has only one task, which keeps that order.
     pub fn timers_on(&mut self, name: &str, side: Side) -> Timers<K> {
         let clock = self.sides.as_ref().map_or(&self.clock, |sides| &sides[side as usize]);
         if self.sides.is_some() {
@@ -228,6 +203,7 @@ struct Running<P: Process> {
     arenas: Vec<Rc<RefCell<Arena>>>,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
     is_all_here: bool,
+    is_after_shuffle: bool,
     evictors: Vec<Evictor>,
     input: Clock,
     output: Clock,
@@ -288,7 +264,13 @@ impl<P: Process> Operator for Running<P> {
         self.firing.set(firing);
         step.time = time.saturating_sub(1);
         let (outlet, input) = (&self.outlet, &self.input);
-        self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
+        let count = || self.timers.iter().map(|it| it.agenda.borrow().len()).sum::<usize>();
+        let before = count();
+        let has_stamp = self.is_after_shuffle && self.output.needs_row_stamps();
+        step.with_row_stamp(if has_stamp { self.output.get() } else { Time::MIN }, |step| {
+            self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
+        });
+        step.has_repeating_timers |= count() > before;
         self.firing.set(None);
     }
 
@@ -375,6 +357,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             chores,
             arenas,
             is_all_here: false,
+            is_after_shuffle: stage > 0,
             evictors,
             input,
             output,

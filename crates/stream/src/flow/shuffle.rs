@@ -39,6 +39,8 @@ pub(crate) struct Shuffle {
     pub is_serial: bool,
     /// The first shuffle of its group.
     pub group: usize,
+    /// The group that feeds it, if that gives it a carrier of its own. See [`Graph::separate_carriers`].
+    pub apart_after: Option<usize>,
     /// One of the shuffles that brought its events to the stage that sends them.
     pub previous: Option<usize>,
     /// The watermark of what one lane sends.
@@ -51,7 +53,7 @@ pub(crate) struct Shuffle {
     pub link: Rc<OnceCell<Link>>,
 }
 
-/// How a shuffle's events travel. It is the same for all that have one carrier.
+/// How a shuffle's events travel. But for `stamps`, it is the same for all that have one carrier.
 pub(crate) struct Link {
     pub carrier: usize,
     /// Whether the carrier has other shuffles too, so that each event must name its own.
@@ -62,7 +64,7 @@ pub(crate) struct Link {
     pub sender: Option<u32>,
     /// The shuffles whose watermarks go with each event, and the sender's clocks for them.
     pub watermarks: Vec<(usize, Clock)>,
-    /// The least of the sender's clocks for the shuffles that need [stamps](Step::stamp).
+    /// The least of the sender's clocks that count for this shuffle's [stamps](Step::stamp).
     pub stamps: Clock,
     /// Hashes are taken modulo this. See [`Graph::needs_whole_partitions`].
     pub modulus: u32,
@@ -113,7 +115,7 @@ impl Graph {
 
     /// The shuffle in whose tags this one's events travel.
     pub fn carrier(&self, shuffle: usize) -> usize {
-        let way = |it: &Shuffle| (it.group, it.from, it.feed);
+        let way = |it: &Shuffle| (it.group, it.from, it.feed, it.apart_after);
         let own = way(&self.shuffles[shuffle]);
         self.shuffles.iter().position(|it| way(it) == own).expect("it is among them")
     }
@@ -154,6 +156,25 @@ impl Graph {
                 }
                 let own_previous = it.previous;
                 self.unite(own_previous, previous);
+            }
+        }
+    }
+
+    /// Gives the shuffles of a sorted group separate carriers where separate groups feed them, as a window's
+    /// panes can. The sender takes those groups in no fixed order, so an event of one must not be ranked by
+    /// the watermark of another. There is no order between their events to keep.
+    pub(super) fn separate_carriers(&mut self) {
+        let feeder = |it: &Shuffle| {
+            let mut earlier = self.shuffles.iter().filter(|earlier| earlier.to == it.from);
+            earlier.find(|earlier| it.sent.follows(&earlier.received)).map(|it| it.group)
+        };
+        let feeders = Vec::from_iter(self.shuffles.iter().map(feeder));
+        for (number, &feeder) in feeders.iter().enumerate() {
+            let members = self.members(self.shuffles[number].group);
+            if members.iter().any(|&it| self.shuffles[it].received.needs_order())
+                && members.iter().any(|&it| feeders[it] != feeder)
+            {
+                self.shuffles[number].apart_after = feeder;
             }
         }
     }
@@ -231,6 +252,7 @@ impl<T: Data> Stream<T> {
             is_keyed,
             is_serial: false,
             group: number,
+            apart_after: None,
             previous: previous.filter(|_| feed != Feed::Bulk),
             sent: self.clock,
             received: received.clone(),

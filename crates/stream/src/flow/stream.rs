@@ -136,6 +136,7 @@ impl<T: 'static> Stream<T> {
         let clock = Clock::least(vec![self.clock.clone(), other.clock.clone()]);
         let inlets = [&self.inlets[..], &other.inlets[..]].concat();
         let origins = [&self.origins[..], &other.origins[..]].concat();
+        self.graph.borrow_mut().merges.push(clock.clone());
         self.graph.borrow_mut().unite(self.shuffle, other.shuffle);
         let is_spread = self.is_spread || other.is_spread;
         let merged = Stream { clock, inlets, origins, is_spread, ..self.sibling() };

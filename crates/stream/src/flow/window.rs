@@ -17,6 +17,7 @@ use super::deferred::MAX_DEFERRED_DUE;
 use super::graph::{Due, Operator, Outlet, Step};
 use super::late_events::LateEvents;
 use super::pane_folder::PaneFolder;
+use super::row_stamps::RowStamps;
 use crate::state::Agenda;
 use crate::time::{Clock, Owner, floor, gcd};
 use crate::{Data, Key, Keyed, Stream, Time, millis};
@@ -90,7 +91,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(Agenda::new())));
         let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
         if late_event != LateEvent::Merges {
-            stream.clock.demand_stamps();
+            stream.graph.borrow_mut().read_stamps(&stream.clock);
         }
         let may_wait = late_event != LateEvent::Merges && stream.stage > 0;
         let (waiting, released) =
@@ -169,6 +170,7 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         let mut windows = panes.emit_when_due(agenda.clone(), name, width, Owner::Rows, None);
         let further = Rc::new(RefCell::new(FurtherRows::new()));
+        let stamps = RowStamps::new();
         if !merges_late_events {
             let rows = panes.emit_when_due(
                 further.clone(),
@@ -177,16 +179,26 @@ impl<K: Key, T: 'static> Windowed<K, T> {
                 Owner::Rows,
                 None,
             );
-            windows = windows.merge_here(rows.flat_map(|((key, _), row)| Some((key, row?))));
+            let kept = stamps.clone();
+            windows = windows.merge_here(rows.then(move |step, ((key, number), row), next| {
+                let stamp = kept.take((step.time, number, &key));
+                let Some(row) = row else { return };
+                step.with_row_stamp(stamp, |step| next.push(step, (key, row)));
+            }));
+            stamps.keep_if_needed(&windows, name);
         }
         panes.outlet.attach_in_order(move |step, (key, (pane, closed_through))| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
-                match Some(end) <= closed_through {
-                    true => merge(further.borrow_mut().new_row(end, &key), &pane),
-                    false => merge(agenda.entry(end, &key), &pane),
-                }
+                let Some(stamp) = closed_through.filter(|&stamp| end <= stamp) else {
+                    merge(agenda.entry(end, &key), &pane);
+                    continue;
+                };
+                let mut further = further.borrow_mut();
+                let (number, row) = further.new_row(end, &key);
+                stamps.insert((end - 1, number, &key), stamp);
+                merge(row, &pane);
             }
         });
         windows.timed().map(move |(last, (key, value))| Window {
@@ -207,12 +219,12 @@ impl<K: Key, T: 'static> Windowed<K, T> {
 type FurtherRows<K, A> = Agenda<(K, usize), Option<A>>;
 
 impl<K: Key, A: Data + Default> FurtherRows<K, A> {
-    fn new_row(&mut self, end: Time, key: &K) -> &mut A {
+    fn new_row(&mut self, end: Time, key: &K) -> (usize, &mut A) {
         let mut name = (key.clone(), self.len());
         while self.entry(end, &name).is_some() {
             name.1 += 1;
         }
-        self.entry(end, &name).insert(A::default())
+        (name.1, self.entry(end, &name).insert(A::default()))
     }
 }
 

@@ -1,9 +1,9 @@
 //! Running a job in memory, for its unit tests.
 
 mod scheduler;
+mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ pub use scheduler::Scheduler;
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
-use crate::state::{Fetch, Unavailable};
+use crate::state::Fetch;
 use crate::task::{Fault, Part, Task};
 use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
@@ -260,16 +260,13 @@ impl Rehearsal {
     pub fn step(&mut self) -> bool {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
-        for reader in &mut tasks {
+        for (index, reader) in tasks.iter_mut().enumerate() {
             self.offer(reader);
+            supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
+            if self.turn(index, reader).unwrap_or_else(|fault| panic!("{fault}")) {
+                self.offer(reader);
+            }
             let task = &mut reader.task;
-            supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
-            let turn = catch_unwind(AssertUnwindSafe(|| task.turn(self.now, &mut self.unpacker)));
-            let turn = turn.unwrap_or_else(|panic| match panic.downcast_ref::<Unavailable>() {
-                Some(why) => panic!("{why}"),
-                None => resume_unwind(panic),
-            });
-            turn.unwrap_or_else(|fault| panic!("{fault}"));
             if let Some(marker) = task.poll_marker(self.now) {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });

@@ -106,8 +106,12 @@ impl Scheduler {
     }
 
     fn turn(&mut self, index: usize) -> Result<(), Fault> {
+        let mut reader = self.job.tasks.remove(index);
+        if self.job.turn(index, &mut reader)? {
+            self.pending[index] = Pending::default();
+        }
+        self.job.tasks.insert(index, reader);
         let (reader, pending) = (&mut self.job.tasks[index], &mut self.pending[index]);
-        reader.task.turn(self.job.now, &mut self.job.unpacker)?;
         if reader.task.poll_regrouped() {
             reader.subscribe();
         }

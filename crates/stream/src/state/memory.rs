@@ -125,6 +125,8 @@ impl Memory {
 pub(crate) enum Unavailable {
     #[error("state was needed that `Process::prefetch` had not announced")]
     NotFetched,
+    #[error("timers that repeat made too much output while events waited for their state")]
+    TooMuchDeferred,
     #[error("the worker's cache lost or changed some state; check the disk that has its --dir")]
     CacheDamaged,
 }

@@ -4,6 +4,7 @@
 //! is done, earliest first. So what a job computes does not depend on where a turn or a commit ends.
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use super::{Fault, Origin, Task};
 use crate::encoding::Misfit;
 use crate::flow::{Action, Deferred, Due, Graph, Link, Step};
 use crate::plan::Wiring;
+use crate::state::Unavailable;
 use crate::time::Clock;
 use crate::{Definition, Pulse, Time};
 
@@ -61,7 +63,7 @@ impl Lane {
             let is_timed = needs_order || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
-            let stamped = clocks.clone().filter(|it| graph.shuffles[it.0].received.needs_stamps());
+            let stamped = clocks.clone().filter(|it| graph.shares_stamps(at, it.0));
             shuffle.link.get_or_init(|| Link {
                 carrier,
                 is_shared: carried.len() > 1,
@@ -266,21 +268,30 @@ impl Task {
     pub(super) fn run_deferred(&mut self) {
         let step = &mut self.step;
         let mut rest = std::mem::take(&mut step.deferred);
+        step.has_repeating_timers = false;
         while !step.is_deferring()
-            && let Some(Deferred { lane: index, time, origin, action }) = rest.pop_front()
+            && let Some(Deferred { lane: index, time, origin, row_stamp, action }) =
+                rest.pop_front()
         {
             let lane = &mut self.lanes[index];
             lane.enter(index, step);
             (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
             match action {
-                Action::Call(call) => call(step),
+                Action::Call(call) => step.with_row_stamp(row_stamp, call),
                 // The end of the turn sees to it, within its limits.
                 Action::Settle if rest.is_empty() => {}
                 // There can be no commit before the rest, so a full marker is no reason to stop.
-                // `defer_due` has seen to it that there is not much.
+                // `defer_due` has seen to it that there is not much, but it could not know of the timers that
+                // deferred events set, and those may repeat. A task that has all its state defers nothing.
                 Action::Settle | Action::FireOverdue => {
                     let is_whole = matches!(action, Action::Settle);
-                    if settle_while(&lane.graph, step, |_| is_whole).is_none() {
+                    let may_go_on = |step: &mut Step| {
+                        if is_whole && step.has_repeating_timers && step.outbox.is_overfull() {
+                            resume_unwind(Box::new(Unavailable::TooMuchDeferred));
+                        }
+                        is_whole
+                    };
+                    if settle_while(&lane.graph, step, may_go_on).is_none() {
                         step.defer(action);
                     }
                 }

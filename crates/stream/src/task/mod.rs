@@ -221,11 +221,13 @@ impl Task {
             step: Step {
                 time: Time::MIN,
                 origin: None,
+                row_stamp: Time::MIN,
                 now: Duration::ZERO,
                 fuel: 0,
                 wake: None,
                 lane: 0,
                 deferred: VecDeque::new(),
+                has_repeating_timers: false,
                 stagger: wait,
                 stage_lanes: if serial_announcers.is_empty() { stage_lanes } else { 1 },
                 serial_announcers,

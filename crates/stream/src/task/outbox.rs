@@ -70,6 +70,11 @@ impl Outbox {
         self.bytes + self.state_bytes >= FULL_BYTES
     }
 
+    /// Whether its output alone is several times what a marker should have.
+    pub(super) fn is_overfull(&self) -> bool {
+        self.bytes >= 3 * FULL_BYTES
+    }
+
     /// The partition to which the lane that is being run writes a record with this key.
     pub fn partition_for(&self, key: Option<&[u8]>) -> u32 {
         // A task with several partitions takes the one for the key if it has it, or else another.

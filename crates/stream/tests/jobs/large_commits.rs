@@ -183,8 +183,7 @@ fn so_do_a_few_timers_that_each_repeat_many_times_within_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "one commit wrote a slice")]
-fn known_issue_repeating_timers_that_deferred_events_set_fire_for_a_second_in_one_commit() {
+fn so_do_repeating_timers_that_deferred_events_set() {
     let mut job = with_fast_ticks();
     send(&mut job, "events", [(3 * MANY, 999)]);
     job.run();

@@ -335,7 +335,7 @@ impl Runner {
 
     /// The log has whatever a store lacked, so the task is restored from there.
     fn handle_unavailable(&mut self, now: Duration, link: &mut Link<'_>, why: Unavailable) {
-        self.reads_all |= why == Unavailable::NotFetched;
+        self.reads_all |= why != Unavailable::CacheDamaged;
         tracing::warn!(task = ?link.task, "{why}; restoring the task from the log");
         self.discard(link);
         (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);

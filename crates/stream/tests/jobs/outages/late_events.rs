@@ -6,6 +6,8 @@ use super::*;
 
 const SPAN: Duration = Duration::from_millis(50);
 const WIDE: [(u32, u32); 2] = [(3, 1), (3, 8)];
+/// For jobs of four stages.
+const DEEP: [(u32, u32); 4] = [(1, 1), (1, 4), (3, 1), (3, 9)];
 
 /// The events, after such a shuffle.
 pub(super) fn unsorted(events: Keyed<u32, Event>) -> Stream<Event> {
@@ -114,13 +116,102 @@ fn a_late_event_waits_across_takeovers_only_until_every_partition_is_beyond_its_
     assert_eq!(starts_after(&mut job, 1, &[1_001]), [10]);
 }
 
-/// The first window's panes are left unsorted along with the other stream, and its rows have no stamps.
+fn rows_of(events: Keyed<u32, Event>) -> Stream<Event> {
+    events.tumbling(SPAN).count("n").map(|it| (it.key, it.start))
+}
+
+fn left(job: &mut Job) -> Keyed<u32, Event> {
+    by_key(read(job, "left"))
+}
+
+fn unsorted_right(job: &mut Job) -> Stream<Event> {
+    unsorted(by_key(read(job, "right")))
+}
+
+fn write_counts(events: Stream<Event>) {
+    events.key_by(|it| it.0 % 7).tumbling(2 * SPAN).count("m").write(Sink::json("out"));
+}
+
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_a_window_of_rows_and_of_events_that_are_written_out_too_depends_on_timing() {
-    assert_timeless_in(&WIDE, 150, |job| {
-        let rows = by_key(read(job, "left")).tumbling(SPAN).count("n").map(|it| (it.key, it.start));
-        let events = rows.merge(unsorted(by_key(read(job, "right"))));
-        events.key_by(|it| it.0 % 7).tumbling(2 * SPAN).count("m").write(Sink::json("out"));
+fn a_window_of_rows_and_of_events_that_are_written_out_too() {
+    assert_timeless(|job| write_counts(rows_of(left(job)).merge(unsorted_right(job))));
+}
+
+#[test]
+fn sessions_of_rows_and_of_such_events() {
+    assert_timeless(|job| write_digests(rows_of(left(job)).merge(unsorted_right(job))));
+}
+
+#[test]
+fn rows_that_meet_such_events_after_a_further_shuffle() {
+    assert_timeless_in(&DEEP, 150, |job| {
+        write_counts(by_key(rows_of(left(job))).shuffled().merge(unsorted_right(job)));
+    });
+}
+
+#[test]
+fn rows_that_meet_such_events_with_no_shuffle_of_their_own() {
+    assert_timeless(|job| {
+        let rows = rows_of(by_key(unsorted(left(job))).already_partitioned());
+        write_counts(rows.merge(unsorted_right(job)));
+    });
+}
+
+#[test]
+fn rows_that_wait_for_their_state_after_they_have_met_such_events() {
+    assert_timeless(|job| {
+        let events = by_key(rows_of(left(job)).merge(unsorted_right(job))).already_partitioned();
+        write_counts(events.scan("seen", |seen: &mut u32, event, out| {
+            *seen += 1;
+            out.emit(event);
+        }));
+    });
+}
+
+#[test]
+fn a_window_of_sessions_and_of_such_events() {
+    assert_timeless(|job| {
+        let sessions = left(job).sessions(SPAN).count("n").map(|it| (it.key, it.start));
+        write_counts(sessions.merge(unsorted_right(job)));
+    });
+}
+
+#[test]
+fn a_window_of_the_pairs_of_rows_and_such_events() {
+    assert_timeless(|job| {
+        let [rows, events] =
+            [rows_of(left(job)), unsorted_right(job)].map(|it| by_key(it).already_partitioned());
+        write_counts(rows.interval_join("pairs", events, -30..=60).map(|pair| pair.0));
+    });
+}
+
+#[test]
+fn a_window_of_rows_and_of_shuffled_events_that_are_not_written_out() {
+    assert_timeless(|job| {
+        write_counts(rows_of(left(job)).merge(by_key(read(job, "right")).shuffled()));
+    });
+}
+
+#[test]
+fn a_window_of_two_windows_rows_that_are_shuffled_apart() {
+    assert_timeless_in(&DEEP, 150, |job| {
+        let [left, right] = STREAMS.map(|it| by_key(rows_of(by_key(read(job, it)))).shuffled());
+        write_counts(left.merge(right));
+    });
+}
+
+#[test]
+fn a_window_of_one_of_two_shuffles_that_are_written_to_one_stream() {
+    assert_timeless(|job| {
+        write_counts(unsorted(left(job)));
+        write_counts(unsorted_right(job));
+    });
+}
+
+#[test]
+fn sessions_of_two_windows_rows_that_are_shuffled_apart() {
+    assert_timeless_in(&DEEP, 150, |job| {
+        let [left, right] = STREAMS.map(|it| by_key(rows_of(by_key(read(job, it)))).shuffled());
+        write_digests(left.merge(right));
     });
 }

@@ -253,3 +253,43 @@ fn after_a_shuffle_a_late_event_gets_its_row_although_time_stands_still() {
     let row = Window { key: 0, start: 0, end: 50, value: 1 };
     assert_eq!(job.take::<Window<u32, u64>>("out"), [row]);
 }
+
+fn counts_of(job: &mut Job, stream: &str) -> Keyed<u32, Event> {
+    let rows = by_key(read(job, stream)).tumbling(Duration::from_millis(50)).count("n");
+    by_key(rows.map(|it| (it.key, it.value as Time)))
+}
+
+#[test]
+fn timers_of_a_windows_rows_connected_with_events() {
+    assert_timeless(|job| {
+        let both = counts_of(job, "left").connect(by_key(read(job, "right")));
+        both.process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_of_two_windows_rows() {
+    assert_timeless(|job| {
+        let both = counts_of(job, "left").connect(counts_of(job, "right"));
+        both.process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_of_a_windows_rows_connected_with_its_own_events() {
+    assert_timeless(|job| {
+        let (events, copies) = merged(job).branch(Event::clone);
+        let rows = by_key(copies).tumbling(Duration::from_millis(50)).count("n");
+        let both = by_key(events).connect(rows.key_by(|it| it.key));
+        both.process(Witness::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_of_sessions_connected_with_events() {
+    assert_timeless(|job| {
+        let rows = by_key(read(job, "left")).sessions(Duration::from_millis(50)).count("n");
+        let both = rows.key_by(|it| it.key).connect(by_key(read(job, "right")));
+        both.process(Witness::new).write(Sink::json("out"));
+    });
+}
