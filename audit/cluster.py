@@ -55,6 +55,7 @@ class Cluster:
     def __init__(self, program, address):
         self.program, self.address = program, address
         self.changing = threading.Lock()  # `tagline wait` cannot return while changes keep coming
+        self.ballasted = {}  # each node's quota in MiB, from when `fill_uneven_disks` begins to pour until it has deleted its ballast
 
     def command(self, *words, **options):
         line = [self.program, *map(str, words), "--cluster", self.address]

@@ -14,11 +14,13 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 from .clients import LOGIN, settings
 from .cluster import PASSWORD, Hang, wait_for
 from .probes import in_background
+from .uneven import lack_room
 from .wire import blob, string
 
 TENANTS = ("keeper", "remaker", "passers_by", "searcher", "static_members")
 WIDTH = 3
 PATIENCE_S = 120
+AFTER_FULL_S = 15  # A write outlasts its patience only by this much beyond when its partitions were last seen to lack room.
 
 
 class Tenants:
@@ -38,8 +40,14 @@ class Tenants:
         answers = {}
         for n in range(count):
             producer.produce(stream, f"{label}.{n}", partition=n % WIDTH, on_delivery=lambda error, it, n=n: answers.update({n: (error, it)}))
-        if producer.flush(PATIENCE_S):
-            raise Hang(f"{stream} takes no records")
+        deadline = time.time() + PATIENCE_S
+        while producer.flush(min(1, max(0, deadline - time.time()))):
+            waiting, now = {n % WIDTH for n in range(count) if n not in answers}, time.time()
+            if now >= deadline:
+                raise Hang(f"{stream} takes no records in partitions {waiting}")
+            if now + AFTER_FULL_S > deadline and lack_room(self.cluster, stream, waiting):
+                deadline = now + AFTER_FULL_S
+                self.seen["long waits for room"] += 1
         self.seen[f"refused by {stream.partition('-')[0]}"] += sum(bool(error) for error, _ in answers.values())
         return [(it.partition(), it.offset(), it.value()) for _, (error, it) in sorted(answers.items()) if not error]
 

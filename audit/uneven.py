@@ -1,6 +1,7 @@
 """Disks of unequal size that fill while nodes die and pause. Their sizes are quotas."""
 
 import contextlib
+import json
 import signal
 import time
 from collections import Counter
@@ -13,6 +14,16 @@ from .cluster import Hang
 UNEVEN = ("fill_uneven_disks",)
 SIZES_MIB = (160, 224, 448, 448, 160)
 WIDTH = 6
+
+
+def lack_room(cluster, stream, partitions):
+    """Whether ballast keeps most replicas of each of these partitions full. A node that says so with a third of its quota free does not count."""
+    if not (quotas := cluster.ballasted):
+        return False
+    places, status = json.loads(cluster.insist("stream", "describe", stream, "--json").stdout)["offsets"], cluster.status()
+    full = {node["id"] for node in status["nodes"] if node["disk_full"] and 3 * node["disk_bytes"] > 2 * (quotas[f"node-{node['id']}"] << 20)}
+    refusing = {shard["id"] for shard in status["shards"] if 2 * len(full.intersection(shard["replicas"])) > len(shard["replicas"])}
+    return all(places[partition]["shard"] in refusing for partition in partitions)
 
 
 class Uneven:
@@ -37,11 +48,15 @@ class Uneven:
                     processes[node] = start(node, "--disk-quota", f"{sizes[node]}MiB")
 
             self._outlast("a restart on smaller disks")
-            print(f"  {self._pour(strike)} MiB filled {sizes}", flush=True)
-            if not any(node["disk_full"] for node in self.cluster.status()["nodes"]):
-                raise Hang("a full disk, since ballast was refused")
-            strike()
-            self.cluster.insist("stream", "delete", "ballast", unless=["there is no"])
+            self.cluster.ballasted = sizes
+            try:
+                print(f"  {self._pour(strike)} MiB filled {sizes}", flush=True)
+                if not any(node["disk_full"] for node in self.cluster.status()["nodes"]):
+                    raise Hang("a full disk, since ballast was refused")
+                strike()
+                self.cluster.insist("stream", "delete", "ballast", unless=["there is no"])
+            finally:
+                self.cluster.ballasted = {}
             strike()
             self._outlast("disks that were full")
             self.cluster.insist("wait", "--timeout", "30s")
