@@ -943,3 +943,38 @@ All results were compared with the README's known issues and limits. **Now 47 pr
 | K5, K8 | A coordinator that has yet to hear that [a topic was made again](bugs/old-offset-in-a-topic-made-again.md) can lose a commit, or give an old offset. K5 was broken by a jump of both clocks before, and K8 had held. |
 | B1, B9, L1, L5 | They had held, but older entries touch them: [doubled retries](bugs/other-libraries-double-under-a-new-epoch.md), takeovers that read all timers, [a shard that is rolled back whole](bugs/shard-rolled-back-whole.md) and [a diverged replica](bugs/diverged-replica-serves.md). Nothing has got worse. |
 | B10, B15, J2, K4, K11, L2, L4, L10, L12, O4 | They are still broken, by known issues that have changed. |
+
+## The fourteenth round
+
+By an auditor who wrote none of the product, on a release build of `b90fd23`, with folders in memory, on a machine whose load was 35 to 60 on 32 cores. It does not cover any later commit.
+
+Before it, a developer made runs 505, 652, 808 to 810, 812, 901, 902, 904, 905, 907, 908, 910 and 913 on that build. **Run 910 failed**, as A below, and the other thirteen were right.
+
+The auditor made 505, 611, 709, 804, 806, 807, 810, 812, 901, 902, 904, 905, 907, 913 and 1201 once each. **Run 611 hung**, as B below, and the other fourteen were right. After the change for A, 801, 805, 901 and 910 were right.
+Of the 1,491,799 records that those eighteen runs had acknowledged, none was lost or stored twice, and no row of billing was wrong. That leaves out the records that restores and skips undo on purpose.
+No other job than billing ran, and no Java, Sarama or franz-go client. No case was repeated, and the README's known issues were not compared with the results again.
+
+### Speed
+
+T1 to T3 were measured for the first time, on a virtual machine of 32 cores that ran only the cluster and the built-in client. Every answer was right. **Now 48 promises held, and 37 are broken.**
+
+`tagline bench billing --rate 2000000 --seconds 70` has 400 tasks and an attribution of 60 s. The last three runs of `b90fd23` took turns with those of `76aff74`, on a second machine. The figures for cutoffs met or missed the target in the same runs.
+
+| commit | charges' p50 / p99, ms | latest `spend` row, s | workers' cores |
+| --- | --- | --- | --- |
+| `b90fd23` | 18.8 / 95, **22.0** / **416**, 16.3 / **182** | 3.1, **9.9**, 2.4 | 5.6 to 5.7 |
+| `b90fd23` | 17.0 / 83, 16.2 / 80, **20.4** / 132 | 3.1, 2.4, 3.9 | 5.8 to 6.3 |
+| `76aff74` | 18.3 / 52, 14.8 / 86, 15.6 / 77 | 2.4, 2.2, 2.1 | 4.7 to 5.0 |
+
+- **T1 was missed in three runs of six**, and `76aff74` met it in three of three. Workers now take about a fifth more CPU. The runs are too few to show that this causes the misses.
+  The host kept the first machine's cores waiting for 4 to 7 s in each run of all three benchmarks, and the second's for 1 to 4 s.
+- **T2 held.** In three runs of `tagline bench markers --seconds 10`, in both orders of reading, 40,000 markers a second were delivered with a p99 of 5 to 9 ms. None took over 20 ms.
+- **T3 held for recovery, and was missed once for `spend`.** In three runs of `tagline bench recovery --attribution 20s --after 25s`, at 2,000,000 events/s, 50 tasks were back in 479 to 526 ms, and a charge waited at most 1.2 s.
+
+Nothing ran with the default attribution of ten minutes, for want of time. So the state was a tenth of the brief's for T1, and a thirtieth for T3.
+
+### Findings
+
+- **A. [Run 910 demanded records of shards whose disks it kept full](bugs/audit-demands-records-of-full-disks.md).** The test was wrong, and its check has been replaced.
+- **B. A consumer of run 611 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as in the twelfth round. Its stacks showed both threads at their locks, and the audit hung in `close`, so the run was not judged.
+  All its faults were over, every replica was in sync, and the job had no lag. To judge those faults, 611 was made once more with `--no-rebootstrap`, and was right, with 113,348 acknowledged records.
