@@ -55,7 +55,9 @@ Only a gap in the offsets after every restore would tell them apart, and offsets
 
 Java, or librdkafka from 2.8 on, is still served unchecked if the restored leader has the very epoch that it knew, and it gets no metadata for two seconds while that leader is up
 (`known_issue_a_consumer_that_gets_no_metadata_skips_if_the_restored_leader_has_its_epoch`). It sends the same fetches as one that has only reconnected and has had its metadata over an older connection,
-which would never check and so cannot be refused for ever. Rising epochs for these clients would cure it, at the price of their hints and of more checks. That was not tried.
+which would never check and so cannot be refused for ever. A fix is possible, since rising epochs for these clients would leave no such timeout. That was built and tried on a healthy cluster that had been restarted, and was not kept.
+Three Java consumers, each assigned nine partitions in turn, waited up to 18 s for one, against 2 s without it. Both libraries would also lose their hints, and a librdkafka 2.16 that asks for metadata often would check
+every 16 requests, each time at the risk of its deadlock.
 
 Committed offsets have [a page of their own](committed-offsets-lose-their-epoch.md).
 Two later bugs have pages of their own: [an outage after the restore](consumer-skips-after-restore-and-outage.md), and [a restore within one second](restore-within-a-second.md).
