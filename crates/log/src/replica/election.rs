@@ -283,7 +283,7 @@ impl Replica {
             // has committed of it is on enough of the voters.
             let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
             let end = if can_campaign { self.log_end() } else { self.applied };
-            let is_sound = self.is_sound() || self.standing.is_vouched;
+            let is_sound = self.is_sound() || self.standing.is_taken_for_current;
             let has_lost = self.standing.lost.is_some();
             let topology_version = cx.topology.version;
             let stop = self.stop_record_for(to, cx.me);
@@ -357,13 +357,20 @@ impl Replica {
             || is_single && self.lost() == Some(LogEnd::MAX)
     }
 
+    /// A vouch is for all of a node's replicas. One that is catching up from a leader goes on doubting
+    /// its disk.
+    fn heeds_vouch(&self) -> bool {
+        let is_being_mended = self.leader().is_some() && !self.standing.is_stranded();
+        self.is_rolled_back() || !self.is_sound() && !is_being_mended
+    }
+
     /// Ends the wait for peers, on an operator's word.
     pub fn vouch(&mut self, cx: &mut Context) {
         if self.peers_in_conflict(cx).len() > self.standing.poll().answers() {
             tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but most of the peers that answer have another history");
         } else if self.standing.awaits_only_copy(self.log_end(), cx.placement(self.shard)) {
             tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but it is empty, and a silent peer may have the only copy");
-        } else if (!self.is_sound() || self.is_rolled_back()) && self.stopping.is_none() {
+        } else if self.heeds_vouch() && self.stopping.is_none() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
             if self.lost().is_some() {
                 self.forget_past(cx);

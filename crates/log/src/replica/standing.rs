@@ -32,8 +32,10 @@ pub(super) struct Standing {
     poll: Poll,
     /// Whether the first poll is over.
     is_cleared: bool,
-    /// Whether an operator has said not to wait for silent peers.
+    /// Whether an operator has vouched for the disk in this life.
     pub is_vouched: bool,
+    /// Whether a poll has ended without some voter, on an operator's word that the disk is current.
+    pub is_taken_for_current: bool,
     /// Whether the shard was made while this process ran, so that no earlier life has done anything.
     pub is_first_life: bool,
     /// The best log reported.
@@ -52,6 +54,9 @@ pub(super) struct Poll {
     reports: BTreeMap<NodeId, Report>,
     age_ticks: u32,
     is_open: bool,
+    /// Whether an operator has said not to wait for silent peers. That holds for this poll alone: a
+    /// peer that answered then may be silent later, with the only copy.
+    is_waived: bool,
 }
 
 impl Poll {
@@ -62,10 +67,17 @@ impl Poll {
 
 impl Standing {
     pub fn new(me: NodeId, lost: Option<LogEnd>) -> Self {
-        let poll = Poll { is_open: true, ..Poll::default() };
-        let reported = LogEnd::default();
-        let (is_cleared, is_vouched, is_first_life) = Default::default();
-        Self { me, poll, is_cleared, is_vouched, is_first_life, reported, lost, abstain_through: 0 }
+        Self {
+            me,
+            poll: Poll { is_open: true, ..Poll::default() },
+            is_cleared: false,
+            is_vouched: false,
+            is_taken_for_current: false,
+            is_first_life: false,
+            reported: LogEnd::default(),
+            lost,
+            abstain_through: 0,
+        }
     }
 
     /// Whether the replica may take part in Raft.
@@ -151,7 +163,7 @@ impl Standing {
         let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
-        let is_over = self.is_vouched && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
+        let is_over = self.poll.is_waived && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
         // But a folder that may stand in for an unmounted disk must hear whether its peers' do too.
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
@@ -185,6 +197,7 @@ impl Standing {
         let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
+        self.is_taken_for_current |= is_over && !is_unanimous;
         // What no undamaged peer has was never committed, and nobody could bring it back.
         if is_outnumbered {
             self.lost = self.lost.min(Some(self.reported));
@@ -220,6 +233,7 @@ impl Standing {
     /// forgotten. Those that do answer still count: this may be a new replica, with an empty log.
     pub fn vouch(&mut self) {
         (self.is_vouched, self.lost) = (true, None);
+        self.poll.is_waived = self.poll.is_open;
     }
 
     /// Whether its log is empty, and only a silent peer can have the shard. No operator's word makes

@@ -35,3 +35,4 @@ mod state;
 mod tasks;
 mod twins;
 mod unmounted;
+mod vouches;

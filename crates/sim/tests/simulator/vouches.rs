@@ -1,0 +1,74 @@
+//! A vouch gives up nothing that is on a node which still answers when it is given.
+
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Stop, ms};
+
+use crate::full_disks::{bulk, pour};
+use crate::stage::{HOME, NODES, Stage};
+
+const KEEPER: NodeId = NODES[0];
+
+/// A group whose first replica has the only copy of some records, and is slow to send it. The
+/// `laggards` are cut off from that replica, and all the others have just been wiped.
+fn one_copy_left(size: usize, laggards: &[NodeId]) -> Stage {
+    let mut stage = Stage::group(size as u32);
+    let user = stage.user();
+    stage.run_for(ms(100));
+    laggards.iter().for_each(|&node| stage.cut(KEEPER, node));
+    pour(&mut stage, user, &[bulk(0)], 300);
+    stage.kill(user);
+    stage.slow_reads(KEEPER, ms(10_000));
+    let wiped = Vec::from_iter(NODES[1..size].iter().filter(|it| !laggards.contains(it)));
+    wiped.iter().for_each(|&&node| stage.stop(node, Stop::PowerCut));
+    stage.run_for(ms(1000));
+    wiped.iter().for_each(|&&node| stage.restart(node, |disk| disk.wipe()));
+    stage.run_for(ms(2000));
+    stage
+}
+
+/// Vouches for each of `nodes` while all answer. The keeper is then cut off for three seconds.
+fn vouch_and_lose_touch(mut stage: Stage, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| stage.vouch(node));
+    stage.run_for(ms(2000));
+    assert!(nodes.iter().all(|&node| stage.role(node) == Role::CatchingUp));
+    stage.isolate(KEEPER);
+    stage.run_for(ms(3000));
+    let usurper = stage.leader(HOME).filter(|&it| it != KEEPER);
+    assert_eq!(usurper, None, "the shard goes on without acknowledged records");
+    stage.slow_reads(KEEPER, ms(0));
+    stage.finish();
+}
+
+#[test]
+fn two_wiped_replicas_that_were_vouched_for_wait_for_the_disk_that_they_are_copying() {
+    let stage = one_copy_left(3, &[]);
+    assert_eq!([NODES[1], NODES[2]].map(|node| stage.role(node)), [Role::Stranded; 2]);
+    vouch_and_lose_touch(stage, &NODES[1..3]);
+}
+
+/// The vouch may have been meant for another of the node's shards.
+#[test]
+fn a_needless_vouch_for_a_wiped_replica_does_not_let_it_follow_a_laggard_later() {
+    vouch_and_lose_touch(one_copy_left(3, &[NODES[2]]), &[NODES[1]]);
+}
+
+#[test]
+fn three_wiped_replicas_of_five_do_not_take_each_other_for_sound_after_a_vouch() {
+    vouch_and_lose_touch(one_copy_left(5, &[NODES[4]]), &NODES[1..4]);
+}
+
+#[test]
+fn nor_does_a_needless_vouch_hide_that_most_folders_are_empty_if_another_is_not_mounted() {
+    let mut stage = one_copy_left(3, &[NODES[2]]);
+    stage.vouch(NODES[1]);
+    stage.run_for(ms(1000));
+    stage.stop(KEEPER, Stop::PowerCut);
+    let disk = stage.disk(KEEPER).snapshot();
+    stage.restart(KEEPER, |it| it.wipe());
+    stage.heal();
+    stage.run_for(ms(3000));
+    assert_eq!(stage.leader(HOME), None, "the shard goes on without acknowledged records");
+    stage.slow_reads(KEEPER, ms(0));
+    stage.restart(KEEPER, |it| it.restore(&disk));
+    stage.finish();
+}
