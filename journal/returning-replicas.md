@@ -37,7 +37,7 @@ vouch for the disk. `status` says so. A [clean stop](clean-stops.md) has since b
 
 The [simulator](simulator.md) then broke this rule in three ways that lost data, and added to it: a poll that no leader answers must
 cover any group that the shard's holders could form; a peer that is itself returning counts only once all have answered; and
-vouching ends the wait for silent peers, but does not overrule those that spoke. So a group of five, like one of three, needs an
+vouching ends the wait for silent peers, but does not overrule those that spoke, [even if they fall silent later](bugs/vouch-outlasts-its-poll.md). So a group of five, like one of three, needs an
 operator when one replica is gone and a majority has not stayed up.
 
 ## A folder that cannot say what it has lost

@@ -7,6 +7,6 @@ A thread reports only changes, and an idle standby has none. A running task is n
 
 **Fix.** Whenever a thread gets new duties, it reports its standbys again by its next sweep.
 
-**Test.** `a_standby_that_is_taken_away_and_given_back_while_its_thread_is_busy_reports_again` in `crates/sim/tests/simulator/tasks.rs`. The seed passes too. Nobody else has tried to break the fix.
+**Test.** `a_standby_that_is_taken_away_and_given_back_while_its_thread_is_busy_reports_again` in `crates/sim/tests/simulator/tasks.rs`. The seed passes too. [A review](../reviews/drains-and-vouches.md) could not break the fix.
 
 **Cost.** One more report for each standby at each change of a worker's duties.

@@ -163,7 +163,8 @@ impl Standing {
         let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
-        let is_over = self.poll.is_waived && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
+        let is_over =
+            self.poll.is_waived && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
         // But a folder that may stand in for an unmounted disk must hear whether its peers' do too.
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();

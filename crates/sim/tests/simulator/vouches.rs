@@ -1,10 +1,11 @@
-//! A vouch gives up nothing that is on a node which still answers when it is given.
+//! A vouch gives up nothing that is on a node which still answers when it is given, and the shard
+//! goes on with what is left.
 
 use tagline_log::{NodeId, Role};
-use tagline_sim::{Stop, ms};
+use tagline_sim::{Shape, Stop, ms};
 
 use crate::full_disks::{bulk, pour};
-use crate::stage::{HOME, NODES, Stage};
+use crate::stage::{HOME, NODES, ORDERS, Stage};
 
 const KEEPER: NodeId = NODES[0];
 
@@ -71,4 +72,52 @@ fn nor_does_a_needless_vouch_hide_that_most_folders_are_empty_if_another_is_not_
     stage.slow_reads(KEEPER, ms(0));
     stage.restart(KEEPER, |it| it.restore(&disk));
     stage.finish();
+}
+
+/// Brings `nodes` back on empty folders, and vouches for each.
+fn wipe_and_vouch(stage: &mut Stage, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    stage.heal();
+    stage.run_for(ms(500));
+    nodes.iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(2000));
+    assert!(nodes.iter().all(|&node| stage.role(node) == Role::Stranded));
+    nodes.iter().for_each(|&node| stage.vouch(node));
+    stage.run_for(ms(5000));
+}
+
+#[test]
+#[should_panic(expected = "the shard stays stopped after a vouch")]
+fn known_issue_a_vouch_does_not_restart_a_shard_whose_newest_log_is_a_learners() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let ([first, second, laggard, learner, _], writer) = (NODES, stage.writer(HOME));
+    stage.isolate(laggard);
+    stage.save(writer, ORDERS);
+    stage.begin_move(&[first, second, learner]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.step_until(|it| it.replica(learner, HOME).is_some_and(|it| it.learners == [learner]));
+    wipe_and_vouch(&mut stage, &[first, second]);
+    let has_gone_on = stage.leader(HOME).is_some();
+
+    stage.stop(learner, Stop::Kill);
+    stage.run_for(ms(2000));
+    [first, second].into_iter().for_each(|node| stage.vouch(node));
+    stage.wait_for("a leader, without the learner's records", |it| it.leader(HOME).is_some());
+    assert!(has_gone_on, "the shard stays stopped after a vouch");
+}
+
+#[test]
+#[should_panic(expected = "the shard stays stopped after a vouch")]
+fn known_issue_nor_one_that_has_left_most_of_its_founders_and_lost_every_disk() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    stage.move_to(&NODES[2..]);
+    NODES[2..].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    for _ in 0..3 {
+        stage.nodes().for_each(|node| stage.offer_topology(node));
+        stage.run_for(ms(2000));
+        NODES[2..].iter().for_each(|&node| stage.vouch(node));
+    }
+    stage.run_for(ms(5000));
+    assert!(stage.leader(HOME).is_some(), "the shard stays stopped after a vouch");
 }

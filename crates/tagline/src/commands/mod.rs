@@ -12,6 +12,7 @@ mod node;
 mod remove;
 mod settings;
 mod shard;
+mod silent_peers;
 mod skip;
 mod startup;
 mod status;

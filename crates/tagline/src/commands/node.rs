@@ -27,6 +27,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::mounts::check_mounted;
 use super::next_second::time_to_wait;
+use super::silent_peers::check_for_silent_peers;
 use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
@@ -112,6 +113,10 @@ enum Action {
     Vouch {
         /// The node that is waiting
         id: u32,
+        /// Go ahead although the disk is known to be damaged or empty, and one of the node's shards
+        /// waits for a peer that does not answer. Records that only that peer has are lost
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -120,8 +125,11 @@ enum Action {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     match (args.serve, args.action) {
         (Some(args), _) => serve(args).await,
-        (None, Some(Action::Vouch { id, cluster })) => {
+        (None, Some(Action::Vouch { id, force, cluster })) => {
             let admin = cluster.connect().await?;
+            if !force {
+                check_for_silent_peers(&admin, NodeId(id)).await?;
+            }
             let reply = admin.vouch(NodeId(id)).await;
             let reply = reply.ok().with_context(|| format!("node {id} does not answer"))?;
             let Reply::Status(status) = reply else {
