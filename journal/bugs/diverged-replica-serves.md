@@ -18,6 +18,8 @@ until a majority had reported the same one. Leaders had to announce each commit 
 **What is left to try.** The trial could be finished. Followers would have to work out the answers to queries too, and checksum what a read takes from the index. A replica that cannot get its answers confirmed would have to let their askers go.
 That would cover state that is wrong on a minority of replicas, at the cost above.
 
+[A later review](../reviews/drains-and-vouches.md#two-open-bugs) saw no small and safe fix, and tried none.
+
 **What no fix can cover.** A Kafka client takes each answer from one node. Whatever that node has checked, the same bad memory or bug can change an offset afterwards, and a batch's checksum does not cover its offset.
 Nor can any node tell if most replicas are wrong in the same way, as after a bug that they all have.
 

@@ -41,5 +41,7 @@ with no halt for `status` to report. Ten tests of halting fail with it, because 
 No form closes the gap. Frames already have a checksum, so all this damage is done in memory, and an entry stays there after any check until the store has sealed its page.
 If the only follower's copy goes bad in that time and the leader is then lost, no good copy is left, as when [a majority of disks](majority-of-disks-destroyed.md) is destroyed.
 
+[A later review](../reviews/drains-and-vouches.md#two-open-bugs) saw no small and safe fix, and tried none.
+
 **Tests.** In `crates/log/tests/cluster/skips.rs`, `known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
 and `known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.

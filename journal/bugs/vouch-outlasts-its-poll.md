@@ -11,6 +11,6 @@ with whoever had answered, and the replica forgot the log that it had been told 
 **Fix.** A vouch ends only the poll that is open when it is given. A replica that is behind counts as sound in its peers' polls only if a vouch has ended a poll without some voter.
 A replica that has a leader ignores a vouch, unless it is stranded or its shard was rolled back.
 
-**Tests.** The four plain tests in `crates/sim/tests/simulator/vouches.rs` all failed before the fix. There is no case.
+**Tests.** The first four tests in `crates/sim/tests/simulator/vouches.rs` all failed before the fix. There is no case.
 
 **Cost.** If the best log goes after a vouch, and a peer is silent, `status` asks for another vouch. While a peer is gone, a later poll stays open, as after a clean stop. No message or format has changed.

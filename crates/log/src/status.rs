@@ -88,7 +88,7 @@ pub struct ReplicaStatus {
     pub clock_notice: Option<ClockNotice>,
     /// The running peers whose logs are of another history than its own. It treats them as dead.
     pub conflicts_with: Vec<NodeId>,
-    /// Whether it is empty, and only a peer that it waits for can have the shard. Vouching is no help.
+    /// Whether it is empty, and peers that it waits for may alone have some commits. Vouching is no help.
     pub awaits_only_copy: bool,
     /// The last entry that it applied, named so that no other history has it.
     pub last_applied: Committed,

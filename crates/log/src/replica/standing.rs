@@ -170,7 +170,7 @@ impl Standing {
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
         let is_new =
             has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
-        if !is_new && (!is_over || self.awaits_only_copy(own, placement)) {
+        if !is_new && !is_over {
             let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
             if is_hasty {
@@ -239,12 +239,16 @@ impl Standing {
 
     /// Whether its log is empty, and only a silent peer can have the shard. No operator's word makes
     /// up for that: an empty replica takes the founders for the voters, and would found it again.
+    ///
+    /// If it knows of no loss, a peer with entries does not help. This node may have left the shard and
+    /// deleted its copy, while that peer lagged and still takes it for a voter.
     pub fn awaits_only_copy(&self, own: LogEnd, placement: &Placement) -> bool {
         let is_silent_heir = |node| self.is_missing(node) && !placement.founders.contains(&node);
+        let is_only_copy_silent = self.poll.reports.values().all(|report| report.end.index == 0)
+            && (self.reported.index > 0 || placement.holders().any(is_silent_heir));
         self.poll.is_open
             && own.index == 0
-            && self.poll.reports.values().all(|report| report.end.index == 0)
-            && (self.reported.index > 0 || placement.holders().any(is_silent_heir))
+            && (is_only_copy_silent || self.lost.is_none())
             && self.may_hide_a_commit(placement)
     }
 

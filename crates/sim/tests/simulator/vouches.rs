@@ -74,6 +74,34 @@ fn nor_does_a_needless_vouch_hide_that_most_folders_are_empty_if_another_is_not_
     stage.finish();
 }
 
+/// No disk is harmed. The laggard still takes the drained node for a voter.
+#[test]
+fn a_replica_that_was_drained_and_is_asked_back_does_not_elect_a_laggard_on_an_operators_word() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let ([first, drained, laggard, heir, _], writer) = (NODES, stage.writer(HOME));
+    stage.save(writer, ORDERS);
+    stage.isolate(laggard);
+    stage.begin_move(&[first, laggard, heir]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(500));
+    // It would wait for the laggard.
+    stage.vouch(heir);
+    stage.wait_for("the drain", |it| it.replica(drained, HOME).is_none());
+    stage.save(writer, ORDERS);
+
+    stage.begin_move(&[first, laggard, drained]);
+    [first, heir].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.heal();
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(1000));
+    stage.vouch(drained);
+    stage.run_for(ms(3000));
+    assert_eq!(stage.leader(HOME), None, "the shard goes on without an acknowledged record");
+    assert!(stage.replica(drained, HOME).unwrap().awaits_only_copy);
+    [first, heir].into_iter().for_each(|node| stage.start(node).unwrap());
+    stage.finish();
+}
+
 /// Brings `nodes` back on empty folders, and vouches for each.
 fn wipe_and_vouch(stage: &mut Stage, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
