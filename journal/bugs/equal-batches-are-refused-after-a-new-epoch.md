@@ -12,7 +12,7 @@ that was acknowledged or refused for good on it. The door keeps track of that fo
 sequence number the producer is done (`Part::settled`). The log compares no checksums if it has stored nothing beyond that, so a batch that came through another node meanwhile is still recognised.
 
 - If the connection has acknowledged the whole of the last epoch, nothing is refused.
-- Otherwise as many batches are refused as can have been unanswered, and the next is stored. That is five for franz-go, and five for each node for Java. A producer sends its oldest batch first, so no retry is left by then.
+- Otherwise as many batches are refused as can have been unanswered, and the next is stored. That is five for franz-go and for unnamed clients, and five for each node for Java. A producer sends its oldest batch first, so no retry is left by then.
 
 Counting alone would not do. With two such partitions, the refusals on each would keep forcing new epochs on the other.
 

@@ -35,10 +35,28 @@ Refusing new producers once a partition has as many as one message can carry was
 **Cost.** The format has a new command and a new field in a handover. Partitions stay sealed for two more commits with each further piece. A table that is full of pairs takes ten pieces or more,
 and the full windows of 200,000 active pairs can add as many again. That could [outlast the mover's patience](slow-handover-starts-again-for-ever.md).
 
-## What remains
+## A move overfilled the table
 
-A user who fills the table has the idle producers of others forgotten.
+**How it showed.** One user filled the tables of two shards, and an operator moved that user's partitions from one to the other. Every user's new producers were then refused there,
+for as long as the first user kept its producers busy.
 
-The new home takes in all the producers of a move, since it may forget none, even if its table is full. That was always so, but one move can now bring a whole table. At one and a half times
-the limit, every user's new producers are refused until others have been idle for 15 minutes, and checkpoints are larger in proportion. It takes an operator who moves crowded partitions to a crowded shard.
-`known_issue_a_move_can_bring_more_producers_than_the_new_home_would_have_let_in` shows it.
+**Cause.** The new home takes in all the producers of a move, since it may forget none. They all counted towards the total, and at one and a half times the limit nobody had room.
+
+**Fix.** What arrives while its owner has no room is noted as that owner's excess. It counts against that owner alone, and is the first to be written off when its producers are forgotten.
+So the others have exactly the room that they would have had if the owner had filled its share directly. Refusing the move was rejected, because the user could then stop an operator from draining a shard.
+
+**Tests.** `a_move_that_brings_more_producers_than_the_new_home_would_have_let_in_shuts_no_other_user_out` takes the place of the expected failure, and the test after it does the same for pairs.
+
+**Cost.** A checkpoint has a new field, which is part of format 18. As before, a table and its checkpoints are larger by what moves have brought beyond the limit. Other users can now add their shares to that.
+
+## One user's crowd had the idle producers of others forgotten
+
+**Cause.** A crowded table forgot the idlest producers, whoever owned them. A forgotten producer needs a new epoch, and one that sends old timestamps must be restarted.
+
+**Fix.** No producer is forgotten while its owner has at most an equal share of the 60% that a sweep aims for. If the table is fuller than that, some owner has more than its share, so room can still be made.
+An owner that has more can lose idle producers, down to its share, even if another user caused the crowding. So can one that is nearly out of room,
+since its idle producers would otherwise keep its new ones out for good.
+
+**Tests.** `a_user_who_fills_the_table_has_only_its_own_idle_producers_forgotten`, and the one after it.
+
+**Cost.** None for a cluster with one user. With several, a large user's idle producers go before a small user's that have been idle for longer.

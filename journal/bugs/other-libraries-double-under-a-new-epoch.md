@@ -37,14 +37,39 @@ By hand, Sarama 1.45.2 stored six held records twice before the fix, and once af
 as the last epoch did, and that had at most five batches. A window takes about 130 bytes more in memory, which is 26 MB for a full shard, and one of Java's 45 to 110 more in a checkpoint.
 A part takes one or two more bytes in the log. Format 17 changed. Nothing was timed.
 
-**What remains.** We have seen none of these with a real library.
+**The fix for a retry from any distance.** Java's retry was still missed if later batches had gone through three other nodes, if it was summarised and had stored five more,
+or if five were stored while its own tries timed out. We saw none of those with the real library. All had one cause: a checksum was dropped without proof that Java was done with its batch.
 
-- A library that gives no name and renumbers its later batches would have those stored twice (`known_issue_an_unnamed_librarys_later_batch_is_stored_again_under_a_new_epoch`). We know of no such library.
-  Its batch at a new epoch looks like Sarama's new record with an earlier one's value, and to refuse those would fail ordinary records.
-- Java's retry is missed if, within one request timeout, its later batches have gone through three other nodes, or it was summarised and has stored five more
-  (`known_issue_a_batch_is_stored_again_if_later_ones_have_gone_through_three_other_nodes`). A window's memory is bounded, so some such limit must remain. Java also takes a new id once it has used up its 32,768 epochs.
-- It is also missed if the node answers `REQUEST_TIMED_OUT` to each try of a stored batch, stores five behind it, and then refuses a sixth for good, so that Java renumbers
-  (`known_issue_a_batch_is_stored_again_if_five_later_ones_have_gone_through_its_node`).
+There is such a proof. Java has at most five requests open on a connection, and they are answered in order. So it has read a batch's answer before it sends a fifth later batch there, and it is done with a stored batch
+unless that answer was `REQUEST_TIMED_OUT`. A part now names its `Pipeline` in place of its node. That is a random number, which the door draws for each connection and again after each such answer.
+A checksum is dropped only when five later ones have the same pipeline. One that leaves the list of fifteen for lack of room goes into a Bloom filter of 192 bits, and raises a bound on the timestamps of those in the filter
+(`producers/unanswered.rs`). A window that comes from a summary begins with a full filter, and with the summary's latest time. A batch that begins an epoch is refused if it is in the list, or if it is in the filter and
+no later than the bound. A retry has the same checksum and time as its first try, so none is missed. Nothing is acknowledged on that suspicion: the application gets an error.
 
-**What has no fix.** A producer that is restarted has a new id. What it sends again is, byte for byte, what a second producer of equal events would send, and those must be stored.
+The tests in `producers/tests/renumbering.rs` take the place of two expected failures. One of those sent seven batches through one node, which the log cannot tell from seven that were acknowledged. Its successor changes
+the pipeline as the door does, and `a_pipeline_ends_with_its_connection_and_with_an_answer_that_leaves_a_batch_in_doubt` shows that the door does so.
+`a_batch_of_java_is_not_stored_again_under_a_new_epoch_however_many_are_stored_behind_it` goes through a real node.
+
+**Its cost.** A new batch can be refused as a possible retry, and its records then fail with an error although they were never stored. All of this must hold:
+
+- It begins an epoch, and its connection has not acknowledged the whole of the last one.
+- None of its timestamps is later than those of the batches in the filter. Those have at least fifteen batches behind them, or came before the producer was summarised. So timestamps from the clock do not meet this.
+- The filter matches. After five pipelines it does for under one batch in a hundred, and after a hundred pipelines, or a summary, for nearly all.
+
+The refusals [end](equal-batches-are-refused-after-a-new-epoch.md) after five for each node. A window takes about 150 bytes more in memory, which is 30 MB for a full shard, and one of Java's 55 to 190 more in a checkpoint.
+A part takes four more bytes in the log. This is part of format 18. Nothing was timed.
+
+**The fix for a library that gives no name.** A client that is held to old versions of the protocol cannot give its name, and may send the same batches again as franz-go does. Only its first batch was recognised.
+Each of its batches now also gets a checksum of all its contents, timestamps included (`Part::second_checksum`). That is compared only across epochs, so Sarama's ordinary retries with new timestamps still pass.
+Such a client can have five retries where Sarama has one. So after one refusal the log compares only the full checksums (`Part::exact_before`), and after five it compares none.
+`an_unnamed_librarys_later_batches_are_not_stored_again_under_a_new_epoch` takes the place of the expected failure. No real library was run for this.
+
+Each batch of Sarama takes one more CRC and five more bytes in the log, and any other part one more byte. After a reconnection, a Sarama producer whose batches are all equal, timestamps included,
+is refused five times at its next epoch, where it was refused once. So is a summarised one whose timestamps do not advance.
+
+**What has no fix.** An unnamed library that renumbered a later batch and also gave it new timestamps would have it stored twice
+(`known_issue_an_unnamed_librarys_later_batch_is_stored_again_if_it_gets_new_timestamps`). We know of none. Its requests are, byte for byte, those of a Sarama producer whose next record has the value of an earlier one,
+and that record must be stored. One that grouped its records afresh would be missed too. That could be recognised as it is for librdkafka, which we have not tried for a library that we do not know to exist.
+
+A producer that is restarted has a new id, and so has Java once it has used up its 32,768 epochs. What it sends again is, byte for byte, what a second producer of equal events would send, and those must be stored.
 Billing charges an impression once however often its click comes, but counts such bids and impressions twice.

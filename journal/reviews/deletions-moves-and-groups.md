@@ -10,4 +10,4 @@
 | A job is removed and started under the same name | A removed job's outputs need `--reprocess`. | It held, by reading: the new job has another id, other spaces and other holders. |
 | An upgrade adds an output during a move, or is rolled back | An upgrade keeps state. | It held, by reading: the first is refused, and the output stays in the plan. |
 
-Only the first two rows were run. Drains and removals of nodes against vouching, and idempotent producers against deletion, were not reviewed.
+Only the first two rows were run. Drains and removals of nodes against vouching were not reviewed. Idempotent producers have [a review of their own](producers-and-deletion.md).

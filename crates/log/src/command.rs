@@ -203,7 +203,7 @@ pub struct Item<B = Bytes> {
 /// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
 ///
 /// Such a source gives each part the checksums of its [last](Part::checksum) record and its
-/// [middle](Part::middle_checksum) one. It keeps its records in order, and cuts the rest of a part
+/// [middle](Part::second_checksum) one. It keeps its records in order, and cuts the rest of a part
 /// only beyond the middle. So if this item repeats any stored record, it also repeats one of those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
@@ -242,17 +242,21 @@ pub struct Part {
     /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
     /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
-    /// The checksum of its middle record, if its source sends [`Opening`]s and may cut it in two.
-    pub middle_checksum: Option<NonZeroU32>,
+    /// Another checksum, which is compared only across epochs. It is that of its middle record, if its
+    /// source sends [`Opening`]s and may cut it in two. Or it is that of all its contents, if
+    /// `checksum` is absent or covers less.
+    pub second_checksum: Option<NonZeroU32>,
     /// Set if its source may count from zero again within an epoch. Such a source must give
     /// checksums, and its first part is taken for a retry only while no later one is stored.
     pub may_restart: bool,
-    /// The node that it came through, if its source may go on through another before it has an
-    /// answer. The last five checksums are then kept for each node.
-    pub via: Option<NodeId>,
+    /// Set if its source may send any number of later parts while it has no answer to this one.
+    pub via: Option<Pipeline>,
     /// An epoch and a sequence number, such that its source will send nothing again that it had
     /// numbered before those. Unless something later is stored, it is not taken for a renumbered part.
     pub settled: Option<(u16, u32)>,
+    /// An epoch, such that whatever its source may send again from before that has the same
+    /// `second_checksum` as it had. Unless something later is stored, `checksum` is then not compared.
+    pub exact_before: Option<u16>,
 }
 
 impl Part {
@@ -262,13 +266,19 @@ impl Part {
             serial,
             count,
             checksum: None,
-            middle_checksum: None,
+            second_checksum: None,
             may_restart: false,
             via: None,
             settled: None,
+            exact_before: None,
         }
     }
 }
+
+/// Names a way by which a source sends parts, such as a connection. The source must be done with a
+/// stored part before it sends a fifth later one to the same tag through the same pipeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pipeline(pub u32);
 
 /// An item's place in its source's own numbering of one tag.
 ///

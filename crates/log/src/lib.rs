@@ -54,7 +54,7 @@ pub use vetting::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 /// The version of all that is stored or sent, by the log and by whatever is built on it.
 ///
 /// A folder or a peer of any other is refused. It must rise whenever an encoding changes.
-pub const FORMAT: u32 = 17;
+pub const FORMAT: u32 = 18;
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
-use tagline_log::{Item, NodeId, Opening, Part, Serial, Tag};
+use tagline_log::{Item, Opening, Part, Pipeline, Serial, Tag};
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -30,14 +30,16 @@ pub struct ProducedBatch {
     pub serial: Option<Serial>,
     /// See [`Part::checksum`].
     pub checksum: Option<NonZeroU32>,
-    /// See [`Part::middle_checksum`].
-    pub middle_checksum: Option<NonZeroU32>,
+    /// See [`Part::second_checksum`].
+    pub second_checksum: Option<NonZeroU32>,
     /// See [`Part::may_restart`].
     pub may_restart: bool,
     /// See [`Part::via`].
-    pub via: Option<NodeId>,
+    pub via: Option<Pipeline>,
     /// See [`Part::settled`].
     pub settled: Option<(u16, u32)>,
+    /// See [`Part::exact_before`].
+    pub exact_before: Option<u16>,
     /// See [`Item::opening`].
     pub opening: Option<Box<Opening>>,
     /// See [`Item::plausible_ms`].
@@ -65,15 +67,16 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<Part> {
-        let Self { count, checksum, middle_checksum, may_restart, via, settled, .. } = *self;
+        let Self { count, checksum, second_checksum, may_restart, via, settled, .. } = *self;
         self.serial.map(|serial| Part {
             serial,
             count,
             checksum,
-            middle_checksum,
+            second_checksum,
             may_restart,
             via,
             settled,
+            exact_before: self.exact_before,
         })
     }
 

@@ -98,8 +98,9 @@ impl Library {
     pub fn most_renumbered(self, nodes: usize) -> Option<usize> {
         match self {
             Self::Java => Some(CLIENT_WINDOW * nodes),
-            Self::FranzGo | Self::Unknown { may_be_librdkafka: false } => Some(CLIENT_WINDOW),
-            Self::Other => Some(1),
+            Self::FranzGo | Self::Unknown { may_be_librdkafka: false } | Self::Other => {
+                Some(CLIENT_WINDOW)
+            }
             // Unless `socket.max.fails` is 1, librdkafka keeps a connection on which requests time out.
             Self::Librdkafka { .. } | Self::Unknown { .. } | Self::KafkaPython => None,
         }

@@ -12,6 +12,7 @@
 //! Sarama 1.45 gives a retry the present epoch and new timestamps, and groups its records afresh, but
 //! keeps their sequence numbers. So only a batch at sequence 0 can be stored again, and the key and
 //! value of its first record stand for it. Headers do not, since tracing changes them at each try.
+//! A client that gives no name may also be one that sends the same batches, so it gets both checksums.
 
 use std::num::NonZeroU32;
 
@@ -29,8 +30,8 @@ const ABSURD_MS: u64 = 4_102_444_800_000;
 pub struct Fingerprint {
     /// See [`tagline_log::Part::checksum`].
     pub checksum: Option<NonZeroU32>,
-    /// See [`tagline_log::Part::middle_checksum`].
-    pub middle_checksum: Option<NonZeroU32>,
+    /// See [`tagline_log::Part::second_checksum`].
+    pub second_checksum: Option<NonZeroU32>,
     pub opening: Option<Box<Opening>>,
     /// The latest of the records' [`plausible`] times.
     pub latest_ms: u64,
@@ -48,18 +49,18 @@ impl Fingerprint {
         let producer = batch.producer();
         let is_whole = producer.is_some() && library.renumbers_whole_batches();
         let is_by_record = producer.is_some() && library.is_librdkafka();
+        let is_unnamed = producer.is_some() && library == Library::Other;
         let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
         let is_listed = begins_epoch || has_objection && producer.is_some_and(|it| it.epoch > 0);
         let empty = || Box::new(Opening { first_ms: 0, checksums: Vec::new() });
         Self {
             checksum: is_whole.then(|| non_zero(batch.content_checksum())),
-            middle_checksum: None,
+            second_checksum: is_unnamed.then(|| non_zero(batch.content_checksum())),
             opening: (is_by_record && is_listed).then(empty),
             latest_ms: 0,
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
-            is_by_first_record: library == Library::Other
-                && producer.is_some_and(|it| it.sequence == 0),
+            is_by_first_record: is_unnamed && producer.is_some_and(|it| it.sequence == 0),
         }
     }
 
@@ -70,7 +71,7 @@ impl Fingerprint {
         if self.last_index == Some(record.index) {
             self.checksum = Some(non_zero(record.checksum()));
         } else if self.last_index.is_some_and(|last| last / 2 == record.index) {
-            self.middle_checksum = Some(non_zero(record.checksum()));
+            self.second_checksum = Some(non_zero(record.checksum()));
         }
         if self.is_by_first_record && record.index == 0 {
             self.checksum = Some(non_zero(record.payload_checksum()));

@@ -72,8 +72,7 @@ pub async fn start(
     hand_over(caller, &mut parcels);
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let deadline = tokio::time::Instant::now() + patience;
-    let is_mixed = caller.is_mixed.load(Ordering::Relaxed);
-    let wants_answer = request.acks != 0;
+    let (is_mixed, wants_answer) = (caller.is_mixed.load(Ordering::Relaxed), request.acks != 0);
     let patience = wants_answer.then_some(patience);
     let send = |(shard, Parcel { submission, places })| {
         (places, door.accumulator.submit(shard, Submission { patience, is_mixed, ..submission }))
@@ -131,6 +130,7 @@ async fn pack(
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
     let library = library_of(caller, request);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
+    let via = library.overtakes_unanswered_batches().then(|| caller.settled.lock().pipeline());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
@@ -150,9 +150,8 @@ async fn pack(
                     batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
                     let own = batch.serial.map(|it| Numbers::new(batch.tag, it));
                     numbers.push(own.map(|it| (it, batch.count)));
-                    batch.via =
-                        library.overtakes_unanswered_batches().then_some(caller.door.host.node);
-                    batch.settled = own.and_then(|it| caller.settled.lock().before(it));
+                    (batch.settled, batch.exact_before) =
+                        own.map_or((None, None), |it| caller.settled.lock().hints(it, library));
                     let parcel = by_shard.entry(shard).or_insert_with(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
@@ -166,7 +165,7 @@ async fn pack(
                         };
                         Parcel { submission, places }
                     });
-                    parcel.submission.batches.push(ProducedBatch { is_input, ..batch });
+                    parcel.submission.batches.push(ProducedBatch { is_input, via, ..batch });
                     parcel.places.push(((topic_index, answers.len()), objection));
                 }
                 Err(complaint) => {
@@ -304,10 +303,11 @@ fn validate(
         max_timestamp_ms,
         serial: serial_of(batch),
         checksum: fingerprint.checksum,
-        middle_checksum: fingerprint.middle_checksum,
+        second_checksum: fingerprint.second_checksum,
         may_restart: library.may_restart_numbering(),
         via: None,
         settled: None,
+        exact_before: None,
         opening: fingerprint.opening,
         plausible_ms,
         is_repeat: false,

@@ -4,20 +4,30 @@
 //! producer whose batches are all equal would thus be refused for good. But most libraries give up on
 //! an answer only by closing its connection. So while that is open, a batch that was acknowledged or
 //! refused for good on it is done with, and the log can be told so: see [`tagline_log::Part::settled`].
+//!
+//! Java goes on while an earlier batch is in flight, through this connection or another. But it has at
+//! most five requests open on each, and they are answered in order. So a batch is done with once five
+//! later ones have followed it here, unless its answer left it in doubt: see [`Pipeline`].
+
+use std::hash::{BuildHasher, RandomState};
 
 use foldhash::HashMap;
-use kafka_protocol::ResponseError::UnknownServerError;
+use kafka_protocol::ResponseError::{RequestTimedOut, UnknownServerError};
 use kafka_protocol::messages::ProduceResponse;
-use tagline_log::Tag;
+use tagline_log::{Pipeline, Tag};
 
+use super::Library;
 use super::setbacks::Numbers;
 
 const MAX_PAIRS: usize = 20_000;
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
 
-/// By producer and partition. To forget one costs only refusals.
 #[derive(Default)]
-pub struct Settled(HashMap<(u64, Tag), Progress>);
+pub struct Settled {
+    /// By producer and partition. To forget one costs only refusals.
+    pairs: HashMap<(u64, Tag), Progress>,
+    pipeline: Option<Pipeline>,
+}
 
 #[derive(Default)]
 struct Progress {
@@ -28,9 +38,18 @@ struct Progress {
 }
 
 impl Settled {
-    /// What the log may be told with this batch, if it begins an epoch.
-    pub fn before(&self, batch: Numbers) -> Option<(u16, u32)> {
-        (batch.first == 0).then(|| self.0.get(&(batch.run.0, batch.tag))?.before)?
+    /// That of the connection's next request. It is random, so that no other connection has it.
+    pub fn pipeline(&mut self) -> Pipeline {
+        *self.pipeline.get_or_insert_with(|| Pipeline(RandomState::new().hash_one(()) as u32))
+    }
+
+    /// What the log may be told with this batch, if it begins an epoch: how far its producer is done,
+    /// and [`tagline_log::Part::exact_before`]. Sarama has at most one retry that begins an epoch, so
+    /// after one refusal only a client that sends the same batches again can have any left.
+    pub fn hints(&self, batch: Numbers, library: Library) -> (Option<(u16, u32)>, Option<u16>) {
+        let progress = (batch.first == 0).then(|| self.pairs.get(&(batch.run.0, batch.tag)));
+        let Some(Progress { before, refused }) = progress.flatten() else { return (None, None) };
+        (*before, refused.filter(|_| library == Library::Other).map(|(epoch, _)| epoch))
     }
 
     /// Must see the connection's responses in order, each with the numbers and counts of its batches.
@@ -48,6 +67,9 @@ impl Settled {
                 self.note_stored(batch, count);
             } else if answer.error_code == UnknownServerError.code() && batch.first == 0 {
                 self.note_refused(batch, most_renumbered);
+            } else if answer.error_code == RequestTimedOut.code() {
+                // The batch may be stored, and will come again.
+                self.pipeline = None;
             }
         }
     }
@@ -58,7 +80,7 @@ impl Settled {
         let before = Some((epoch, first.wrapping_add(count) & MAX_SEQUENCE));
         if first == 0 {
             *self.entry(batch) = Progress { before, refused: None };
-        } else if let Some(progress) = self.0.get_mut(&(source, batch.tag))
+        } else if let Some(progress) = self.pairs.get_mut(&(source, batch.tag))
             && progress.before == Some((epoch, first))
         {
             progress.before = before;
@@ -78,18 +100,17 @@ impl Settled {
 
     fn entry(&mut self, batch: Numbers) -> &mut Progress {
         let key = (batch.run.0, batch.tag);
-        if self.0.len() == MAX_PAIRS && !self.0.contains_key(&key) {
+        if self.pairs.len() == MAX_PAIRS && !self.pairs.contains_key(&key) {
             // Half stay, so that even a very wide producer's refusals come to an end.
             let mut room = MAX_PAIRS / 2;
-            self.0.retain(|_, _| room.checked_sub(1).map(|left| room = left).is_some());
+            self.pairs.retain(|_, _| room.checked_sub(1).map(|left| room = left).is_some());
         }
-        self.0.entry(key).or_default()
+        self.pairs.entry(key).or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kafka_protocol::ResponseError::RequestTimedOut;
     use kafka_protocol::messages::produce_response::*;
     use tagline_log::ShardId;
 
@@ -102,17 +123,42 @@ mod tests {
         Numbers { tag: Tag::local(ShardId(1), 70, 0), run: (1, epoch), first }
     }
 
-    /// What the log is told with a new epoch, after these answers to batches of two records.
+    /// Notes the answer to a batch of two records.
+    fn note(settled: &mut Settled, (epoch, first, code): (u16, u32, i16)) {
+        let answers = vec![PartitionProduceResponse::default().with_error_code(code)];
+        let topic = TopicProduceResponse::default().with_partition_responses(answers);
+        let response = ProduceResponse::default().with_responses(vec![topic]);
+        settled.note(&response, &[Some((numbers(epoch, first), 2))], Some(3));
+    }
+
+    /// What the log is told with a new epoch, after these answers.
     fn settled_after(answers: &[(u16, u32, i16)]) -> Option<(u16, u32)> {
         let mut settled = Settled::default();
-        for &(epoch, first, code) in answers {
-            let answers = vec![PartitionProduceResponse::default().with_error_code(code)];
-            let topic = TopicProduceResponse::default().with_partition_responses(answers);
-            let response = ProduceResponse::default().with_responses(vec![topic]);
-            settled.note(&response, &[Some((numbers(epoch, first), 2))], Some(3));
-        }
-        assert_eq!(settled.before(Numbers { run: (2, 99), ..numbers(99, 0) }), None);
-        settled.before(numbers(99, 0))
+        answers.iter().for_each(|&answer| note(&mut settled, answer));
+        let stranger = Numbers { run: (2, 99), ..numbers(99, 0) };
+        assert_eq!(settled.hints(stranger, Library::Java), (None, None));
+        let (before, exact_before) = settled.hints(numbers(99, 0), Library::Java);
+        assert_eq!(exact_before, None);
+        before
+    }
+
+    #[test]
+    fn a_pipeline_ends_with_its_connection_and_with_an_answer_that_leaves_a_batch_in_doubt() {
+        let mut settled = Settled::default();
+        let first = settled.pipeline();
+        note(&mut settled, (0, 0, STORED));
+        assert_eq!(settled.pipeline(), first);
+        note(&mut settled, (0, 2, RequestTimedOut.code()));
+        assert_ne!(settled.pipeline(), first);
+        assert_ne!(Settled::default().pipeline(), first);
+    }
+
+    #[test]
+    fn one_refusal_rids_sarama_of_its_retries_but_not_a_client_that_sends_the_same_batches() {
+        let mut settled = Settled::default();
+        assert_eq!(settled.hints(numbers(4, 0), Library::Other), (None, None));
+        note(&mut settled, (4, 0, REFUSED));
+        assert_eq!(settled.hints(numbers(5, 0), Library::Other), (None, Some(4)));
     }
 
     #[test]

@@ -181,7 +181,8 @@ impl ShardState {
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
         self.ceiling = self.ceiling.max(proposal.ceiling.min(LAST_STAMP));
-        if self.producers.sweep(self.clock.uptime_ms(), self.clock.logged_ms())
+        let retired = (self.tags.retired(), self.tags.retired_through());
+        if self.producers.sweep(self.clock.uptime_ms(), self.clock.logged_ms(), retired)
             && self.producer_table_percent() == 100
         {
             tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);

@@ -111,6 +111,11 @@ impl Tags {
         if self.retired.has(tag) { self.retired_through } else { Stamp::ZERO }
     }
 
+    /// It rises whenever more is retired.
+    pub(super) fn retired_through(&self) -> Stamp {
+        self.retired_through
+    }
+
     pub fn retired(&self) -> &Spaces {
         &self.retired
     }

@@ -32,7 +32,7 @@ fn the_same_writes_give_the_same_files_until_the_format_rises() {
     let checksum = crc_fast::crc32_iscsi(&files.into_values().flatten().collect::<Vec<_>>());
     let advice =
         "raise FORMAT, unless earlier builds of it can read these files, and this one theirs";
-    assert_eq!((FORMAT, checksum), (17, 1_612_622_740), "{advice}");
+    assert_eq!((FORMAT, checksum), (18, 3_004_001_086), "{advice}");
 }
 
 #[test]

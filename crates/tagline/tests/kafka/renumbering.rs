@@ -29,6 +29,20 @@ fn send_as(cluster: &Cluster, software: &'static str, batch: Vec<u8>) -> (Outcom
     })
 }
 
+/// The same, through a connection that is kept while it works.
+fn send_on(
+    cluster: &Cluster,
+    wire: &mut Wire,
+    software: &'static str,
+    batch: Vec<u8>,
+) -> Outcome<i64> {
+    let mut outcome = wire.produce(batch.clone());
+    if outcome.is_err_and(|error| error.is_retriable()) {
+        (outcome, *wire) = send_as(cluster, software, batch);
+    }
+    outcome
+}
+
 fn start() -> (Cluster, Producer) {
     let cluster = Cluster::start(&[]);
     let producer = persist(|| cluster.leader().new_producer());
@@ -72,6 +86,19 @@ fn the_batches_behind_one_that_java_lets_expire_are_not_stored_again_under_a_new
     assert_eq!(send(2, 0, &["4"]), Err(UnknownServerError));
     assert_eq!([send(3, 0, &["5"]), send(3, 1, &["5"])], [Ok(4), Ok(5)]);
     assert_eq!(cluster.read_all(), rows(0, &["1", "2", "3", "4", "5", "5"]));
+}
+
+/// Each batch comes through a new connection, so nothing shows that Java has had any of the answers.
+#[test]
+fn a_batch_of_java_is_not_stored_again_under_a_new_epoch_however_many_are_stored_behind_it() {
+    let (cluster, producer) = start();
+    let send = |epoch, sequence, value: i32| {
+        let batch = batch(&[&value.to_string()], Some(Producer { epoch, sequence, ..producer }));
+        send_as(&cluster, "apache-kafka-java", batch).0
+    };
+    (0..17).for_each(|nth| assert_eq!(send(0, nth, nth), Ok(nth.into())));
+    assert_eq!([send(1, 0, 1), send(2, 0, 9)], [Err(UnknownServerError); 2]);
+    assert_eq!(send(3, 0, 17), Ok(17));
 }
 
 #[test]
@@ -140,15 +167,41 @@ fn a_new_record_that_sarama_numbers_as_a_stored_one_is_not_acknowledged_unstored
     assert_eq!([send("2"), send("2"), send("1")], [Ok(0), Ok(0), Err(OutOfOrderSequenceNumber)]);
 }
 
-/// No library is known to do this without giving its name.
+/// A client that is held to old versions of the protocol gives no name.
+#[test]
+fn an_unnamed_librarys_later_batches_are_not_stored_again_under_a_new_epoch() {
+    let (cluster, producer) = start();
+    let numbered =
+        |epoch, sequence, value| batch(&[value], Some(Producer { epoch, sequence, ..producer }));
+    let values = ["1", "2", "3", "4", "5", "6"];
+    for (sequence, value) in (0..).zip(values) {
+        assert_eq!(send_as(&cluster, "", numbered(0, sequence, value)).0, Ok(sequence.into()));
+    }
+    let mut wire = connect_as(&cluster, "");
+    for (epoch, value) in (1..).zip(&values[1..]) {
+        let outcome = send_on(&cluster, &mut wire, "", numbered(epoch, 0, value));
+        assert_eq!(outcome, Err(UnknownServerError), "it was stored twice");
+    }
+    assert_eq!(send_on(&cluster, &mut wire, "", numbered(6, 0, "7")), Ok(6));
+}
+
+/// A batch of one value as Sarama 1.45 would make it, with a later timestamp in each epoch.
+fn restamped(producer: Producer, value: &str) -> Vec<u8> {
+    let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
+    builder.push(1000 + i64::from(producer.epoch), None, Some(value.as_bytes()));
+    builder.finish(Some(producer), &mut batch);
+    batch
+}
+
+/// No library is known to do this. Byte for byte, it is also Sarama's new record with an earlier one's value.
 #[test]
 #[should_panic(expected = "it was stored twice")]
-fn known_issue_an_unnamed_librarys_later_batch_is_stored_again_under_a_new_epoch() {
+fn known_issue_an_unnamed_librarys_later_batch_is_stored_again_if_it_gets_new_timestamps() {
     let (cluster, producer) = start();
     for (epoch, sequence, value) in [(0, 0, "1"), (0, 1, "2"), (1, 0, "2")] {
-        _ = send_as(&cluster, "", batch(&[value], Some(Producer { epoch, sequence, ..producer })));
+        _ = send_as(&cluster, "", restamped(Producer { epoch, sequence, ..producer }, value));
     }
-    assert_eq!(cluster.read_all(), rows(0, &["1", "2"]), "it was stored twice");
+    assert_eq!(cluster.read_all().len(), 2, "it was stored twice");
 }
 
 /// Stores five equal batches whose answers may be lost. Then sends one more of them under each new epoch,
@@ -161,10 +214,7 @@ fn refusals_of_equal_batches(software: &'static str) -> usize {
     }
     let mut wire = connect_as(&cluster, software);
     let is_stored = |epoch| {
-        let mut outcome = wire.produce(tick(epoch, 0));
-        if outcome.is_err_and(|error| error.is_retriable()) {
-            (outcome, wire) = send_as(&cluster, software, tick(epoch, 0));
-        }
+        let outcome = send_on(&cluster, &mut wire, software, tick(epoch, 0));
         assert!(matches!(outcome, Ok(5) | Err(UnknownServerError)), "{outcome:?}");
         outcome.is_ok()
     };

@@ -10,25 +10,26 @@
 //!
 //! [`Serial`]: crate::Serial
 
+mod forgetting;
 mod moved;
 mod owners;
+mod unanswered;
 mod window;
 
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(super) use moved::MovedProducers;
-use owners::{Forgotten, Key, Owners, Usage, has_room};
+use owners::{Key, Owners, Room, Usage};
 pub(super) use window::Verdict;
 use window::{CHUNK_WINDOWS, Summary, Window};
 
-use crate::{Capacity, Opening, Part, Published, Refusal, Serial, Spaces, Tag};
+use crate::{Capacity, Opening, Part, Published, Refusal, Serial, Spaces, Stamp, Tag};
 
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
@@ -38,13 +39,6 @@ const MAX_PRODUCERS: usize = 250_000;
 const IDLE_MS: u64 = 15 * 60_000;
 /// Looking for idle producers is a walk over all that are summarised.
 const SWEEP_PAUSE_MS: u64 = 10_000;
-/// Idle producers are forgotten once the table is this full, and until it is down to the second.
-const CROWDED_PERCENT: u8 = 75;
-const ROOMY_PERCENT: u8 = 60;
-/// Idle producers that have declared times in the future may keep one in this many of the table's
-/// places, and this many pairs.
-const AHEAD_SHARE: usize = 16;
-const MAX_AHEAD_PAIRS: usize = 100_000;
 
 /// The size of a shard's table of producers. It is fixed when the shard is founded, and every
 /// founder must have the same. Only a simulation has a reason to change it.
@@ -69,12 +63,15 @@ impl Default for ProducerLimits {
 pub(super) struct Producers {
     limits: ProducerLimits,
     active: BTreeMap<Key, Producer<FxHashMap<Tag, Window>>>,
-    /// None of these is active.
+    /// None of these is active. One whose tags were all retired stays, with no windows. Otherwise it
+    /// would have to be taken for one that may have been forgotten.
     summarised: BTreeMap<Key, Producer<Summary>>,
     active_pairs: usize,
     summarised_pairs: usize,
     owners: Owners,
     next_sweep_ms: u64,
+    /// No summary has a tag that was retired by this stamp.
+    retired_through: Stamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -231,12 +228,16 @@ impl Producers {
             self.active_pairs = self.active_pairs + has - usize::from(old.is_some());
             usize::from(old.is_some())
         };
-        let is_gone = has == 0 && self.active.get(&key).is_some_and(|it| it.windows.is_empty());
+        let is_like_a_stranger = |it: &Producer<FxHashMap<_, _>>| {
+            it.windows.is_empty() && it.doubt_ms == self.owners.doubt_ms(key)
+        };
+        let is_gone = has == 0 && self.active.get(&key).is_some_and(is_like_a_stranger);
         if is_gone {
             self.active.remove(&key);
         }
-        self.owners.charge(owner, Usage { producers: 0, pairs: has });
-        self.owners.refund(owner, Usage { producers: is_gone.into(), pairs: had });
+        self.owners.charge(owner, Usage { producers: 0, pairs: has.saturating_sub(had) });
+        self.owners
+            .refund(owner, Usage { producers: is_gone.into(), pairs: had.saturating_sub(has) });
     }
 
     /// If the producer may have been forgotten, the latest time that its batches had declared.
@@ -253,10 +254,9 @@ impl Producers {
             return window.check(part, time_ms);
         }
         let key = key_of(part);
-        let own = self.owners.usage(key.0);
+        let room = self.room(key.0);
         let is_known = self.active.contains_key(&key) || self.summarised.contains_key(&key);
-        let fits = has_room(own.pairs, self.pairs(), MAX_PAIRS)
-            && (is_known || has_room(own.producers, self.producers(), self.limits.producers));
+        let fits = room.for_pair && (is_known || room.for_producer);
         match (self.doubt_ms(key), part.serial.first) {
             (Some(doubt_ms), _) if time_ms <= doubt_ms => Err(Refusal::MayBeStored),
             _ if !fits => Err(Refusal::NoRoom(Capacity::Producers)),
@@ -266,56 +266,22 @@ impl Producers {
         }
     }
 
+    fn room(&self, owner: u64) -> Room {
+        self.owners.room(owner, self.usage(), self.limit())
+    }
+
+    fn limit(&self) -> Usage {
+        Usage { producers: self.limits.producers, pairs: MAX_PAIRS }
+    }
+
     /// How full the table is. At 100, the new producers of an owner that has most of it are refused.
     pub fn percent_full(&self) -> u8 {
+        self.percent_of(self.usage())
+    }
+
+    fn percent_of(&self, Usage { producers, pairs }: Usage) -> u8 {
         let share = |used: usize, limit: usize| (100 * used.min(limit) / limit) as u8;
-        share(self.pairs(), MAX_PAIRS).max(share(self.producers(), self.limits.producers))
-    }
-
-    /// Forgets idle producers whose room is needed, if it is time to look. True if it was.
-    pub fn sweep(&mut self, now_ms: u64, logged_ms: u64) -> bool {
-        if now_ms < self.next_sweep_ms {
-            return false;
-        }
-        self.next_sweep_ms = now_ms.saturating_add(SWEEP_PAUSE_MS.min(self.limits.idle_ms));
-        if self.percent_full() >= CROWDED_PERCENT {
-            self.forget_idle(now_ms, logged_ms);
-        }
-        true
-    }
-
-    /// Forgets summarised producers that are idle, the idlest first.
-    #[cold]
-    fn forget_idle(&mut self, now_ms: u64, logged_ms: u64) {
-        let spared = self.furthest_ahead(logged_ms);
-        let ages = self.summarised.iter().map(|(&key, producer)| (producer.heard_ms, key));
-        let idle = ages.filter(|it| now_ms.saturating_sub(it.0) >= self.limits.idle_ms);
-        let mut idlest_first = Vec::from_iter(idle.filter(|it| !spared.contains(&it.1)));
-        idlest_first.sort_unstable();
-        for (_, key @ (owner, id)) in idlest_first {
-            if self.percent_full() <= ROOMY_PERCENT {
-                break;
-            }
-            let summary = self.summarised.remove(&key).expect("it was just listed").windows;
-            self.summarised_pairs -= summary.len();
-            self.owners.refund(owner, Usage { producers: 1, pairs: summary.len() });
-            let forgotten = Forgotten { highest_id: id, peak_ms: summary.peak_ms };
-            self.owners.note_forgotten(owner, forgotten);
-        }
-    }
-
-    /// The summarised producers whose times are furthest in the future, as many as may be kept for
-    /// that. Once one was forgotten, its owner's older producers would be refused until its time.
-    fn furthest_ahead(&self, logged_ms: u64) -> BTreeSet<Key> {
-        let ahead = self.summarised.iter().filter(|(_, it)| it.windows.peak_ms > logged_ms);
-        let mut ahead = Vec::from_iter(ahead.map(|(&key, it)| (key, &it.windows)));
-        ahead.sort_by_key(|(_, summary)| Reverse(summary.peak_ms));
-        let mut room = MAX_AHEAD_PAIRS;
-        let fitting = ahead.into_iter().filter_map(|(key, summary)| {
-            room = room.checked_sub(summary.len())?;
-            Some(key)
-        });
-        fitting.take(self.limits.producers / AHEAD_SHARE).collect()
+        share(pairs, MAX_PAIRS).max(share(producers, self.limits.producers))
     }
 
     /// Whether the totals are right, as they are in any table that a shard made.
@@ -327,6 +293,10 @@ impl Producers {
             && self.active.keys().all(|key| !self.summarised.contains_key(key))
             && self.owners.adds_up(active().chain(summarised()))
             && (1..=MAX_PRODUCERS).contains(&self.limits.producers)
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { producers: self.producers(), pairs: self.pairs() }
     }
 
     fn pairs(&self) -> usize {
@@ -375,10 +345,8 @@ impl Producers {
             let has = summary.len();
             self.active_pairs -= had;
             self.summarised_pairs += has;
-            self.owners.refund(key.0, Usage { producers: (has == 0).into(), pairs: had - has });
-            if has > 0 {
-                self.summarised.insert(key, Producer { heard_ms, doubt_ms, windows: summary });
-            }
+            self.owners.refund(key.0, Usage { producers: 0, pairs: had - has });
+            self.summarised.insert(key, Producer { heard_ms, doubt_ms, windows: summary });
         }
     }
 }

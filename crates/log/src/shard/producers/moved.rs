@@ -109,7 +109,10 @@ impl Producers {
                 self.limit_windows(retired);
                 self.reactivate(key);
             }
+            // None may be refused, since its retries would then be stored again.
+            let (before, room) = (self.owners.usage(key.0), self.room(key.0));
             self.set_window(key, tag, Some(window), now_ms);
+            self.owners.note_excess(key.0, before, room);
         }
     }
 }

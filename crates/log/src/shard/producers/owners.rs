@@ -26,12 +26,51 @@ pub(super) struct Forgotten {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Owners {
     usage: BTreeMap<u64, Usage>,
+    /// The part of an owner's usage that moves have brought although it had no room. It counts against
+    /// that owner alone, so the others have the room that they would have had if it had been refused.
+    excess: BTreeMap<u64, Usage>,
     forgotten: BTreeMap<u64, Forgotten>,
+}
+
+/// What an owner may add to the table.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub for_producer: bool,
+    pub for_pair: bool,
 }
 
 impl Owners {
     pub fn usage(&self, owner: u64) -> Usage {
         self.usage.get(&owner).copied().unwrap_or_default()
+    }
+
+    /// How many owners have a producer in the table.
+    pub fn count(&self) -> usize {
+        self.usage.len()
+    }
+
+    pub fn room(&self, owner: u64, mut total: Usage, limit: Usage) -> Room {
+        for (_, excess) in self.excess.iter().filter(|it| *it.0 != owner) {
+            total.producers -= excess.producers;
+            total.pairs -= excess.pairs;
+        }
+        let own = self.usage(owner);
+        Room {
+            for_producer: has_room(own.producers, total.producers, limit.producers),
+            for_pair: has_room(own.pairs, total.pairs, limit.pairs),
+        }
+    }
+
+    /// Notes as excess what an owner has been charged since it had `before`, unless it had room then.
+    pub fn note_excess(&mut self, owner: u64, before: Usage, room: Room) {
+        let now = self.usage(owner);
+        let producers = if room.for_producer { 0 } else { now.producers - before.producers };
+        let pairs = if room.for_pair { 0 } else { now.pairs - before.pairs };
+        if producers + pairs > 0 {
+            let excess = self.excess.entry(owner).or_default();
+            excess.producers += producers;
+            excess.pairs += pairs;
+        }
     }
 
     pub fn charge(&mut self, owner: u64, more: Usage) {
@@ -40,7 +79,15 @@ impl Owners {
         usage.pairs += more.pairs;
     }
 
+    /// Takes it off the owner's excess first.
     pub fn refund(&mut self, owner: u64, less: Usage) {
+        if let Some(excess) = self.excess.get_mut(&owner) {
+            excess.producers = excess.producers.saturating_sub(less.producers);
+            excess.pairs = excess.pairs.saturating_sub(less.pairs);
+            if *excess == Usage::default() {
+                self.excess.remove(&owner);
+            }
+        }
         let usage = self.usage.get_mut(&owner).expect("it was charged");
         usage.producers -= less.producers;
         usage.pairs -= less.pairs;
@@ -53,7 +100,11 @@ impl Owners {
     pub fn adds_up(&self, producers: impl Iterator<Item = (Key, usize)>) -> bool {
         let mut counted = Self::default();
         producers.for_each(|(key, pairs)| counted.charge(key.0, Usage { producers: 1, pairs }));
-        counted.usage == self.usage
+        let is_part_of_usage = |(&owner, excess): (&u64, &Usage)| {
+            let usage = self.usage(owner);
+            excess.producers <= usage.producers && excess.pairs <= usage.pairs
+        };
+        counted.usage == self.usage && self.excess.iter().all(is_part_of_usage)
     }
 
     pub fn note_forgotten(&mut self, owner: u64, more: Forgotten) {
@@ -74,7 +125,7 @@ impl Owners {
 
 /// Whether an owner that has `own` of the `total` may take more. Alone, it may take `limit`. The
 /// more it has the sooner it is refused, so it never takes the last room from one that has less,
-/// and the total stays below one and a half times the limit.
-pub(super) fn has_room(own: usize, total: usize, limit: usize) -> bool {
+/// and the total stays below one and a half times the limit, but for the excess of moves.
+fn has_room(own: usize, total: usize, limit: usize) -> bool {
     own + 2 * total < 3 * limit
 }

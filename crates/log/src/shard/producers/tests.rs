@@ -1,11 +1,13 @@
 //! The producer table under crowds, as a shard's commands show it.
 
+mod deletions;
 mod doubts;
 mod moves;
 mod renumbering;
 
 use std::ops::Range;
 
+use super::forgetting::{CROWDED_PERCENT, ROOMY_PERCENT};
 use super::*;
 use crate::shard::{ClockReading, Proposal, ShardState};
 use crate::{Answer, Command, Item, Move, NodeId, Serial, ShardId, Stamp};

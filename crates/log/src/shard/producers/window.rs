@@ -6,12 +6,11 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Opening, Part, Published, Refusal, Tag};
+use super::unanswered::Unanswered;
+use crate::{Opening, Part, Published, Refusal, Tag};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
-const BATCHES: usize = 5;
-/// Enough for each replica of three to have led while a producer's batches are in flight.
-const RELAYED: usize = 3 * BATCHES;
+pub(super) const BATCHES: usize = 5;
 /// Sequence numbers wrap to zero after this.
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
 /// Half of all sequence numbers, so that one that is ahead never passes for one that is behind.
@@ -37,22 +36,22 @@ pub(super) struct Window {
     peak_ms: u64,
     /// The last of those, newest first and with no gap. A place that is unused has a count of zero.
     batches: [Batch; BATCHES],
-    /// The checksums of the last five batches through each node, newest first, if those name their nodes.
-    relayed: Option<[Option<(NodeId, NonZeroU32)>; RELAYED]>,
+    /// Set if the batches name their pipelines.
+    unanswered: Option<Unanswered>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Batch {
     count: u32,
     checksum: Option<NonZeroU32>,
-    middle_checksum: Option<NonZeroU32>,
+    second_checksum: Option<NonZeroU32>,
     at: Published,
 }
 
 const UNUSED: Batch = Batch {
     count: 0,
     checksum: None,
-    middle_checksum: None,
+    second_checksum: None,
     at: Published { offset: 0, logged_ms: 0 },
 };
 
@@ -63,7 +62,7 @@ impl Window {
         stored: 0,
         peak_ms: 0,
         batches: [UNUSED; BATCHES],
-        relayed: None,
+        unanswered: None,
     };
 
     pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
@@ -112,21 +111,26 @@ impl Window {
 
     /// Whether a part of a later epoch may be one of the stored batches.
     pub fn may_be_renumbered(&self, part: Part, time_ms: u64) -> bool {
-        let relayed = self.relayed.iter().flatten().flatten().map(|&(_, checksum)| checksum);
-        let mut checksums = self.batches.iter().filter_map(|batch| batch.checksum).chain(relayed);
+        let may_be_stored = |checksum| {
+            self.batches.iter().any(|batch| batch.checksum == Some(checksum))
+                || self.unanswered.as_ref().is_some_and(|it| it.may_include(checksum, time_ms))
+        };
         let is_settled = part.settled.is_some_and(|(epoch, next)| {
             self.epoch < epoch || (self.epoch, self.next) == (epoch, next)
         });
         let is_unsure = self.has_lost_batches() && time_ms <= self.peak_ms;
-        part.serial.epoch > self.epoch
-            && !is_settled
-            && part.checksum.is_some_and(|own| checksums.any(|it| it == own) || is_unsure)
+        let is_alike = part.exact_before.is_none_or(|epoch| self.epoch >= epoch)
+            && part.checksum.is_some_and(|own| may_be_stored(own) || is_unsure);
+        let is_equal = part.second_checksum.is_some_and(|own| {
+            self.batches.iter().any(|batch| batch.second_checksum == Some(own)) || is_unsure
+        });
+        part.serial.epoch > self.epoch && !is_settled && (is_alike || is_equal)
     }
 
     /// Whether a part that would begin a new epoch may repeat some of the stored records.
     pub fn may_overlap(&self, part: Part, Opening { first_ms, checksums }: &Opening) -> bool {
         let is_listed = |batch: &Batch| {
-            batch.checksum.iter().chain(&batch.middle_checksum).any(|it| checksums.contains(it))
+            batch.checksum.iter().chain(&batch.second_checksum).any(|it| checksums.contains(it))
         };
         let may_be_unlisted =
             |batch: &Batch| batch.count.min(part.count) as usize > checksums.len();
@@ -142,18 +146,19 @@ impl Window {
     }
 
     pub fn record(&mut self, part: Part, time_ms: u64, at: Published) {
-        let Part { serial, count, checksum, middle_checksum, .. } = part;
+        let Part { serial, count, checksum, second_checksum, .. } = part;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
         self.batches.copy_within(..BATCHES - 1, 1);
-        self.batches[0] = Batch { count, checksum, middle_checksum, at };
-        if let Some(newest @ (via, _)) = part.via.zip(checksum) {
-            let relayed = self.relayed.get_or_insert_default();
-            let mut alike = (0..RELAYED).filter(|&at| relayed[at].is_some_and(|it| it.0 == via));
-            let dropped = alike.nth(BATCHES - 1).unwrap_or(RELAYED - 1);
-            relayed.copy_within(..dropped, 1);
-            relayed[0] = Some(newest);
+        self.batches[0] = Batch { count, checksum, second_checksum, at };
+        if let Some((via, checksum)) = part.via.zip(checksum) {
+            // A window that was part of a summary has lost its checksums.
+            let earlier = || match self.stored {
+                0 => Unanswered::default(),
+                _ => Unanswered::any_until(self.peak_ms),
+            };
+            self.unanswered.get_or_insert_with(earlier).add(via, checksum, time_ms);
         }
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
         self.stored = self.stored.saturating_add(count).min(MAX_STORED);

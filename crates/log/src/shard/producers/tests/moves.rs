@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use super::*;
-use crate::{Handover, MAX_OPERATION_TAGS};
+use crate::{Handover, MAX_OPERATION_TAGS, Pipeline};
 
 /// The old home and the new one, which expects so many partitions.
 fn homes(mut old: Shard, partitions: u32) -> (Shard, Shard) {
@@ -171,10 +171,10 @@ fn a_producer_that_either_home_forgets_between_two_pieces_is_in_doubt() {
 /// A window with as much as it can hold, and with numbers as large as they can be.
 fn largest_window() -> Window {
     let (mut window, checksum) = (Window::EMPTY, Some(NonZeroU32::MAX));
-    for nth in 0..15 {
+    for nth in 0..20 {
         let serial = Serial { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
-        let via = Some(NodeId(u32::MAX - nth / 5));
-        let part = Part { checksum, middle_checksum: checksum, via, ..Part::new(serial, 1 << 28) };
+        let via = Some(Pipeline(u32::MAX - nth / 5));
+        let part = Part { checksum, second_checksum: checksum, via, ..Part::new(serial, 1 << 28) };
         window.record(part, u64::MAX, Published { offset: 1 << 59, logged_ms: 1 << 43 });
     }
     window
@@ -201,18 +201,80 @@ fn the_producers_in_a_handover_take_at_most_four_mebibytes_however_large_their_w
     }
 }
 
-#[test]
-#[should_panic(expected = "another user is shut out")]
-fn known_issue_a_move_can_bring_more_producers_than_the_new_home_would_have_let_in() {
-    let (mut old, mut new) = (Shard::small(HERE), Shard::small(THERE));
-    let publish = |shard: &mut Shard, owner, source| {
-        let serial = Some(Serial { source, epoch: 0, first: 0, owner });
+/// Has an owner start as many producers as it may on a partition that is the new home's own.
+fn fill(new: &mut Shard, owner: u64, most: u64) -> usize {
+    let is_stored = |source: &u64| {
+        let serial = Some(Serial { source: 1000 + source, epoch: 0, first: 0, owner });
         let item = Item::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
-        super::doubts::publish(shard, item)
+        !matches!(super::doubts::publish(new, item), Err(FULL))
     };
-    old.serve(0..100, 1);
-    (100..200).for_each(|source| _ = publish(&mut new, 0, source).unwrap());
-    new.run(Command::Expect(move_of(1))).unwrap();
-    carry((&mut old, &mut new), 1, |_, _| {});
-    assert!(publish(&mut new, 1, 0).is_ok(), "another user is shut out");
+    (0..most).take_while(is_stored).count()
+}
+
+#[test]
+fn a_move_that_brings_more_producers_than_the_new_home_would_have_let_in_shuts_no_other_user_out() {
+    for (own, others) in [(100, 0), (0, 0), (0, 60), (100, 60), (30, 30)] {
+        let (mut old, mut new, mut unmoved) =
+            (Shard::small(HERE), Shard::small(THERE), Shard::small(THERE));
+        old.serve(0..100, 1);
+        for shard in [&mut new, &mut unmoved] {
+            _ = (fill(shard, 1, others), fill(shard, 0, own));
+        }
+        fill(&mut unmoved, 0, 1000);
+        new.run(Command::Expect(move_of(1))).unwrap();
+        carry((&mut old, &mut new), 1, |_, _| {});
+        new.restart();
+        let room = fill(&mut unmoved, 2, 1000);
+        assert!(room > 0 && fill(&mut new, 2, 1000) == room, "another user is shut out");
+        assert_eq!(new.send(100, 0), Err(FULL), "the crowd's owner gets no more");
+        (0..100).for_each(|source| _ = new.send(source, 0));
+        assert_eq!(new.state.counters.repeats, 100, "none was forgotten");
+        new.now_ms += IDLE_MS;
+        assert!(fill(&mut new, 3, 1000) > 0);
+        new.restart();
+    }
+}
+
+#[test]
+fn a_move_that_brings_more_pairs_than_the_new_home_would_have_let_in_shuts_no_other_user_out() {
+    let (mut old, mut new) = (Producers::default(), Producers::default());
+    let (window, tags) = (Some(Window::EMPTY), Vec::from_iter((0..100).map(tag)));
+    tags.iter().for_each(|&tag| old.set_window((0, 0), tag, window, 0));
+    // This stands for a table that the same owner has filled.
+    new.owners.charge(0, Usage { producers: 1, pairs: MAX_PAIRS });
+    new.summarised_pairs = MAX_PAIRS;
+    new.unpack(old.pack(&tags, (0, 0)).0, |_| true, 0, &Spaces::default());
+    new.owners.charge(1, Usage { producers: 1, pairs: MAX_PAIRS / 3 });
+    new.summarised_pairs += MAX_PAIRS / 3;
+    assert!(new.room(1).for_pair && !new.room(0).for_pair);
+    new.set_window((1, 0), tag(0), window, 0);
+    assert!(!new.room(1).for_pair, "it has its third");
+}
+
+#[test]
+fn a_user_who_fills_the_table_has_only_its_own_idle_producers_forgotten() {
+    let mut shard = Shard::small(HERE);
+    shard.owner = 1;
+    shard.serve(0..20, 1);
+    (shard.owner, shard.now_ms) = (0, 1);
+    shard.serve(0..80, 1);
+    shard.now_ms += IDLE_MS;
+    assert_eq!(shard.send(0, 0), Err(Refusal::MayBeStored));
+    assert!(shard.state.producer_table_percent() <= ROOMY_PERCENT + 1);
+    shard.owner = 1;
+    (0..20).for_each(|source| assert!(shard.send(source, 1).is_ok(), "{source} was forgotten"));
+}
+
+#[test]
+fn a_small_user_that_is_out_of_room_has_its_idle_producers_forgotten_for_its_new_ones() {
+    let mut shard = Shard::small(THERE);
+    let counts = [0, 1, 2].map(|owner| fill(&mut shard, owner, 1000) as u64);
+    assert_eq!(counts, [100, 34, 11]);
+    // The two large users keep all of theirs busy.
+    shard.now_ms = IDLE_MS - 1;
+    (0..2).for_each(|owner| _ = fill(&mut shard, owner, counts[owner as usize]));
+    shard.now_ms += SWEEP_PAUSE_MS;
+    let serial = Some(Serial { source: 5000, epoch: 0, first: 0, owner: 2 });
+    let item = Item::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
+    assert!(super::doubts::publish(&mut shard, item).is_ok());
 }
