@@ -36,8 +36,24 @@ Say that this has happened after a time W. It has then happened in the second ru
 impression of such a click. If the error was larger than W, the event is on time by any right clock, and its result has already been given without it. So any
 system that recovers by itself has a W, and we can only choose it. To wait for an operator after each outage would break the promise that outages only delay results.
 
-**What is left to try.** These would narrow the harm, and cannot end it.
+**A second fix: a partition that is quiet.** A plain source learned that the clocks had gone back only from a record. If none came within the 30 s, even a leap of two seconds was believed, and later events were late.
+None can come if the leap was over 30 minutes, since the shard then doubts the clocks that have gone back, and refuses producers. Now a wait that runs out ends with a question (`stream/src/worker/clock_check.rs`).
+The task saves a marker, and asks the input's shard for that marker's mark, and its leader for any clocks that are in doubt. If either shows that the clocks have gone back, the leap's records are capped. Otherwise they count in full, as before.
 
-- A plain source learns that the clocks have gone back only from a record. If none comes within the 30 s, even a short leap is believed. The task could ask the shard.
-- Billing could hold a late impression for `attribution` from the watermark at which it came. Clicks that follow their impressions would then be charged again as soon as
-  the clocks are right.
+Nothing of this is saved, and no format changed. A successor that finds some of those records unprocessed waits and asks again. It decides alike unless the clocks have changed again meanwhile, or real time has reached the leap.
+That was so already, if a record came between one instance's wait and its successor's. What was committed stands in either case.
+
+The tests are in `sim/tests/simulator/leaps.rs`, with a real worker on simulated nodes. `a_leap_that_is_taken_back_makes_no_event_late_even_if_no_record_shows_that_in_time` and
+`a_task_on_another_shard_than_its_input_hears_that_a_long_leap_was_taken_back` failed before. `clock_leaps.rs` has a takeover at each step. It was not run on real processes.
+A wait that runs out takes half a second longer, for one more marker and three questions, and goes on for as long as either shard has no leader.
+
+**What is left to try.** A task's markers are on its own shard, which is not its input's if the job was started on streams that lie differently. If that input is quiet, and the leap was under 30 minutes, it is still believed.
+The expected failure is `known_issue_a_task_on_another_shard_than_its_quiet_input_believes_a_short_leap`. No existing answer of the input's shard serves: its logged time stays ahead, and its status is the same as after `clock accept`,
+when the leap must count. A new query for the shard's `Lead` would close the gap, and changes the protocol. So might a record that the task writes there only for its mark. Neither was tried.
+
+**Billing cannot hold a late impression longer.** The idea was to hold one for `attribution` from the watermark at which it came, so that clicks are charged again as soon as the clocks are right.
+Rule 1 allows a longer hold, but rule 6 says that an impression is never charged twice. One that is sent again after it was charged and forgotten is just as late as a first one behind a watermark that has leapt.
+We tried it, and such an impression was charged a second time, with every clock right. `an_impression_that_is_sent_again_after_its_expiry_is_not_held_for_a_later_click` in `billing/tests/contract.rs` shows that, and the change was dropped.
+
+To do it only after a leap does not help, by reasoning. A producer may send an old impression again then too, and a mark does not say how far the clocks are behind the steady time, so nothing shows that its `ts` is current.
+Billing would have to remember the charged impressions beyond their expiry, for as long as the clocks might prove wrong, and that is only another choice of W. Its answers are unchanged.

@@ -164,6 +164,20 @@ fn a_repeated_impression_is_counted_but_never_charged_again() {
     assert_eq!(job.spend(), ["0 0 3 1 7", "0 0 1 0 0"]);
 }
 
+/// Nothing tells the second from a first impression that is late, so neither may be held.
+#[test]
+fn an_impression_that_is_sent_again_after_its_expiry_is_not_held_for_a_later_click() {
+    let mut job = Exchange::new();
+    for click_id in ["c1", "again"] {
+        job.impression("i", 7, 1_000);
+        job.click(click_id, "i", 2_000);
+        job.watermark(EVENT_STREAMS, 9_000_000);
+        job.0.run();
+    }
+    assert_eq!(job.rows("charges", &["click_id", "amount"]), ["c1 7"]);
+    assert_eq!(job.unbilled(), ["again no_impression"]);
+}
+
 #[test]
 fn a_cutoff_fires_once_and_a_new_budget_replaces_one_that_is_armed() {
     let mut job = Exchange::new();

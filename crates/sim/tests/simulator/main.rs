@@ -11,6 +11,7 @@ mod histories;
 mod holes;
 mod lagging;
 mod lasting_faults;
+mod leaps;
 mod majorities;
 mod moves;
 mod one_way_cuts;

@@ -1,6 +1,7 @@
 //! Running a job in memory, for its unit tests.
 
 mod scheduler;
+mod services;
 mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,11 +15,11 @@ use tagline_control::{Catalog, Change, Edit, Settings};
 use tagline_log::{Lead, Mark, NodeId, Placement, Position, ShardId, Slice, Stamp, Tag, Topology};
 
 pub use scheduler::Scheduler;
+use services::{supply, tell_of_clocks, trim};
 
 use crate::encoding::partition_hash;
 use crate::flow::Feed;
 use crate::plan::Wiring;
-use crate::state::Fetch;
 use crate::task::{Fault, Part, Task};
 use crate::{Definition, JobSpec, Memory, PlanError, Time};
 
@@ -85,30 +86,6 @@ struct Tail {
     slices: VecDeque<Slice>,
     end_offset: u64,
     total_bytes: u64,
-}
-
-/// Gives a task all that it has asked for of its changelog.
-fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), Fault> {
-    while let Some(fetch) = task.poll_fetch() {
-        answer(log, task, fetch)?;
-    }
-    Ok(())
-}
-
-fn answer(log: &BTreeMap<Tag, Tail>, task: &mut Task, fetch: Fetch) -> Result<(), Fault> {
-    let slices = &log[&task.changelog()].slices;
-    let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
-    let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
-    task.supply(fetch, &Vec::from_iter(wanted.cloned()))
-}
-
-/// Only changelogs are trimmed, so that a crash replays no more than on a cluster.
-fn trim(log: &mut BTreeMap<Tag, Tail>, task: &mut Task) {
-    let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
-    for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
-        let slices = &mut log.entry(tag).or_default().slices;
-        slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
-    }
 }
 
 impl Rehearsal {
@@ -271,6 +248,7 @@ impl Rehearsal {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });
             }
+            tell_of_clocks(&self.log, task);
             trim(&mut self.log, task);
             if task.poll_regrouped() {
                 reader.subscribe();

@@ -10,7 +10,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{Position, Slice, Stamp};
 
-use super::{Reader, Rehearsal, SHARD, answer, supply, trim};
+use super::services::{answer, supply, tell_of_clocks, trim};
+use super::{Reader, Rehearsal, SHARD};
 use crate::state::Fetch;
 use crate::task::{Fault, Part, Task};
 
@@ -112,6 +113,7 @@ impl Scheduler {
         }
         self.job.tasks.insert(index, reader);
         let (reader, pending) = (&mut self.job.tasks[index], &mut self.pending[index]);
+        tell_of_clocks(&self.job.log, &mut reader.task);
         if reader.task.poll_regrouped() {
             reader.subscribe();
         }

@@ -6,6 +6,9 @@
 //! feed stops and reads on for the slices' marks alone. Once they show that the clocks have gone back, or
 //! have stayed for a while, the feed is read again from where it stopped.
 //!
+//! The feed may be quiet, so a wait that runs out ends with a question to the shard. The task first
+//! saves a marker, whose mark shows the clocks if the task's home is that shard.
+//!
 //! Nothing here is saved. A successor finds the same marks, or waits again.
 
 use std::collections::BTreeMap;
@@ -13,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tagline_batch::Unpacker;
-use tagline_log::{Mark, ShardId, Slice, Stamp};
+use tagline_log::{Mark, Position, ShardId, Slice, Stamp};
 
 use super::inputs::Input;
 use super::pacing::peek;
@@ -43,7 +46,23 @@ pub(super) struct Probation {
 struct Trial {
     shard: ShardId,
     mark: Mark,
-    deadline: Duration,
+    /// The stamp of the shard's last slice that has been seen since.
+    heard: Stamp,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    /// For later slices, until this time.
+    Until(Duration),
+    /// For a marker beyond this place in the changelog to be saved, and then for the shard's answer.
+    ForAnswer(u64),
+}
+
+impl Trial {
+    fn position(&self) -> Position {
+        Position { stamp: self.mark.stamp, shard: self.shard }
+    }
 }
 
 fn steady(mark: &Mark) -> Time {
@@ -66,9 +85,13 @@ impl Probation {
         self.disproved.get(&slice.shard).is_some_and(|it| it.contains(&slice.mark.stamp))
     }
 
-    /// When a leap will be believed, if no further slice comes.
+    /// When a shard will be asked about a leap, if no further slice comes.
     pub fn deadline(&self) -> Option<Duration> {
-        self.trials.values().map(|trial| trial.deadline).min()
+        let deadline = |trial: &Trial| match trial.wait {
+            Wait::Until(deadline) => Some(deadline),
+            Wait::ForAnswer(_) => None,
+        };
+        self.trials.values().filter_map(deadline).min()
     }
 
     fn is_in_doubt(&self, slice: &Slice) -> bool {
@@ -93,19 +116,25 @@ impl Probation {
         if self.is_in_doubt(slice) {
             self.sight(slice, now);
         }
-        let Trial { shard, mark, .. } = self.trials[&feed];
-        if slice.shard != shard || slice.mark.stamp <= mark.stamp {
+        let trial = self.trials.get_mut(&feed).expect("the feed waits");
+        if slice.shard != trial.shard || slice.mark.stamp <= trial.mark.stamp {
             return false;
         }
-        let gain = wall(&slice.mark) - wall(&mark);
+        trial.heard = trial.heard.max(slice.mark.stamp);
+        let gain = wall(&slice.mark) - wall(&trial.mark);
         if gain < -TOLERANCE_MS {
-            self.trials.remove(&feed);
-            self.sighted.remove(&shard);
-            self.disproved.insert(shard, mark.stamp..slice.mark.stamp);
+            self.disprove(feed, slice.mark.stamp);
         } else if gain >= millis(PROBATION) || slice.mark.lead.wall_s == 0 {
             self.believe(feed);
         }
         !self.trials.contains_key(&feed)
+    }
+
+    /// Takes back the leap of the records from the one that waits up to `end`.
+    fn disprove(&mut self, feed: Feed, end: Stamp) {
+        let Trial { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        self.sighted.remove(&shard);
+        self.disproved.insert(shard, mark.stamp..end);
     }
 
     fn believe(&mut self, feed: Feed) {
@@ -137,20 +166,52 @@ impl Task {
         let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
         let (task, shard, mark) = (self.id, slice.shard, slice.mark);
         tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
-        self.probation.trials.insert(feed, Trial { shard, mark, deadline });
+        let trial = Trial { shard, mark, heard: mark.stamp, wait: Wait::Until(deadline) };
+        self.probation.trials.insert(feed, trial);
         Ok(true)
     }
 
-    /// Believes each leap that nothing has spoken against in time.
+    /// Has a marker written for each leap that no slice has decided in time.
     pub(super) fn end_probations(&mut self) {
-        let is_over = |(feed, trial): &(&Feed, &Trial)| {
-            trial.deadline <= self.step.now
+        for (feed, trial) in &mut self.probation.trials {
+            if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now)
                 && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
-        };
-        for feed in Vec::from_iter(self.probation.trials.iter().filter(is_over).map(|it| *it.0)) {
-            self.probation.believe(feed);
-            self.read_again();
+            {
+                (trial.wait, self.cadence.is_wanted) = (Wait::ForAnswer(self.markers.end()), true);
+            }
         }
+    }
+
+    fn is_asking(&self, trial: &Trial) -> bool {
+        matches!(trial.wait, Wait::ForAnswer(place) if self.markers.is_saved_to(place + 1))
+    }
+
+    /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
+    pub fn clock_question(&self) -> Option<Position> {
+        self.probation.trials.values().find(|it| self.is_asking(it)).map(Trial::position)
+    }
+
+    /// Takes a shard's answer: the mark of the task's last marker there, and its nodes' clocks if it
+    /// doubts them. No mark shows those. The leap is believed unless the clocks have gone back.
+    pub fn hear_of_clocks(
+        &mut self,
+        question: Position,
+        marker: Option<Mark>,
+        doubted_ms: Option<u64>,
+    ) {
+        let is_answered = |trial: &Trial| trial.position() == question && self.is_asking(trial);
+        let Some((&feed, trial)) = self.probation.trials.iter().find(|it| is_answered(it.1)) else {
+            return;
+        };
+        let marker = marker.filter(|it| it.stamp > question.stamp);
+        let clocks = doubted_ms.map(|it| it as Time).or(marker.as_ref().map(wall));
+        if clocks.is_some_and(|it| it < wall(&trial.mark) - TOLERANCE_MS) {
+            let end = marker.map_or(Stamp::ZERO, |it| it.stamp).max(trial.heard.plus(1));
+            self.probation.disprove(feed, end);
+        } else {
+            self.probation.believe(feed);
+        }
+        self.read_again();
     }
 
     fn read_again(&mut self) {

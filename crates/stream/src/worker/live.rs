@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tagline_batch::Unpacker;
 use tagline_log::{
-    Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Start,
-    WriterKey,
+    AppendError, Event, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey,
 };
 
+use super::clock_check::ClockCheck;
 use super::late_start::LateStart;
 use super::link::Link;
 use crate::flow::Feed;
@@ -42,12 +42,13 @@ impl Reading {
 pub(super) struct Live {
     readings: Vec<Reading>,
     has_joined: bool,
+    clock_check: Option<ClockCheck>,
 }
 
 impl Live {
     pub fn open(link: &mut Link<'_>, task: &Task) -> Self {
         let readings = task.feeds().map(|feed| subscribe(link, task, feed, true)).collect();
-        Self { readings, has_joined: false }
+        Self { readings, has_joined: false, clock_check: None }
     }
 
     /// Sees to it that the task's home may write all that the task shuffles to.
@@ -60,20 +61,20 @@ impl Live {
         self.readings.iter_mut().filter(|it| it.read == read).for_each(|it| it.is_readable = true);
     }
 
-    pub fn handle_answer(
-        &mut self,
-        link: &mut Link<'_>,
-        call: CallId,
-        result: &Result<Answer, Failure>,
-    ) {
+    pub fn handle_answer(&mut self, link: &mut Link<'_>, event: &Event) {
+        self.clock_check.iter_mut().for_each(|check| check.handle_event(link, event));
+        let Event::Answered { call, result } = event else { return };
         let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
-        starts.for_each(|start| start.handle_answer(link, call, result));
+        starts.for_each(|start| start.handle_answer(link, *call, result));
     }
 
     /// When the task next needs a turn, unless the session has news for it first.
     pub fn due(&self, task: &Task) -> Option<Duration> {
         let can_take = self.readings.iter().any(|it| it.is_ready() && task.wants(it.feed));
-        if can_take { Some(Duration::ZERO) } else { task.due() }
+        let has_question = || task.clock_question().is_some();
+        let can_check =
+            self.clock_check.as_ref().map_or_else(has_question, ClockCheck::is_answered);
+        if can_take || can_check { Some(Duration::ZERO) } else { task.due() }
     }
 
     pub fn turn(
@@ -86,9 +87,14 @@ impl Live {
     ) -> Result<(), Fault> {
         self.refill(link, task)?;
         task.turn(now, unpacker)?;
+        if let Some(check) = self.clock_check.take_if(|it| it.is_answered()) {
+            check.finish(task);
+        }
+        let check = self.clock_check.take().or_else(|| ClockCheck::ask(link, task));
         if task.poll_regrouped() {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
+        self.clock_check = check;
         while let Some(marker) = task.poll_marker(now) {
             if !self.has_joined && marker.iter().any(|part| part.tag.is_shared()) {
                 self.join(link, task, writer);
@@ -137,6 +143,7 @@ impl Live {
     }
 
     pub fn close(self, link: &mut Link<'_>) {
+        self.clock_check.into_iter().for_each(|check| check.close(link));
         for reading in self.readings {
             link.close_read(reading.read);
             reading.late_start.into_iter().for_each(|start| start.close(link));

@@ -4,6 +4,7 @@
 //! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
 //! runs the same.
 
+mod clock_check;
 mod cpu;
 mod fetcher;
 mod janitor;

@@ -100,7 +100,26 @@ fn a_takeover_at_any_step_of_the_wait_after_a_leap_changes_nothing() {
     }
 }
 
-/// Until the last record, the log is that of the test before, which needs the other answer.
+#[test]
+fn a_takeover_at_any_step_changes_nothing_if_no_record_shows_what_became_of_a_leap() {
+    for (lead, late) in [([LEAP_S - 30; 2], vec![NOW + 60_000]), ([LEAP_S - 2, 0], vec![])] {
+        for steps in 0..12 {
+            let mut job = rehearse(|job| late_events(job, Source::json("events")), 1, 1);
+            job.set_log_time(NOW + LEAP);
+            job.set_clock_lead(LEAP_S, LEAP_S);
+            job.send("events", "", &(NOW + LEAP));
+            job.set_log_time(NOW + LEAP + 30_000);
+            job.set_clock_lead(lead[0], lead[1]);
+            (0..steps).for_each(|_| _ = job.step());
+            job.crash();
+            job.run();
+            job.send("events", "", &(NOW + 60_000));
+            assert_eq!(job.take::<Time>("late"), late, "after {steps} steps");
+        }
+    }
+}
+
+/// Until the last record, the log is that of a leap that lasts, which needs the other answer.
 #[test]
 #[should_panic(expected = "an event by a right clock is late")]
 fn known_issue_clocks_that_stay_ahead_make_events_of_a_plain_source_late() {
