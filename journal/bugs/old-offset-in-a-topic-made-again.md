@@ -29,4 +29,8 @@ A commit is also refused if its coordinator's own shard takes over three seconds
 
 To make a deletion wait for every shard that keeps groups would have spared the other shards these questions. But no stream could then be deleted while any of those is down.
 
+**A topic that was made again too soon.** The controller held back only its *answer* to the making of a topic whose predecessor some shard had yet to retire. The topic itself was in the catalog, where clients could find and use it,
+while that shard still told a coordinator with an old catalog that the old one was alive. By reading, a commit or a write could then go to the old topic. The controller now makes no stream of that name until every shard has retired the last.
+`a_name_is_not_given_out_again_while_a_shard_has_yet_to_retire_its_deleted_stream` in `control/tests/controller/policies.rs` failed before. The cost is that a request which fails for this reason must be made again. No format changed.
+
 **What was left as it is.** By reading, a fetch by name at a leader that has yet to hear of the deletion gets `OFFSET_OUT_OF_RANGE`. That is also what sends a consumer of the old topic back to the start.

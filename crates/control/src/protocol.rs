@@ -101,7 +101,7 @@ pub enum Reply {
     /// The worker that is leaving runs nothing that another could take over.
     Dismissed,
     /// The edit, or an earlier one of the same stream or job, is in the catalog and has yet to reach
-    /// this shard. Ask again with the same token.
+    /// this shard. In the second case this one may not have been made. Ask again with the same token.
     Unconfirmed(ShardId),
     /// How many bytes the shard may keep of each stream in its report, in order.
     Budgets(Vec<u64>),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{Policy, ShardId, Tag};
 
 use crate::protocol::encoded_len;
-use crate::{Access, Catalog, Job, Stream};
+use crate::{Access, Catalog, Change, Job, Stream};
 
 /// What a change is about. It goes by name, so that whatever takes the name next waits for it too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +50,17 @@ impl Catalog {
     /// A shard that may not know of a change to `subject`.
     pub(crate) fn unaware_of(&self, subject: &Subject) -> Option<ShardId> {
         self.unenforced.get(subject)?.shards.first().copied()
+    }
+
+    /// A shard that may not have retired a deleted stream whose name these changes give out again.
+    /// Clients would find the new stream while that shard still passes the old one for alive.
+    pub(crate) fn unaware_of_predecessor(&self, changes: &[Change]) -> Option<ShardId> {
+        changes.iter().find_map(|change| match change {
+            Change::Stream(new) if self.stream(&new.name).is_none() => {
+                self.unaware_of(&Subject::Stream(new.name.clone()))
+            }
+            _ => None,
+        })
     }
 
     /// How much of the catalog's size is due to the listing of changes to this stream.

@@ -216,7 +216,13 @@ impl Controller {
         let verdict = if self.scribe.ahead().has_served(token) {
             Ok(())
         } else {
-            self.scribe.ahead().judge(edit).and_then(|changes| {
+            let judged = self.scribe.ahead().judge(edit);
+            if let Ok(changes) = &judged
+                && let Some(shard) = self.scribe.ahead().unaware_of_predecessor(changes)
+            {
+                return self.replies.push_back((asker, Reply::Unconfirmed(shard)));
+            }
+            judged.and_then(|changes| {
                 let room = if edit.is_upkeep() { ROOM_FOR_WORKERS } else { ROOM_FOR_EDITS };
                 if !self.scribe.fits(&changes, room) {
                     return Err(Rejection::Full);

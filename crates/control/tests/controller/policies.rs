@@ -68,8 +68,27 @@ fn nothing_is_said_of_a_name_while_a_shard_still_takes_writes_for_its_deleted_st
     }
     world.dead_shard = None;
     world.run(millis(100));
+    // The asker was told to ask again with the same token.
+    assert!(matches!(world.edit_with_token((1 << 40) + 2, create("orders")), Some(Ok(_))));
     assert_eq!(world.edit(create("orders")), Err(Rejection::StreamExists("orders".into())));
     assert!(world.policies[&HOME].retired.contains(space));
+}
+
+/// Clients would find the new stream, while that shard tells old catalogs that the deleted one is alive.
+#[test]
+fn a_name_is_not_given_out_again_while_a_shard_has_yet_to_retire_its_deleted_stream() {
+    let mut world = World::new(0);
+    world.edit(create("orders")).unwrap();
+    world.dead_shard = Some(HOME);
+    for (token, edit) in (1 << 40..).zip([Edit::DeleteStream("orders".into()), create("orders")]) {
+        assert_eq!(world.edit_with_token(token, edit), None);
+    }
+    world.run(millis(5000));
+    assert!(world.catalog.stream("orders").is_none(), "the name has a new stream already");
+    world.edit(create("others")).unwrap();
+    world.dead_shard = None;
+    world.run(millis(100));
+    world.edit(create("orders")).unwrap();
 }
 
 #[test]
