@@ -117,7 +117,7 @@ fn rounds(tags: &[TagInfo], count: u32, sound: impl Fn(u32) -> Option<Stamp>) ->
 fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
     let tags = orders(Retention::DEFAULT).0;
     for sound in [None, Some(Stamp(10))] {
-        let rounds = rounds(&tags, UNNAMED_ROUNDS + 1, |_| sound);
+        let rounds = rounds(&tags, 61, |_| sound);
         let other = (tags[1].tag, Stamp(50), 50);
         assert!(rounds.iter().all(|it| it.contains(&other)), "another partition has to wait");
         let trims = Vec::from_iter(rounds.last().unwrap().iter().map(|it| (it.0, it.1)));
