@@ -946,7 +946,8 @@ All results were compared with the README's known issues and limits. **Now 47 pr
 
 ## The fourteenth round
 
-By an auditor who wrote none of the product, on a release build of `b90fd23`, with folders in memory, on a machine whose load was 35 to 60 on 32 cores. It does not cover any later commit.
+By an auditor who wrote none of the product, on a release build of `b90fd23`, with folders in memory, on a machine whose load was 35 to 60 on 32 cores.
+Of later commits it tried only `d3acc10`, where 803, 804, 907 and 913 were right once each, and `test_mixed_restore` ten times. There **run 908 was not judged**, because one of its consumers met the deadlock of B, as its stacks showed.
 
 Before it, a developer made runs 505, 652, 808 to 810, 812, 901, 902, 904, 905, 907, 908, 910 and 913 on that build. **Run 910 failed**, as A below, and the other thirteen were right.
 
