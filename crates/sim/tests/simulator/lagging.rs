@@ -131,3 +131,20 @@ fn a_copy_still_waits_for_followers_that_are_only_slow_to_read() {
         stage.run_for(ms(100));
     }
 }
+
+#[test]
+fn a_copy_ends_whichever_way_each_follower_is_cut_off_from_it() {
+    for cuts in 0..27 {
+        let mut stage = group_with_a_copy_beginning();
+        for (follower, way) in NODES[1..4].iter().zip([cuts % 3, cuts / 3 % 3, cuts / 9]) {
+            match way {
+                0 => stage.cut(*follower, NODES[4]),
+                1 => stage.cut(NODES[4], *follower),
+                _ => {}
+            }
+        }
+        let missed = stage.replica(NODES[0], HOME).unwrap().applied;
+        stage.run_for(ms(5000));
+        assert!(stage.replica(NODES[4], HOME).unwrap().applied >= missed, "with cuts {cuts}");
+    }
+}

@@ -2,6 +2,7 @@
 //! stops and says so. One whose own state is merely ahead of the log restores it, and goes on.
 
 mod claims;
+mod first_trims;
 
 use tagline_control::{Phase, TaskId, TaskReport};
 use tagline_log::NodeId;

@@ -1,5 +1,7 @@
 //! Tasks that take over with their state still in the log, and that have next to no memory for it.
 
+mod short_lives;
+
 use tagline_control::Phase;
 use tagline_sim::{Deployment, Setup, Shape, WorkerId, World, ms};
 
