@@ -14,3 +14,4 @@ A page that is still arriving also prolongs the wait as before. Only the time at
 `a_copy_still_waits_for_followers_that_are_only_slow_to_read` guards the other side. The seed passes. There is no case.
 
 **Cost.** Two small messages for each request after a timeout, of a kind that the protocol already had. A peer that dies just before it is asked can still cost one long wait.
+The probe also makes the live connection between two followers wait for an answer. If none comes, both connections to that peer are dialled afresh after as little as 1.5 s, where the bulk one alone had 5 s (`log/src/net/peers.rs`), and a page that is on its way is asked for again.
