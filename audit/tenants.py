@@ -40,14 +40,21 @@ class Tenants:
         answers = {}
         for n in range(count):
             producer.produce(stream, f"{label}.{n}", partition=n % WIDTH, on_delivery=lambda error, it, n=n: answers.update({n: (error, it)}))
-        deadline = time.time() + PATIENCE_S
+        deadline, asker = time.time() + PATIENCE_S, None
+
+        def ask_for_room(asked, partitions):
+            """It has its own thread, or a write could end late and unnoticed while the cluster is slow to answer."""
+            nonlocal deadline
+            if lack_room(self.cluster, stream, partitions):
+                deadline = asked + AFTER_FULL_S
+                self.seen["long waits for room"] += 1
+
         while producer.flush(min(1, max(0, deadline - time.time()))):
             waiting, now = {n % WIDTH for n in range(count) if n not in answers}, time.time()
             if now >= deadline:
                 raise Hang(f"{stream} takes no records in partitions {waiting}")
-            if now + AFTER_FULL_S > deadline and lack_room(self.cluster, stream, waiting):
-                deadline = now + AFTER_FULL_S
-                self.seen["long waits for room"] += 1
+            if now + AFTER_FULL_S > deadline and waiting and not (asker and asker.is_alive()):
+                asker = in_background(self.history, lambda now=now, waiting=waiting: ask_for_room(now, waiting))
         self.seen[f"refused by {stream.partition('-')[0]}"] += sum(bool(error) for error, _ in answers.values())
         return [(it.partition(), it.offset(), it.value()) for _, (error, it) in sorted(answers.items()) if not error]
 
