@@ -1,9 +1,10 @@
 # Journal
 
 A file for each design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong. Figures are those
-of the day. The current ones are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
+of the day. The last ones before the bug fixes are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
 
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has the attacks on their fixes.
+A review names tests as they were then, and some have since been renamed or replaced. The bug's page has the present ones.
 [admitted-limits.md](admitted-limits.md) says what has become of each limit that the documents admitted then.
 [unreleased-work.md](unreleased-work.md) says what was taken out before them.
 [what-the-fixes-cost.md](what-the-fixes-cost.md) compares speed and recovery before and after the fixes.

@@ -1,6 +1,6 @@
 # Setting limits on streams could make the catalog too large for a record, which crashed every controller
 
-**How it showed.** The cases `a-catalog-cannot-be-made-to-outgrow-its-record` and `limits-on-streams-overfill-the-catalog` fill the catalog with streams, and then give each a long retention.
+**How it showed.** The case `a-catalog-cannot-be-made-to-outgrow-its-record` fills the catalog with streams, and then gives each a long retention.
 
 **Cause.** Only a list of kinds of edit was checked against the catalog's limit, and that kind was not on it.
 

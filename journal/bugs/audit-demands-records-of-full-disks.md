@@ -16,9 +16,10 @@ Nodes at the edge did have room [now and then](refuses-producers-before-it-recla
 
 **Fix.** The fault, its seed and the patience of 120 s are unchanged. A write now outlasts that patience only if, within the last 15 s, the ballast existed and every partition that it waits for had a majority of full replicas.
 A node that calls itself full with a third of its quota free does not count. The rule is `lack_room` in `audit/uneven.py`.
+[A review](../reviews/changed-tests.md#the-audits-tenants-on-full-disks) agreed that the old test was wrong, and closed two gaps in the new one.
 
 **Test.** With those sizes the new check passed twice. It failed when the ballast was secretly kept for 20 s longer. With a scripted cluster and clock, it failed at 120 s if only a minority was full,
 if a partition with room waited too, if nodes were wrong to call themselves full, or if the ballast had gone a minute before. These were tried by hand, and are not in CI. **Cost.** None.
 
 Run 910 itself was then right, although its third fill lasted about four minutes. A traced run with the same sizes had the same steady trickle, after replicas had moved so that one shard had both large disks.
-A fill of over five minutes would still fail the run, since the producers' own timeout would then end their records.
+A fill of over five minutes would still fail that run, since the producers' own timeout would then end their records.

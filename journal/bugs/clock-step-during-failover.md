@@ -27,7 +27,7 @@ field, which is 8 bytes in memory and in the first pushed slice of a tag, and no
 pause for up to 30 s after such an outage, and again if a task is taken over while the steady time catches up. They read the input of that time twice. Speed was not measured.
 
 **What remains.** Clocks that stay ahead for long enough still carry watermarks along: for longer than `attribution` in billing, and for over 30 s at a plain source.
-Each has a `known_issue_` test.
+The expected failures are `known_issue_clocks_that_stay_ahead_for_many_minutes_carry_the_steady_time_along` and `known_issue_clocks_that_stay_ahead_make_events_of_a_plain_source_late`.
 
 **Why no fix is possible.** Take two runs. In the first, every machine is off for 25 minutes, and all clocks are right. In the second, every machine restarts at once,
 and from then on all clocks of nodes, workers and producers are 25 minutes ahead. Monotonic clocks start again at a boot, so each process has the same disk, the same

@@ -20,7 +20,7 @@ The first two are enough without an outage, if metadata is slow and the log has 
 
 **Tests.** `librdkafka_whose_fetch_gave_it_nothing_is_sent_back_to_the_cut_and_not_to_the_end` in `crates/tagline/tests/kafka/leaders.rs`. In `validation.rs`:
 `librdkafka_that_has_forgotten_its_epoch_is_refused_until_it_has_learnt_one`, `an_outage_does_not_count_as_time_to_ask_for_metadata` and
-`a_consumer_that_has_not_heard_of_its_leader_is_refused_for_long_but_not_for_ever`. Each failed under the old rules.
+one that had such a consumer served after ten seconds. Each failed under the old rules.
 
 **Cost.** On a new connection, librdkafka reads nothing beyond offset 0 until it has had metadata with an epoch. A client of an unknown name that always names the epoch 0 waits ten seconds, where it waited two.
 So does librdkafka 2.6, on each new connection, while it knows a higher epoch from before a restore.

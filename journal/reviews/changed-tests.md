@@ -66,3 +66,25 @@ No limit, timing, workload or seed was found loosened without a right reason. Th
 | New fields and arguments in the other tests of the store, the accumulator, moves, planning and security, and the store's format number | No demand changed. |
 
 **`test_mixed_restore` is back in CI.** At `b90fd23` it passed 54 times of 54 on a busy machine, in about 24 s each. In 24 of those, three copies shared two cores. The shard stopped first in the 30 whose logs were read.
+
+## The audit's tenants on full disks
+
+This is a verdict on `64e467e`, which [lets a tenant's write wait](../bugs/audit-demands-records-of-full-disks.md) for over 120 s while the run's own ballast fills its shards. The reviewer did not write it.
+
+**The old test was wrong.** A shard is promised to take records only while a majority of its replicas has room. The fault pours until no partition takes any, with no limit in time, so it can keep one shard full for as long as another has room.
+We did not reproduce the failure, and rely on the author's traces for the claim that this is what happened in run 910.
+
+**The new one was looser in two ways, and has been tightened.** The fault, the seed and the 120 s were unchanged, and the excuse was narrow: it needs the ballast, and a full majority for every partition that waits.
+We ran the writer against a scripted cluster and producer, by hand and not in CI.
+
+| scene | at `64e467e` | now |
+| --- | --- | --- |
+| There is room, and the answer comes after 118 s | passes | passes |
+| The disks are full for 148 s, and the answer comes after 150 | passes | passes |
+| The disks are full for 130 s, and the answer comes after 150 | fails | fails |
+| There is room, and the answer comes after 150 s | fails | fails |
+| The same, but the question about room takes a minute | **passes**, since the deadline was not watched meanwhile | fails at 120 s. The question has its own thread. |
+| The same, but only a record of an earlier write is waiting | **passes**, since "every partition that waits" was true of none | fails at 120 s |
+
+Two allowances remain, and we accept both. The excuse trusts `status` to say which disks are full, if their bytes are over two thirds of the quota. And it looks only from the 105th second on, so it does not ask why a write waited before that.
+A write that a bug holds up for good still fails the run within 15 s of the ballast's deletion.
