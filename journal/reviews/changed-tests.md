@@ -72,7 +72,7 @@ No limit, timing, workload or seed was found loosened without a right reason. Th
 This is a verdict on `64e467e`, which [lets a tenant's write wait](../bugs/audit-demands-records-of-full-disks.md) for over 120 s while the run's own ballast fills its shards. The reviewer did not write it.
 
 **The old test was wrong.** A shard is promised to take records only while a majority of its replicas has room. The fault pours until no partition takes any, with no limit in time, so it can keep one shard full for as long as another has room.
-We did not reproduce the failure, and rely on the author's traces for the claim that this is what happened in run 910.
+We did not run the old test, and rely on the author's traces for the claim that this is what happened in run 910.
 
 **The new one was looser in two ways, and has been tightened.** The fault, the seed and the 120 s were unchanged, and the excuse was narrow: it needs the ballast, and a full majority for every partition that waits.
 We ran the writer against a scripted cluster and producer, by hand and not in CI.
@@ -85,6 +85,8 @@ We ran the writer against a scripted cluster and producer, by hand and not in CI
 | There is room, and the answer comes after 150 s | fails | fails |
 | The same, but the question about room takes a minute | **passes**, since the deadline was not watched meanwhile | fails at 120 s. The question has its own thread. |
 | The same, but only a record of an earlier write is waiting | **passes**, since "every partition that waits" was true of none | fails at 120 s |
+
+With the tightened check, run 910 was made once on a build of `b90fd23`. It drew the same three small disks, its writes waited for over 105 s and were granted the excuse, and it was right.
 
 Two allowances remain, and we accept both. The excuse trusts `status` to say which disks are full, if their bytes are over two thirds of the quota. And it looks only from the 105th second on, so it does not ask why a write waited before that.
 A write that a bug holds up for good still fails the run within 15 s of the ballast's deletion.
