@@ -95,4 +95,13 @@ mod tests {
     fn known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move() {
         assert!(has_risen(EPOCHS_PER_MOVE, 86_400), "it is still refused after a day");
     }
+
+    /// An operator accepts clocks that are two days behind the log's time. A day later there is an election.
+    #[test]
+    #[should_panic(expected = "it ignores the new leader")]
+    fn known_issue_a_client_that_never_forgets_stops_if_the_logs_time_is_put_back() {
+        let (epoch, then_ms, day_ms) = (BATCH_EPOCHS.end + 8, 1_800_000_000_000, 86_400_000);
+        let told = rising_epoch(epoch + 2, then_ms - 2 * day_ms + day_ms);
+        assert!(told > rising_epoch(epoch, then_ms), "it ignores the new leader");
+    }
 }

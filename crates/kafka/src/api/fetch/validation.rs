@@ -28,7 +28,9 @@ use crate::leader_epoch::is_a_leaders;
 
 /// Clients that use earlier versions of Fetch know no epochs.
 const EPOCH_VERSION: i16 = 9;
-/// A client of an unknown library that names no epoch after being refused for so long knows none.
+/// The last that a librdkafka without epochs uses. Its application can make it claim any release.
+const EPOCHLESS_LIBRDKAFKA_VERSION: i16 = 11;
+/// A client that may know no epochs, and names none after being refused for so long, knows none.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// For so long, a client that names this node's own epoch may have it from before a restore.
 const METADATA_TIME: Duration = Duration::from_secs(2);
@@ -141,8 +143,9 @@ impl Validations {
         let is_current =
             || !library.needs_rising_epochs() && own_epoch() == Some(want.leader_epoch);
         let may_be_franz_go = !library.must_forget_epochs();
-        let will_check =
-            !matches!(library, Library::Unknown { .. }) || want.leader_epoch == FORGOTTEN;
+        let will_check = library == Library::Java
+            || library.is_librdkafka() && version > EPOCHLESS_LIBRDKAFKA_VERSION
+            || want.leader_epoch == FORGOTTEN;
         let (epoch, place) = (want.leader_epoch, (tag.space(), home));
         if library.needs_rising_epochs()
             && self.named.insert(tag, epoch).is_some_and(|before| before != epoch)
@@ -263,6 +266,13 @@ mod tests {
             let fetches = Vec::from_iter((0..20).map(|it| (it * apart_s, NO_EPOCH, Some(EPOCH))));
             assert_eq!(first_admitted(RENAMED, 16, &fetches), Some(11 * apart_s));
         }
+    }
+
+    /// This is kcat with librdkafka 2.0 and `client.software.version=3.0`.
+    #[test]
+    fn a_librdkafka_that_knows_no_epochs_is_not_refused_for_ever_if_it_gives_a_later_version() {
+        let fetches = Vec::from_iter((0..20).map(|second| (second, NO_EPOCH, Some(EPOCH))));
+        assert_eq!(first_admitted(["librdkafka", "3.0"], 11, &fetches), Some(11));
     }
 
     #[test]
