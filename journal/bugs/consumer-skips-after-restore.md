@@ -32,7 +32,8 @@ served unchecked once its refusal had timed out. So was any client that got no m
 - Such a librdkafka is now told its leader's epoch plus the seconds on the shard's clock (`api/rising_epochs.rs`). A restore takes terms back, but not time. So is a client of an unknown name that may be librdkafka.
 - Each rise costs a check, so a connection keeps its reading of the clock for a whole term. It takes a new one only when its fetches are being refused, or after 16 requests for metadata that were under 30 s apart.
 - A client that names another epoch than its leader's is refused until it has checked, or names a different one. That no longer times out, and does not in Kafka either.
-  Nor does the refusal of Java or librdkafka that names none.
+  Nor does the refusal of Java that names none, or of a librdkafka whose requests show that it knows epochs. Its version does not show that: kcat with `client.software.version=3.0` was at first refused for good
+  (`a_librdkafka_that_knows_no_epochs_is_not_refused_for_ever_if_it_gives_a_later_version`).
 - One rise serves for all of a stream's partitions on one shard. Without that, a renamed 2.16 that was assigned nine partitions one by one made 45 checks. With it, it makes three, as before.
 
 Raising the epochs of all clients was rejected. They would need a replicated counter, and so a new format, or else would rise with the clock and make librdkafka 2.16 check more often, which can
@@ -47,6 +48,12 @@ None missed or repeated a record, and none waited longer than the 2.8 s seen bef
 They ignore the hints in refusals, whose epochs are lower, and find a new leader through metadata. In one run of six restarts, the longest wait of a 2.6 producer went from 0.14 s to a second. A new reading costs the shard a query. They must be restarted if the log's time is put back,
 and once in 2043, when the added seconds wrap. If a restore undoes a move, the clock needs twelve days to make up for it, and a consumer that cannot forget is refused until it is restarted
 (`known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move`). Before, it skipped records or stayed at the wrong node.
+
+**When the log's time is put back.** This fix brought in a stall, which is open (`known_issue_a_client_that_never_forgets_stops_if_the_logs_time_is_put_back`). After `clock accept` had put the time back by two hours,
+consumers with 2.1, 2.3 and 2.6, renamed or not, stopped when one node was stopped, and did not read on when it returned. They skipped nothing. A 2.6 producer waited for that node to return.
+Producers with 2.1 and 2.3 went on, as did all other consumers, a renamed 2.16 among them. The fix stays, because a stall after a rare act of an operator is better than skipped records after a restore.
+Two cures were considered, and neither was built. A shard could add all its setbacks to the epoch, but then a move to a shard without them would lower it, for clients that started long afterwards too.
+A node could tell a refused client one more than the epoch that it names, but a client whose leader has died names none to any live node.
 
 **What remains, and why no fix is possible.** A client that knows no epochs, such as kcat with librdkafka 2.0, sends only an offset. Take two runs in which a restore cuts the log at 100,
 and it then grows to 250. In one the consumer had read the undone log up to 200, and slept since. In the other it has read the restored log up to 200 from a node that then died.
