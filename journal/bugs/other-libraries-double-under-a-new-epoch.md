@@ -60,6 +60,12 @@ The expected failure is `known_issue_a_new_batch_with_old_times_is_taken_for_a_r
 The refusals [end](equal-batches-are-refused-after-a-new-epoch.md) after five for each node. A window takes about 150 bytes more in memory, which is 30 MB for a full shard, and one of Java's 55 to 190 more in a checkpoint.
 A part takes four more bytes in the log. This is part of format 18. Nothing was timed.
 
+**One time in the future kept the bound up for good.** A [review](../reviews/renumbering-and-the-producer-table.md) found that a producer which stamps records with their events' times could meet this refusal too.
+One record from a device whose clock was years ahead, among the last five batches of any connection, put the bound above every later batch of that epoch. Once the filter had filled, nearly every batch that began the next was refused.
+A checksum whose time is over an hour ahead of the log's now goes into a second filter with a bound of its own. A batch is compared with both, so no retry is missed, and the second fills only with such batches.
+`a_few_times_in_the_future_do_not_have_a_long_lived_producers_new_batches_taken_for_retries` failed before. It costs 32 bytes a window in memory, which is 6 MB for a full shard, and 4 to 40 in a checkpoint.
+It does not help if dozens of a partition's connections have ended with such a batch, or if the producer was summarised after it had sent one.
+
 **The fix for a library that gives no name.** A client that is held to old versions of the protocol cannot give its name, and may send the same batches again as franz-go does. Only its first batch was recognised.
 Each of its batches now also gets a checksum of all its contents, timestamps included (`Part::second_checksum`). That is compared only across epochs, so Sarama's ordinary retries with new timestamps still pass.
 Such a client can have five retries where Sarama has one. So after one refusal the log compares only the full checksums (`Part::exact_before`), and after five it compares none.

@@ -14,15 +14,27 @@ use crate::Pipeline;
 
 /// Enough for each replica of three to have led while a producer's batches are in flight.
 const LISTED: usize = 3 * BATCHES;
+/// A time that is further ahead of the log's than this may not be passed by its producer for long.
+const MAX_LEAD_MS: u64 = 60 * 60_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Unanswered {
     /// Newest first, with at most five of each pipeline.
     listed: [Option<Entry>; LISTED],
-    /// A Bloom filter of the checksums for which the list had no room. Each sets one bit in each word.
-    unlisted: [u64; 3],
-    /// None of those batches declared a later time.
-    unlisted_peak_ms: u64,
+    /// Those for which the list had no room.
+    unlisted: Filter,
+    /// The same, if their times were in the future. One of them would otherwise have all that
+    /// `unlisted` ever gathers held against every new batch.
+    unlisted_ahead: Filter,
+}
+
+/// A Bloom filter of checksums.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Filter {
+    /// Each checksum sets one bit in each word.
+    words: [u64; 3],
+    /// None of its batches declared a later time.
+    peak_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,28 +47,37 @@ struct Entry {
 impl Unanswered {
     /// For batches of which only the latest time is known.
     pub fn any_until(peak_ms: u64) -> Self {
-        Self { unlisted: [u64::MAX; 3], unlisted_peak_ms: peak_ms, ..Self::default() }
+        Self { unlisted: Filter { words: [u64::MAX; 3], peak_ms }, ..Self::default() }
     }
 
     pub fn may_include(&self, checksum: NonZeroU32, time_ms: u64) -> bool {
-        let is_in_filter =
-            self.unlisted.iter().zip(bits_of(checksum)).all(|(word, bit)| word & bit != 0);
         self.listed.iter().flatten().any(|it| it.checksum == checksum)
-            || is_in_filter && time_ms <= self.unlisted_peak_ms
+            || self.unlisted.may_include(checksum, time_ms)
+            || self.unlisted_ahead.may_include(checksum, time_ms)
     }
 
-    pub fn add(&mut self, via: Pipeline, checksum: NonZeroU32, time_ms: u64) {
+    pub fn add(&mut self, via: Pipeline, checksum: NonZeroU32, time_ms: u64, logged_ms: u64) {
         let mut alike = (0..LISTED).filter(|&at| self.listed[at].is_some_and(|it| it.via == via));
         let answered = alike.nth(BATCHES - 1);
         if let (None, Some(oldest)) = (answered, self.listed[LISTED - 1]) {
-            self.unlisted
-                .iter_mut()
-                .zip(bits_of(oldest.checksum))
-                .for_each(|(word, bit)| *word |= bit);
-            self.unlisted_peak_ms = self.unlisted_peak_ms.max(oldest.time_ms);
+            let is_ahead = oldest.time_ms.saturating_sub(logged_ms) > MAX_LEAD_MS;
+            let filter = if is_ahead { &mut self.unlisted_ahead } else { &mut self.unlisted };
+            filter.add(oldest.checksum, oldest.time_ms);
         }
         self.listed.copy_within(..answered.unwrap_or(LISTED - 1), 1);
         self.listed[0] = Some(Entry { via, checksum, time_ms });
+    }
+}
+
+impl Filter {
+    fn may_include(&self, checksum: NonZeroU32, time_ms: u64) -> bool {
+        time_ms <= self.peak_ms
+            && self.words.iter().zip(bits_of(checksum)).all(|(word, bit)| word & bit != 0)
+    }
+
+    fn add(&mut self, checksum: NonZeroU32, time_ms: u64) {
+        self.words.iter_mut().zip(bits_of(checksum)).for_each(|(word, bit)| *word |= bit);
+        self.peak_ms = self.peak_ms.max(time_ms);
     }
 }
 

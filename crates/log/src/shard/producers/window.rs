@@ -158,7 +158,7 @@ impl Window {
                 0 => Unanswered::default(),
                 _ => Unanswered::any_until(self.peak_ms),
             };
-            self.unanswered.get_or_insert_with(earlier).add(via, checksum, time_ms);
+            self.unanswered.get_or_insert_with(earlier).add(via, checksum, time_ms, at.logged_ms);
         }
         self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
         self.stored = self.stored.saturating_add(count).min(MAX_STORED);

@@ -175,7 +175,9 @@ fn largest_window() -> Window {
         let serial = Serial { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
         let via = Some(Pipeline(u32::MAX - nth / 5));
         let part = Part { checksum, second_checksum: checksum, via, ..Part::new(serial, 1 << 28) };
-        window.record(part, u64::MAX, Published { offset: 1 << 59, logged_ms: 1 << 43 });
+        // The first goes into one filter, and the next four into the other.
+        let time_ms = if nth == 0 { 1 << 43 } else { u64::MAX };
+        window.record(part, time_ms, Published { offset: 1 << 59, logged_ms: 1 << 43 });
     }
     window
 }

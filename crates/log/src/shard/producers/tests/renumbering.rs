@@ -80,19 +80,44 @@ fn a_batch_is_not_stored_again_if_its_producer_was_summarised_and_has_stored_mor
     assert!(send_via(shard, 2, (1, 0), 200).is_ok());
 }
 
-/// How many of 1,000 new batches of this time could not begin an epoch. Each pipeline has had 20 batches,
-/// whose time is its number.
+/// A batch of one record whose checksum is as good as random.
+fn distinct((epoch, first): (u16, u32), pipeline: u32) -> Part {
+    let checksum = crc_fast::crc32_iscsi(format!("{epoch} {first} {pipeline}").as_bytes());
+    let (checksum, via) = (NonZeroU32::new(checksum), Some(Pipeline(pipeline)));
+    Part { checksum, via, ..Part::new(Serial { source: 0, epoch, first, owner: 0 }, 1) }
+}
+
+/// How many of 1,000 new batches of this time could not begin an epoch.
+fn refusals(window: &Window, time_ms: u64) -> usize {
+    (0..1000).filter(|&nth| window.check(distinct((1, 0), nth), time_ms).is_err()).count()
+}
+
+/// The same, after each pipeline has had 20 batches, whose time is its number.
 fn refusals_after(pipelines: u32, time_ms: u64) -> usize {
-    let part = |(epoch, first): (u16, u32), pipeline| {
-        let checksum = crc_fast::crc32_iscsi(format!("{epoch} {first} {pipeline}").as_bytes());
-        let (checksum, via) = (NonZeroU32::new(checksum), Some(Pipeline(pipeline)));
-        Part { checksum, via, ..Part::new(Serial { source: 0, epoch, first, owner: 0 }, 1) }
-    };
     let (mut window, at) = (Window::EMPTY, Published { offset: 0, logged_ms: 0 });
     for first in 0..20 * pipelines {
-        window.record(part((0, first), 1 + first / 20), (1 + first / 20).into(), at);
+        window.record(distinct((0, first), 1 + first / 20), (1 + first / 20).into(), at);
     }
-    (0..1000).filter(|&nth| window.check(part((1, 0), nth), time_ms).is_err()).count()
+    refusals(&window, time_ms)
+}
+
+/// It reconnects every hour, and its times are those of its events. A few of those are years ahead.
+#[test]
+fn a_few_times_in_the_future_do_not_have_a_long_lived_producers_new_batches_taken_for_retries() {
+    let logged_ms = |first: u32| u64::from(first) * 12 * 60_000;
+    let time_ms = |first| logged_ms(first) + if first % 1000 == 7 { 1 << 38 } else { 0 };
+    let mut window = Window::EMPTY;
+    for first in 0..5000 {
+        let at = Published { offset: first.into(), logged_ms: logged_ms(first) };
+        window.record(distinct((0, first), first / 5), time_ms(first), at);
+    }
+    assert!(refusals(&window, logged_ms(5000)) < 10, "new batches are refused");
+    // A batch that was merged with others was recorded with the latest of their times.
+    for (first, own_ms) in (0..5000).flat_map(|it| [(it, time_ms(it)), (it, logged_ms(it))]) {
+        let stored = distinct((0, first), first / 5);
+        let retry = Part { serial: Serial { epoch: 1, first: 0, ..stored.serial }, ..stored };
+        assert!(window.check(retry, own_ms).is_err(), "it was stored twice");
+    }
 }
 
 #[test]
