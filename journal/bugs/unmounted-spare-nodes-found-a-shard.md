@@ -17,11 +17,31 @@ On real processes, with ten nodes and one data shard, the added shard used to st
 **Cost.** A spare whose disk was really replaced is doubted too. If two of a new shard's three founders are such nodes, or an only replica is moved to one, an operator must vouch.
 Until then that move leaves the shard dependent on both nodes. In random runs, a wiped spare counts as harmed until its note is gone, so fewer other disks are harmed meanwhile.
 
-**What remains.** A folder that has caught up is its node's disk from then on, whether the node was a spare or not, and the controller soon gives a spare a replica if any node has two. If two such folders come to hold the same shard, to mount the old disks over both is to roll back a majority
-(`known_issue_two_disks_that_are_mounted_over_folders_that_have_caught_up_lose_no_record`). A disk that is listed in `/etc/fstab` is [protected](founders-on-empty-folders.md). No rule can refuse those records:
+## Disks that are mounted after their folders have caught up
 
-1. The disks of A and B are replaced, one after the other, and each catches up. C is cut off. Only a minority is away, so A and B must acknowledge records.
-2. The same happens, but the old disks were only not mounted, and are mounted afterwards.
+**How it showed.** A folder that has caught up is its node's disk from then on, and the controller soon gives a spare a replica if any node has two. A shard moved to two such folders, which acknowledged a record
+while the third replica was cut off. The old disks were then mounted over both. The shard went on from the third replica's log, as if nothing were lost.
 
-The nodes have the same folders and messages in both, up to the acknowledgement. The records are still in the folders under the mount points.
-What could be done is to notice the second run afterwards, and stop the shard. The catalog would have to know an id for each node's folder, which changes the format. That was not tried.
+No rule can refuse that record. Up to the acknowledgement, the nodes have the same folders and messages as if two disks had been replaced one after the other, and then the shard must serve.
+But the loss can be noticed afterwards, and without an id for each folder.
+
+**Fix.** A node that is not one of a shard's founders gets its vote only after it has caught up. So a voter that is not a founder, and whose log is empty, has lost its copy. A poll now counts such a voter as damaged
+(`log/src/replica/standing.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Nothing is stored, since every restart finds the same again. No format changes.
+The operator can go back to the folders under the mount points, which loses nothing, or vouch, which keeps all that the third replica has.
+
+There are two exceptions. A node whose process began on an empty folder has either left the note or been given `--force-join`. And if the third replica answers as the leader of the highest term, it refills the other two.
+A later term that it has missed is left to the [milestone](shard-rolled-back-whole.md), which is offered at the start of each term.
+
+**Tests.** `a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_it_has_moved_to`, `a_shard_stops_if_one_such_disk_is_mounted_and_the_other_folder_is_wiped` and
+`vouching_for_a_disk_that_was_mounted_late_keeps_all_that_the_third_replica_has` fail without the fix. The tests beside them show the exceptions, and that disks which are mounted one at a time need no operator.
+
+**Cost.** The shard stops even if the third replica has everything, since it cannot know that. The same goes for two backups from before the shard came to their nodes,
+and for two nodes that were forced to join and restart before they have any entry.
+
+**What remains.** In these cases the old disks still pass for a majority that was rolled back, which only a milestone notices, after about ten seconds. A disk that is listed in `/etc/fstab` is [protected](founders-on-empty-folders.md).
+
+- One of the two nodes founded the shard (`known_issue_a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_founded_it`). A founder's log is also empty if it has never had an entry. So the logs look the same when only
+  one disk is lost, and then the shard must go on (`a_shard_goes_on_if_one_founder_is_rolled_back_and_another_has_never_had_an_entry`).
+- One of the old disks has an earlier copy of the shard, or has been given part of the log by the time that the other is mounted.
+
+An id for each node's folder in the catalog could cover both. That changes the format, and was not tried.

@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub topology: Topology,
     pub store: Store,
+    /// Whether no earlier process has run on this folder.
+    pub began_empty: bool,
     pub health: Health,
     pub rng: SmallRng,
     pub ticks: u64,

@@ -132,6 +132,7 @@ impl Node {
         // To go on with an older one would delete the replicas that only the stored one names.
         let stored = recovered.topology.map(|bytes| postcard::from_bytes(&bytes)).transpose();
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
+        let began_empty = stored.is_none();
         let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
         let known = config.topology.filter(is_related).into_iter().chain(stored);
         let topology =
@@ -141,6 +142,7 @@ impl Node {
             tuning: config.tuning,
             topology,
             store,
+            began_empty,
             health: Health::default(),
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,

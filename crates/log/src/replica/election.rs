@@ -308,8 +308,8 @@ impl Replica {
             return;
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
-        let concluded =
-            self.standing.conclude(self.log_end(), &self.state.members, &upcoming, placement);
+        let (own, members) = (self.log_end(), &self.state.members);
+        let concluded = self.standing.conclude(own, members, &upcoming, placement, cx.began_empty);
         let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);

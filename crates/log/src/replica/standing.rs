@@ -11,6 +11,8 @@
 //!
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
+//! A voter that is not a founder had entries when it got its vote. So if its log is empty, it has
+//! lost them, and it counts towards such a majority although its disk shows no damage.
 
 use std::collections::BTreeMap;
 
@@ -148,12 +150,14 @@ impl Standing {
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
     /// `upcoming` are the voters by the entries that it has not applied.
+    /// A folder that `began_empty` in this process has noted its loss, unless an operator accepted it.
     pub fn conclude(
         &mut self,
         own: LogEnd,
         members: &Members,
         upcoming: &[NodeId],
         placement: &Placement,
+        began_empty: bool,
     ) -> Option<u64> {
         if !self.poll.is_open {
             return None;
@@ -170,8 +174,8 @@ impl Standing {
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
         let is_new =
             has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
+        let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
         if !is_new && !is_over {
-            let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
             if is_hasty {
                 return None;
@@ -194,9 +198,24 @@ impl Standing {
         // ahead of a majority: see `Replica::step`.
         let may_have_voted =
             !is_unanimous && !self.is_vouched && !is_new && voters.contains(&self.me);
-        let is_damaged = |it: &&NodeId| self.poll.reports.get(it).is_some_and(|it| it.has_lost);
+        // A leader refills emptied voters. If it has missed a later term, its milestone tells.
+        let is_emptied = |node: &NodeId, end: LogEnd| {
+            end.index == 0 && !placement.founders.contains(node) && !heard_leader
+        };
+        let is_damaged = |node: &&NodeId| {
+            self.poll.reports.get(node).is_some_and(|it| it.has_lost || is_emptied(node, it.end))
+        };
         let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
+        let has_lost_majority =
+            |group: &Vec<NodeId>| group.contains(&self.me) && 2 * damaged(group) > group.len();
+        let is_accepted = self.is_vouched || began_empty;
+        if is_emptied(&self.me, own)
+            && !is_accepted
+            && members.groups().iter().any(has_lost_majority)
+        {
+            self.lost.get_or_insert(LogEnd::MAX);
+        }
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
         self.is_taken_for_current |= is_over && !is_unanimous;
         // What no undamaged peer has was never committed, and nobody could bring it back.

@@ -1,6 +1,6 @@
 //! Shards that are added on nodes whose folders were empty when they started.
 
-use tagline_log::store::DiskSnapshot;
+use tagline_log::store::{DiskSnapshot, Store, StoreConfig};
 use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
@@ -200,16 +200,134 @@ fn an_only_replica_moves_to_a_spare_with_a_new_disk_once_an_operator_vouches() {
     stage.finish();
 }
 
-/// The nodes cannot tell this from two disks that were replaced, after which the shard must serve.
-#[test]
-#[should_panic(expected = "an acknowledged record was lost")]
-fn known_issue_two_disks_that_are_mounted_over_folders_that_have_caught_up_lose_no_record() {
+/// Nodes 4 and 5 run without their disks, and join node 3 in the first shard. Node 4 leads it.
+fn move_to_unmounted_spares() -> (Stage, Vec<(NodeId, DiskSnapshot)>) {
     let mut stage = Stage::new(WITH_SPARES, None);
     let disks = unmount(&mut stage, &NODES[3..]);
     stage.move_to(&[NODES[1], NODES[2], NODES[3]]);
-    stage.move_to(&NODES[2..]);
+    stage.move_to(&[NODES[3], NODES[2], NODES[4]]);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(1000));
+    (stage, disks)
+}
+
+/// Ends all cuts, and gives the shard's nodes the time to elect a leader if they are going to.
+fn settle(stage: &mut Stage) {
+    stage.heal();
+    NODES.into_iter().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(5000));
+}
+
+#[track_caller]
+fn assert_stopped(stage: &Stage, shard: ShardId) {
+    assert_eq!(stage.leader(shard), None, "the shard serves as if nothing were lost");
+    for &node in &NODES[3..] {
+        assert_eq!(stage.replica(node, shard).map(|it| it.role), Some(Role::Stranded));
+    }
+}
+
+#[test]
+fn a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_it_has_moved_to() {
+    let (mut stage, disks) = move_to_unmounted_spares();
     publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    NODES[3..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let folders = NODES[3..].iter().map(|&node| (node, stage.disk(node).snapshot())).collect();
     mount(&mut stage, disks);
-    let breaches = stage.breaches();
-    assert!(breaches.is_empty(), "an acknowledged record was lost: {breaches:?}");
+    settle(&mut stage);
+    assert_stopped(&stage, HOME);
+    for node in NODES[2..].iter().copied() {
+        stage.restart(node, |_| {});
+        settle(&mut stage);
+        assert_stopped(&stage, HOME);
+    }
+    mount(&mut stage, folders);
+    stage.finish();
+}
+
+#[test]
+fn a_shard_stops_if_one_such_disk_is_mounted_and_the_other_folder_is_wiped() {
+    let (mut stage, mut disks) = move_to_unmounted_spares();
+    publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    disks.pop();
+    mount(&mut stage, disks);
+    wipe(&mut stage, &NODES[4..]);
+    settle(&mut stage);
+    assert_stopped(&stage, HOME);
+}
+
+#[test]
+fn vouching_for_a_disk_that_was_mounted_late_keeps_all_that_the_third_replica_has() {
+    let (mut stage, disks) = move_to_unmounted_spares();
+    mount(&mut stage, disks);
+    settle(&mut stage);
+    assert_stopped(&stage, HOME);
+    // An empty replica takes no operator's word while a poll has yet to hear from the only copy.
+    stage.wait_for("an answer", |it| !it.replica(NODES[3], HOME).unwrap().awaits_only_copy);
+    stage.vouch(NODES[3]);
+    takes_a_record(stage, HOME);
+}
+
+#[test]
+fn disks_that_are_mounted_late_need_no_operator_if_each_catches_up_before_the_next() {
+    let (mut stage, disks) = move_to_unmounted_spares();
+    for disk in disks {
+        mount(&mut stage, vec![disk]);
+        settle(&mut stage);
+    }
+    takes_a_record(stage, HOME);
+}
+
+#[test]
+fn disks_that_are_mounted_late_need_no_operator_if_the_third_replica_still_leads() {
+    let (mut stage, disks) = move_to_unmounted_spares();
+    stage.move_to(&NODES[2..]);
+    stage.wait_for("node 3 to lead", |it| it.leader(HOME) == Some(NODES[2]));
+    mount(&mut stage, disks);
+    settle(&mut stage);
+    stage.restart(NODES[2], |_| {});
+    takes_a_record(stage, HOME);
+}
+
+/// A forced join leaves no note in the empty folder.
+#[test]
+fn two_voters_that_are_forced_to_join_on_empty_folders_need_no_vouching() {
+    let (mut stage, _) = move_to_unmounted_spares();
+    for &node in &NODES[3..] {
+        stage.restart(node, |disk| {
+            let owner = Store::inspect(disk).unwrap().owner().unwrap().clone();
+            disk.wipe();
+            Store::format(disk, &owner, &StoreConfig::default()).unwrap();
+        });
+    }
+    takes_a_record(stage, HOME);
+}
+
+/// Only one disk is lost here, but the three logs look as they do in the next test.
+#[test]
+fn a_shard_goes_on_if_one_founder_is_rolled_back_and_another_has_never_had_an_entry() {
+    let (mut stage, mut disks) = move_to_unmounted_spares();
+    stage.isolate(NODES[4]);
+    let shard = add_shard(&mut stage, &[NODES[3], NODES[2], NODES[4]], &NODES);
+    let writer = stage.writer(shard);
+    stage.save(writer, Tag::local(shard, 100, 0));
+    disks.pop();
+    mount(&mut stage, disks);
+    stage.restart(NODES[4], |_| {});
+    stage.restart(NODES[2], |_| {});
+    settle(&mut stage);
+    takes_a_record(stage, shard);
+}
+
+/// A founder's log may be empty because it has never had an entry.
+#[test]
+#[should_panic(expected = "the shard serves as if nothing were lost")]
+fn known_issue_a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_founded_it() {
+    let (mut stage, disks) = move_to_unmounted_spares();
+    let shard = add_shard(&mut stage, &[NODES[3], NODES[2], NODES[4]], &NODES);
+    stage.run_for(ms(2000));
+    publish_without(&mut stage, NODES[2], shard, NODES[3]);
+    mount(&mut stage, disks);
+    settle(&mut stage);
+    assert_stopped(&stage, shard);
 }
