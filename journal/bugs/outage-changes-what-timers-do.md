@@ -87,7 +87,22 @@ Billing's join comes before its first shuffle, so its plan, its stores and its s
 
 **What is not promised.** These results follow from the log's order, as they always did within one partition. They may differ if the producers' records are logged in another order, or if a source reads `ahead`.
 
-## Jobs that were started before these two fixes
+## Timers and windows on each of two streams that meet later
+
+**How it showed.** In [a review](../reviews/serial-shuffles.md). Two processes with timers that wrote one stream gave other rows after a backlog. So did timers, or a second window, behind the merged rows of two windows.
+The timers did so even in a job of one partition and one task.
+
+**Cause.** Shuffles whose events meet later form one group, and are sorted together. A sorter fixes only the least of their watermarks at each event. How far each one has come beyond that,
+and in which order they rose, depended on timing. A timer or a window that followed only one of them could see that.
+
+**Fix.** Such a group is serial too (`Graph::mark_partly_followed_groups`). Only shuffles that need an order count, so two windows that simply write one stream are planned as before.
+
+**Tests.** `outages/side_by_side.rs`.
+
+**Cost.** These jobs pay all that a serial shuffle costs, and their results follow from the log's order in the same way. The rule errs on the safe side. It also takes in a tumbling window's rows
+that are merged with raw events before timers, for which no test showed a difference.
+
+## Jobs that were started before these three fixes
 
 A job that gets a serial shuffle, separate tags or a table of stamps has another shape. If it has state from an earlier build, its tasks refuse that state and leave it unchanged, so it must be started afresh.
-No other job's bytes change.
+No other job's encoding changes. Some get other values for their stamps, which mean what they did before.

@@ -277,6 +277,8 @@ pub(crate) struct Graph {
     pub(super) merges: Vec<Clock>,
     /// The clock of each window and join that asks for [stamps](Step::stamp).
     pub(super) stamp_readers: Vec<Clock>,
+    /// The clock of each window, set of timers or other step that acts on event time.
+    pub(super) time_readers: Vec<Clock>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
     pub pairings: Vec<Pairing>,

@@ -59,6 +59,10 @@ impl Job {
         let mut graph = self.graph.take();
         graph.choose_serial_shuffles();
         graph.complete_groups();
+        if graph.mark_partly_followed_groups() {
+            graph.choose_serial_shuffles();
+            graph.complete_groups();
+        }
         graph.separate_carriers();
         graph.choose_row_stamps();
         graph.fixed = self.known.into_iter().collect();

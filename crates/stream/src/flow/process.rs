@@ -344,7 +344,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let process = make(&mut state);
         let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
-        followed.iter().for_each(|clock| clock.demand(1));
+        followed.iter().for_each(|clock| graph.borrow_mut().read_time(clock, 1));
         // Any process may ask for `Out::watermark`.
         input.observe();
 

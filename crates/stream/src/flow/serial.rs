@@ -1,4 +1,5 @@
-//! Choosing the shuffles that are *serial*: those before timers that follow one side alone.
+//! Choosing the shuffles that are *serial*: those before timers that follow one side alone, and those
+//! that are sorted together although a timer or a window follows only some of them.
 //!
 //! Such a timer may not wait for the other side. So what it finds depends on the order in which the two
 //! watermarks rose, across all partitions, and only the log's order can fix that. Every stage before it
@@ -6,8 +7,33 @@
 //! A receiver does all that one event or rise makes due before it takes the next.
 
 use super::graph::{Feed, Graph};
+use crate::Time;
+use crate::time::Clock;
 
 impl Graph {
+    /// Notes that results wait for this clock to pass multiples of `grain`.
+    pub(super) fn read_time(&mut self, clock: &Clock, grain: Time) {
+        clock.demand(grain);
+        self.time_readers.push(clock.clone());
+    }
+
+    /// Marks a group as serial if something follows only some of the shuffles by which it is sorted. A sorter
+    /// fixes only the least of their watermarks at each event, and not the order in which each one rises.
+    /// Says whether it marked any. It must be known by now which shuffles are sorted.
+    pub(super) fn mark_partly_followed_groups(&mut self) -> bool {
+        let mut has_marked = false;
+        for group in 0..self.shuffles.len() {
+            let members = self.shuffles.iter().filter(|it| it.group == group && !it.is_serial);
+            let sorted =
+                Vec::from_iter(members.map(|it| &it.received).filter(|it| it.needs_order()));
+            let followed = |reader: &Clock| sorted.iter().filter(|it| reader.follows(it)).count();
+            if self.time_readers.iter().any(|it| (1..sorted.len()).contains(&followed(it))) {
+                (self.shuffles[group].is_serial, has_marked) = (true, true);
+            }
+        }
+        has_marked
+    }
+
     /// Marks the serial shuffles, and gives each group of them one carrier and one task that sends.
     pub(super) fn choose_serial_shuffles(&mut self) {
         let all = 0..self.shuffles.len();

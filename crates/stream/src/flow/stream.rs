@@ -111,7 +111,7 @@ impl<T: 'static> Stream<T> {
     /// The events that are on time, and those that the watermark had already passed.
     pub fn split_late(self) -> (Self, Self) {
         let clock = self.clock.clone();
-        clock.demand(1);
+        self.graph.borrow_mut().read_time(&clock, 1);
         clock.demand_order();
         let sorted = self.sibling();
         let next = sorted.outlet.clone();

@@ -240,7 +240,7 @@ impl<T: 'static> Stream<T> {
         pace: Option<Pace>,
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
-        input.demand(width);
+        self.graph.borrow_mut().read_time(&input, width);
         let output = Clock::behind_window(owner, input.clone());
         let next = Stream {
             clock: output.clone(),

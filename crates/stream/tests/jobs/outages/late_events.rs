@@ -134,7 +134,9 @@ fn write_counts(events: Stream<Event>) {
 
 #[test]
 fn a_window_of_rows_and_of_events_that_are_written_out_too() {
-    assert_timeless(|job| write_counts(rows_of(left(job)).merge(unsorted_right(job))));
+    let define = |job: &mut Job| write_counts(rows_of(left(job)).merge(unsorted_right(job)));
+    assert_timeless_in(&WIDE, 150, define);
+    assert_timeless(define);
 }
 
 #[test]
