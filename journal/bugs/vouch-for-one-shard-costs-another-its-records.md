@@ -6,11 +6,15 @@ It had lost only one disk, and node 3 came back with its own a few seconds later
 
 **Cause.** A vouch acts on all of a node's replicas. For a stranded one it accepts a loss that has happened. For one that waits for a peer it says that the disk is current, which the node knew to be false.
 
-**Fix.** If one of the node's replicas is stranded, the command waits up to five seconds until no leaderless replica there lacks a peer's answer. Otherwise it changes nothing, and names the shard and the peer. `--force` goes ahead.
+**Fix.** If the node knows that its disk is not current, the command waits up to five seconds until no leaderless replica there lacks a peer's answer (`NodeStatus::endangered_by_vouch`).
+Otherwise it changes nothing, and names the shard and the peer. `--force` goes ahead. The node knows if one of its replicas has a loss that is not made up for, or leads a shard that was rolled back.
 
-**Test.** `a_vouch_for_a_stranded_shard_does_not_give_up_what_another_shards_silent_peer_has`, in `crates/tagline/src/commands/silent_peers.rs`, covers the rule alone.
-The whole scene rests on timing, so it was run by hand, before and after the fix.
+The first fix looked only for a stranded replica, and [a review](../reviews/vouches.md) broke it. A replica is stranded only once its peers have answered. So an operator who took the advice,
+but first restarted the nodes to back up their folders, still lost records. On five real nodes, 64 went that were on a sound disk. `status` also advises a vouch for a shard that was rolled back, which is not stranded.
 
-**Cost.** An operator who has lost disks and a whole node needs `--force`.
+**Tests.** The three in `crates/sim/tests/simulator/refused_vouches.rs`. The last two fail with the first fix. The scenes on real nodes rest on timing, so they were run by hand, before and after each fix.
 
-**What remains.** A wiped node with no stranded replica does not show its loss in its status. To vouch for it is still [a false word](one-replica-gone-and-another-crashed.md), which `status` and the command's help warn against.
+**Cost.** An operator who has lost a disk and a whole node needs `--force`. A replica's status has one more field, `has_lost`, which is part of format 18.
+
+**What remains.** A node does not know that it was restored from a backup, unless it leads a shard that lacks its milestone. To vouch for it is still [a false word](one-replica-gone-and-another-crashed.md), which `status` and the command's help warn against.
+The command checks before it vouches, so it misses a leader that has only just fallen silent. That was seen by reading, and has not been shown to lose a record.

@@ -28,6 +28,19 @@ pub struct NodeStatus {
     pub other_processes: u64,
 }
 
+impl NodeStatus {
+    /// A replica for which a vouch would be a false word. It would do without peers that have not
+    /// answered, although the node's disk is known not to be current.
+    pub fn endangered_by_vouch(&self) -> Option<&ReplicaStatus> {
+        let is_outdated = self.replicas.iter().any(|it| it.has_lost || it.is_rolled_back);
+        // One that has a leader needs no vouch, and one that awaits the only copy refuses it.
+        let would_stop_waiting = |it: &&ReplicaStatus| {
+            !it.waiting_for.is_empty() && it.leader.is_none() && !it.awaits_only_copy
+        };
+        self.replicas.iter().find(would_stop_waiting).filter(|_| is_outdated)
+    }
+}
+
 /// What a node finds wrong with itself, and not with most of its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Symptom {
@@ -90,6 +103,8 @@ pub struct ReplicaStatus {
     pub conflicts_with: Vec<NodeId>,
     /// Whether it is empty, and peers that it waits for may alone have some commits. Vouching is no help.
     pub awaits_only_copy: bool,
+    /// Whether its disk is known to have lost entries, or came back empty, and that is not made up for.
+    pub has_lost: bool,
     /// The last entry that it applied, named so that no other history has it.
     pub last_applied: Committed,
     /// The last [milestone](crate::protocol::Inquiry::Milestones) that it was told of.

@@ -345,6 +345,7 @@ impl Replica {
             is_rolled_back: self.is_rolled_back(),
             is_disk_hung: self.is_disk_hung(cx),
             lost: self.lost_slices(cx),
+            has_lost: self.lost().is_some(),
             conflicts_with: self.peers_in_conflict(cx),
             awaits_only_copy: self
                 .standing

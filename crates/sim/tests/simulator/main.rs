@@ -20,6 +20,7 @@ mod packets;
 mod planted;
 mod quiescence;
 mod random_restores;
+mod refused_vouches;
 mod regrouping;
 mod restores;
 mod retention;

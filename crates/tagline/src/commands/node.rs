@@ -113,8 +113,8 @@ enum Action {
     Vouch {
         /// The node that is waiting
         id: u32,
-        /// Go ahead although the disk is known to be damaged or empty, and one of the node's shards
-        /// waits for a peer that does not answer. Records that only that peer has are lost
+        /// Go ahead although the disk is known to be damaged, empty or rolled back, and one of the
+        /// node's shards waits for a peer that does not answer. Records that only that peer has are lost
         #[arg(long)]
         force: bool,
         #[command(flatten)]
