@@ -10,5 +10,6 @@ The way out is to stop the newcomer's node and vouch again, which gives up the r
 A fix would have to found the shard again on other nodes, and keep that apart from the old history in case a disk returns.
 
 **What was tried.** Nothing. Each fix needs a new way to change voters outside Raft, and an error there would lose records.
+[A second review](../reviews/vouches.md#the-two-shards-that-a-vouch-does-not-restart) saw no small and safe fix either.
 
 **Tests.** `known_issue_a_vouch_does_not_restart_a_shard_whose_newest_log_is_a_learners`, which also shows the way out, and `known_issue_nor_one_that_has_left_most_of_its_founders_and_lost_every_disk`, in `crates/sim/tests/simulator/vouches.rs`.

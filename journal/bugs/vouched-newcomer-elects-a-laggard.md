@@ -13,4 +13,5 @@ Otherwise every commit is on a replica that has answered, and it backs no log th
 **Test.** `a_replica_that_was_drained_and_is_asked_back_does_not_elect_a_laggard_on_an_operators_word`, in `crates/sim/tests/simulator/vouches.rs`, failed before the fix. There is no case.
 
 **Cost.** If those holders are gone for good, one of them must be started on an empty folder and vouched for first, as `status` says. A node that was started with `--force-join` counts as one that knows of no loss.
+A shard that was founded with one replica and has grown counts as having one voter, so there a single silent holder is enough for the refusal.
 No message or format has changed.

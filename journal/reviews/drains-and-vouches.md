@@ -1,6 +1,6 @@
 # Review of drains and removals against vouching, and of seven small fixes
 
-Three ways were found in which a vouch lost acknowledged records that were on a sound disk. All three are fixed. Nobody else has tried to break those fixes.
+Three ways were found in which a vouch lost acknowledged records that were on a sound disk. All three are fixed. [A later review](vouches.md) broke one of those fixes, and mended it.
 
 ## Drains, removals and vouches
 

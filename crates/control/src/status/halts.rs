@@ -14,9 +14,9 @@ pub(super) fn warnings(
             replica.waiting_for.iter().find(|&peer| replicas.iter().all(|it| it.0 != *peer));
         warnings.extend(silent.filter(|_| replica.awaits_only_copy).map(|peer| {
             format!(
-                "node {node} has no copy of shard {shard} yet, and waits for node {peer}, which has. \
-                 Bring that node back. If its disk is lost, so are the shard's records: to go on \
-                 without them, start it on an empty folder"
+                "node {node} has no copy of shard {shard} yet, and waits for node {peer}, which may \
+                 have the only copy of some records. Bring that node back. If its disk is lost, start \
+                 it on an empty folder"
             )
         }));
         if replica.is_rolled_back {

@@ -149,3 +149,18 @@ fn known_issue_nor_one_that_has_left_most_of_its_founders_and_lost_every_disk() 
     stage.run_for(ms(5000));
     assert!(stage.leader(HOME).is_some(), "the shard stays stopped after a vouch");
 }
+
+/// Neither follower's loss is outnumbered, so both go on doubting their disks.
+#[test]
+#[should_panic(expected = "nothing says that a vouch is needed")]
+fn known_issue_two_wiped_replicas_whose_leader_stays_in_office_catch_up_or_ask_for_a_vouch() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    NODES[1..3].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.run_for(ms(20_000));
+    let role = stage.role(NODES[1]);
+    stage.vouch(NODES[1]);
+    stage.finish();
+    assert_ne!(role, Role::CatchingUp, "nothing says that a vouch is needed");
+}

@@ -1,0 +1,32 @@
+# Review of three fixes to vouching
+
+The fixes are `daf8b12`, `b56e61e` and `2ad57dd`, taken together with the loss notes of spare nodes (`a61cbcd`).
+
+**Verdict.** Keep all three. `b56e61e` left a way to lose acknowledged records by taking the advice of `status`, which is now fixed. Nobody else has tried to break that fix.
+
+## What was tried
+
+A temporary test in the simulator had one of five nodes lag, and wiped others at random, so that each shard kept one complete copy. It then stopped, started and cut off nodes, slowed their reads, and moved a shard.
+Its operator vouched for stranded nodes whenever the command's check allowed that, and for sound disks that waited for a stopped peer. It is not kept.
+
+| what the operator does | result |
+| --- | --- |
+| Vouches as soon as `status` advises it. | None of some 1,350 runs lost a record. |
+| Vouches some time after the advice, when the node may have restarted. | **Records were lost** in 11 of some 1,350 runs, and on real nodes. [Fixed](../bugs/vouch-for-one-shard-costs-another-its-records.md). With the fix, none of 1,500 runs lost one. |
+| Vouches for a shard that was rolled back, while another shard on that disk waits for a peer. | By reading, the command went ahead. The same fix refuses it. |
+| Undoes a drain and vouches, after the two current voters have stopped just as the node began to copy. | The vouch was refused in all 96 runs, half of them with a crash of that node. A newcomer starts from a snapshot, so it cannot hold only an old part of the log. |
+| Replaces the drained node's disk first, so that it has a loss note. | By reading, `2ad57dd` does not cover a replica that knows of a loss. The command now refuses it without `--force`. |
+| Waits, after two wiped followers have come back under a leader that stayed in office. | They [never count as in sync](../bugs/wiped-majority-under-a-leader.md), and `status` advises nothing. One random run ended so. It is open, and loses nothing. |
+
+## Documented procedures
+
+The eight scripts in `tests/cases` that use or mention a vouch held, before the new fix and after it.
+
+Since `2ad57dd`, an empty newcomer can refuse a vouch while a peer that answers has most of the shard, or all of it. `status` still said that the silent node had the only copy, and that the shard's records were lost with its disk. It now says that the node may have the only copy of some.
+
+## The two shards that a vouch does not restart
+
+No fix was tried for [either](../bugs/vouch-does-not-restart-a-moved-shard.md).
+
+- **A learner has the newest log.** The small change is to leave a learner's log out of the floor after a vouch. That would give up acknowledged records that are on a sound, running node, which is worse than the wait.
+- **Every disk is lost, away from the founders.** The empty replicas would have to agree on new first voters from topologies that may differ. Two such groups could each found the shard.
