@@ -38,18 +38,16 @@ system that recovers by itself has a W, and we can only choose it. To wait for a
 
 **A second fix: a partition that is quiet.** A plain source learned that the clocks had gone back only from a record. If none came within the 30 s, even a leap of two seconds was believed, and later events were late.
 None can come if the leap was over 30 minutes, since the shard then doubts the clocks that have gone back, and refuses producers. Now a wait that runs out ends with a question (`stream/src/worker/clock_check.rs`).
-The task saves a marker, and asks the input's shard for that marker's mark, and its leader for any clocks that are in doubt. If either shows that the clocks have gone back, the leap's records are capped. Otherwise they count in full, as before.
+The task asks the input's shard what its nodes' clocks show (`Query::Clocks`), which includes clocks that are in doubt. If the answer shows that the clocks have gone back, the leap's records are capped. Otherwise they count in full, as before.
 
-Nothing of this is saved, and no format changed. A successor that finds some of those records unprocessed waits and asks again. It decides alike unless the clocks have changed again meanwhile, or real time has reached the leap.
+Nothing of this is saved. The query is new in format 18. A successor that finds some of those records unprocessed waits and asks again. It decides alike unless the clocks have changed again meanwhile, or real time has reached the leap.
 That was so already, if a record came between one instance's wait and its successor's. What was committed stands in either case.
 
 The tests are in `sim/tests/simulator/leaps.rs`, with a real worker on simulated nodes. `a_leap_that_is_taken_back_makes_no_event_late_even_if_no_record_shows_that_in_time` and
-`a_task_on_another_shard_than_its_input_hears_that_a_long_leap_was_taken_back` failed before. `clock_leaps.rs` has a takeover at each step. It was not run on real processes.
-A wait that runs out takes half a second longer, for one more marker and three questions, and goes on for as long as either shard has no leader.
+`a_task_on_another_shard_than_its_quiet_input_hears_that_a_leap_was_taken_back` failed before. `clock_leaps.rs` has a takeover at each step. It was not run on real processes.
+A wait that runs out takes one more commit on the input's shard, and goes on for as long as that has no leader.
 
-**What is left to try.** A task's markers are on its own shard, which is not its input's if the job was started on streams that lie differently. If that input is quiet, and the leap was under 30 minutes, it is still believed.
-The expected failure is `known_issue_a_task_on_another_shard_than_its_quiet_input_believes_a_short_leap`. No existing answer of the input's shard serves: its logged time stays ahead, and its status is the same as after `clock accept`,
-when the leap must count. A new query for the shard's `Lead` would close the gap, and changes the protocol. So might a record that the task writes there only for its mark. Neither was tried.
+At first the task read the clocks from the mark of a marker of its own. That missed a leap of under 30 minutes if the task was on another shard than its input, so the query replaced it.
 
 **Billing cannot hold a late impression longer.** The idea was to hold one for `attribution` from the watermark at which it came, so that clicks are charged again as soon as the clocks are right.
 Rule 1 allows a longer hold, but rule 6 says that an impression is never charged twice. One that is sent again after it was charged and forgotten is just as late as a first one behind a watermark that has leapt.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Policy, Position, Seek, ShardId,
-    Slice, Spaces, Stamp, Tag, Violation,
+    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Policy, Position, Seek, ShardClocks,
+    ShardId, Slice, Spaces, Stamp, Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -322,6 +322,8 @@ pub enum Query {
     /// Gives [`Answer::Found`] with the tag's last retained slice on this shard that is at or below
     /// the stamp. It passes over slices that damage has taken, and does not wait for their repair.
     LastThrough(Tag, Stamp),
+    /// Gives [`Answer::Clocks`].
+    Clocks,
 }
 
 /// Anything that a shard can be asked.
@@ -374,6 +376,8 @@ pub enum Answer {
     Leader(Leader),
     /// For how many milliseconds the shard has had a running leader. No jump of clocks adds to it.
     Uptime(u64),
+    /// What the nodes' clocks showed when the question was committed.
+    Clocks(ShardClocks),
 }
 
 /// A shard's leader, and the Raft term in which it leads.

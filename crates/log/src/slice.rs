@@ -65,6 +65,15 @@ pub struct Lead {
     pub wall_s: u32,
 }
 
+/// What the wall clocks of a shard's nodes showed at one place in its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardClocks {
+    /// The clocks that are in doubt, if any are. Otherwise the steady time plus [their lead](Lead::wall_s).
+    pub wall_ms: u64,
+    /// No record that the shard had logged by then has a higher stamp.
+    pub last_stamp: Stamp,
+}
+
 impl Mark {
     /// The offset of the next slice.
     pub fn end_offset(&self) -> u64 {

@@ -81,7 +81,7 @@ impl Screen {
             Operation::Query(Query::Describe(tags)) => tags.iter().all(|&tag| self.may_see(tag)),
             Operation::Query(Query::Seek(tag, _)) => self.may_see(*tag),
             Operation::Query(Query::Last(tag)) => self.may_read(*tag),
-            Operation::Query(Query::Leader | Query::Time) => true,
+            Operation::Query(Query::Leader | Query::Time | Query::Clocks) => true,
             Operation::Query(
                 Query::List | Query::Uptime | Query::OlderThan(_) | Query::LastThrough(..),
             )

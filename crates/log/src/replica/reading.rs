@@ -8,7 +8,9 @@ use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
 use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
-use crate::{Answer, Leader, Mark, NodeId, Query, Refusal, Slice, SliceRange, Stamp, Tag};
+use crate::{
+    Answer, Leader, Mark, NodeId, Query, Refusal, ShardClocks, Slice, SliceRange, Stamp, Tag,
+};
 
 /// Why the store was asked to read.
 pub(crate) enum Errand {
@@ -86,6 +88,10 @@ impl Replica {
             Query::Leader => Answer::Leader(Leader { node: cx.me, term: self.applied.term }),
             Query::Time => Answer::Time(self.state.clock.logged_ms()),
             Query::Uptime => Answer::Uptime(self.state.clock.uptime_ms()),
+            Query::Clocks => Answer::Clocks(ShardClocks {
+                wall_ms: self.state.clock.wall_ms(),
+                last_stamp: self.state.last_stamp,
+            }),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
             Query::List => Answer::Tags(self.state.losses.annotate(tags.list())),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),

@@ -168,6 +168,11 @@ impl Clock {
         Some(ClockSkew { wall_ms, logged_ms: self.logged_ms() })
     }
 
+    /// The wall clocks, whether or not they are believed. If they are, it is at least the steady time.
+    pub fn wall_ms(&self) -> u64 {
+        self.doubted_ns.unwrap_or(self.steady_ns.saturating_add(self.wall_lead_ns)) / MILLISECOND_NS
+    }
+
     /// How far the logged time and the wall clocks are ahead of the steady time.
     pub fn lead(&self) -> Lead {
         let seconds = |lead_ns: u64| u32::try_from(lead_ns / SECOND_NS).unwrap_or(u32::MAX);

@@ -186,16 +186,33 @@ fn a_leap_that_lasts_or_is_accepted_counts_in_full_even_if_no_record_follows() {
 }
 
 #[test]
-fn a_task_on_another_shard_than_its_input_hears_that_a_long_leap_was_taken_back() {
-    let mut scene = Scene::new(LEAPS_MS[1], true);
-    scene.set_clocks(0);
-    assert!(!scene.makes_next_event_late());
+fn a_task_on_another_shard_than_its_quiet_input_hears_that_a_leap_was_taken_back() {
+    for (leap_ms, is_taken_over) in LEAPS_MS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = Scene::new(leap_ms, true);
+        scene.set_clocks(0);
+        if is_taken_over {
+            scene.stage.run_for(ms(20_000));
+            scene.take_over();
+        }
+        assert!(!scene.makes_next_event_late(), "after a leap of {leap_ms} ms");
+    }
 }
 
+/// The nodes go down just before the question is put, and their clocks are right or not at their return.
 #[test]
-#[should_panic(expected = "an event by a right clock is late")]
-fn known_issue_a_task_on_another_shard_than_its_quiet_input_believes_a_short_leap() {
-    let mut scene = Scene::new(LEAPS_MS[0], true);
-    scene.set_clocks(0);
-    assert!(!scene.makes_next_event_late(), "an event by a right clock is late");
+fn a_question_about_the_clocks_outlasts_the_loss_of_every_leader() {
+    for (is_remote, error_ms) in
+        [false, true].into_iter().flat_map(|it| [(it, 0), (it, LEAPS_MS[0])])
+    {
+        for (running_ms, stopped) in [(26_000, 3), (27_000, 2), (28_000, 3)] {
+            let mut scene = Scene::new(LEAPS_MS[0], is_remote);
+            scene.stage.run_for(ms(running_ms));
+            NODES[..stopped].iter().for_each(|&node| scene.stage.stop(node, Stop::PowerCut));
+            scene.set_clocks(error_ms);
+            scene.stage.run_for(ms(10_000));
+            NODES[..stopped].iter().for_each(|&node| scene.stage.start(node).unwrap());
+            let is_late = scene.makes_next_event_late();
+            assert_eq!(is_late, error_ms > 0, "{is_remote} {running_ms}");
+        }
+    }
 }

@@ -248,7 +248,7 @@ impl Rehearsal {
                 let shard = task.changelog().anchor();
                 task.saved(Position { stamp: self.append(marker), shard });
             }
-            tell_of_clocks(&self.log, task);
+            tell_of_clocks(self.clocks(), task);
             trim(&mut self.log, task);
             if task.poll_regrouped() {
                 reader.subscribe();

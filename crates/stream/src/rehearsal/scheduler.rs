@@ -112,8 +112,9 @@ impl Scheduler {
             self.pending[index] = Pending::default();
         }
         self.job.tasks.insert(index, reader);
+        let clocks = self.job.clocks();
         let (reader, pending) = (&mut self.job.tasks[index], &mut self.pending[index]);
-        tell_of_clocks(&self.job.log, &mut reader.task);
+        tell_of_clocks(clocks, &mut reader.task);
         if reader.task.poll_regrouped() {
             reader.subscribe();
         }

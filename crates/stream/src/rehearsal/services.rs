@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::Tag;
+use tagline_log::{ShardClocks, Tag};
 
-use super::Tail;
+use super::{Rehearsal, Tail};
+use crate::Time;
 use crate::state::Fetch;
 use crate::task::{Fault, Task};
 
@@ -27,9 +28,17 @@ pub(super) fn answer(
     task.supply(fetch, &Vec::from_iter(wanted.cloned()))
 }
 
-pub(super) fn tell_of_clocks(log: &BTreeMap<Tag, Tail>, task: &mut Task) {
+impl Rehearsal {
+    pub(super) fn clocks(&self) -> ShardClocks {
+        let lead_s = Time::from(self.lead.wall_s) - Time::from(self.lead.logged_s);
+        let wall_ms = self.logged.saturating_add(1000 * lead_s) as u64;
+        ShardClocks { wall_ms, last_stamp: self.stamp }
+    }
+}
+
+pub(super) fn tell_of_clocks(clocks: ShardClocks, task: &mut Task) {
     while let Some(question) = task.clock_question() {
-        task.hear_of_clocks(question, log[&task.changelog()].slices.back().map(|it| it.mark), None);
+        task.hear_of_clocks(question, Some(clocks));
     }
 }
 

@@ -6,8 +6,7 @@
 //! feed stops and reads on for the slices' marks alone. Once they show that the clocks have gone back, or
 //! have stayed for a while, the feed is read again from where it stopped.
 //!
-//! The feed may be quiet, so a wait that runs out ends with a question to the shard. The task first
-//! saves a marker, whose mark shows the clocks if the task's home is that shard.
+//! The feed may be quiet, so a wait that runs out ends with a question to the shard.
 //!
 //! Nothing here is saved. A successor finds the same marks, or waits again.
 
@@ -16,7 +15,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tagline_batch::Unpacker;
-use tagline_log::{Mark, Position, ShardId, Slice, Stamp};
+use tagline_log::{Mark, Position, ShardClocks, ShardId, Slice, Stamp};
 
 use super::inputs::Input;
 use super::pacing::peek;
@@ -46,8 +45,6 @@ pub(super) struct Probation {
 struct Trial {
     shard: ShardId,
     mark: Mark,
-    /// The stamp of the shard's last slice that has been seen since.
-    heard: Stamp,
     wait: Wait,
 }
 
@@ -55,11 +52,15 @@ struct Trial {
 enum Wait {
     /// For later slices, until this time.
     Until(Duration),
-    /// For a marker beyond this place in the changelog to be saved, and then for the shard's answer.
-    ForAnswer(u64),
+    /// For the shard's answer.
+    ForAnswer,
 }
 
 impl Trial {
+    fn is_asking(&self) -> bool {
+        matches!(self.wait, Wait::ForAnswer)
+    }
+
     fn position(&self) -> Position {
         Position { stamp: self.mark.stamp, shard: self.shard }
     }
@@ -89,7 +90,7 @@ impl Probation {
     pub fn deadline(&self) -> Option<Duration> {
         let deadline = |trial: &Trial| match trial.wait {
             Wait::Until(deadline) => Some(deadline),
-            Wait::ForAnswer(_) => None,
+            Wait::ForAnswer => None,
         };
         self.trials.values().filter_map(deadline).min()
     }
@@ -116,11 +117,10 @@ impl Probation {
         if self.is_in_doubt(slice) {
             self.sight(slice, now);
         }
-        let trial = self.trials.get_mut(&feed).expect("the feed waits");
+        let trial = self.trials.get(&feed).expect("the feed waits");
         if slice.shard != trial.shard || slice.mark.stamp <= trial.mark.stamp {
             return false;
         }
-        trial.heard = trial.heard.max(slice.mark.stamp);
         let gain = wall(&slice.mark) - wall(&trial.mark);
         if gain < -TOLERANCE_MS {
             self.disprove(feed, slice.mark.stamp);
@@ -166,50 +166,38 @@ impl Task {
         let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
         let (task, shard, mark) = (self.id, slice.shard, slice.mark);
         tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
-        let trial = Trial { shard, mark, heard: mark.stamp, wait: Wait::Until(deadline) };
+        let trial = Trial { shard, mark, wait: Wait::Until(deadline) };
         self.probation.trials.insert(feed, trial);
         Ok(true)
     }
 
-    /// Has a marker written for each leap that no slice has decided in time.
+    /// Has the shard asked about each leap that no slice has decided in time.
     pub(super) fn end_probations(&mut self) {
         for (feed, trial) in &mut self.probation.trials {
             if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now)
                 && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
             {
-                (trial.wait, self.cadence.is_wanted) = (Wait::ForAnswer(self.markers.end()), true);
+                trial.wait = Wait::ForAnswer;
             }
         }
     }
 
-    fn is_asking(&self, trial: &Trial) -> bool {
-        matches!(trial.wait, Wait::ForAnswer(place) if self.markers.is_saved_to(place + 1))
-    }
-
     /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
     pub fn clock_question(&self) -> Option<Position> {
-        self.probation.trials.values().find(|it| self.is_asking(it)).map(Trial::position)
+        self.probation.trials.values().find(|it| it.is_asking()).map(Trial::position)
     }
 
-    /// Takes a shard's answer: the mark of the task's last marker there, and its nodes' clocks if it
-    /// doubts them. No mark shows those. The leap is believed unless the clocks have gone back.
-    pub fn hear_of_clocks(
-        &mut self,
-        question: Position,
-        marker: Option<Mark>,
-        doubted_ms: Option<u64>,
-    ) {
-        let is_answered = |trial: &Trial| trial.position() == question && self.is_asking(trial);
+    /// Takes a shard's answer, if it gave one. The leap is believed unless the clocks have gone back.
+    pub fn hear_of_clocks(&mut self, question: Position, clocks: Option<ShardClocks>) {
+        let is_answered = |trial: &Trial| trial.position() == question && trial.is_asking();
         let Some((&feed, trial)) = self.probation.trials.iter().find(|it| is_answered(it.1)) else {
             return;
         };
-        let marker = marker.filter(|it| it.stamp > question.stamp);
-        let clocks = doubted_ms.map(|it| it as Time).or(marker.as_ref().map(wall));
-        if clocks.is_some_and(|it| it < wall(&trial.mark) - TOLERANCE_MS) {
-            let end = marker.map_or(Stamp::ZERO, |it| it.stamp).max(trial.heard.plus(1));
-            self.probation.disprove(feed, end);
-        } else {
-            self.probation.believe(feed);
+        match clocks.filter(|it| (it.wall_ms as Time) < wall(&trial.mark) - TOLERANCE_MS) {
+            Some(clocks) => {
+                self.probation.disprove(feed, clocks.last_stamp.max(question.stamp).plus(1))
+            }
+            None => self.probation.believe(feed),
         }
         self.read_again();
     }

@@ -1,10 +1,6 @@
 //! Asking a shard what its nodes' clocks show, for a task that waits at a leap of them.
-//!
-//! The shard notes that in each slice's mark, so it is asked for the task's last marker. Clocks that
-//! have gone back too far for it to believe them show only in its status, so its leader is asked too.
 
-use tagline_log::protocol::Reply;
-use tagline_log::{Answer, CallId, Event, Mark, Position, Query};
+use tagline_log::{Answer, CallId, Failure, Position, Query, ShardClocks};
 
 use super::link::Link;
 use crate::task::Task;
@@ -13,8 +9,7 @@ pub(super) struct ClockCheck {
     /// The slice that waits.
     question: Position,
     call: CallId,
-    marker: Option<Mark>,
-    doubted_ms: Option<u64>,
+    clocks: Option<ShardClocks>,
     is_answered: bool,
 }
 
@@ -22,31 +17,17 @@ impl ClockCheck {
     /// Puts the task's question, if it has one.
     pub fn ask(link: &mut Link<'_>, task: &Task) -> Option<Self> {
         let question = task.clock_question()?;
-        let call = link.query(question.shard, Query::Describe(vec![task.changelog()]));
-        Some(Self { question, call, marker: None, doubted_ms: None, is_answered: false })
+        let call = link.query(question.shard, Query::Clocks);
+        Some(Self { question, call, clocks: None, is_answered: false })
     }
 
-    pub fn handle_event(&mut self, link: &mut Link<'_>, event: &Event) {
-        let shard = self.question.shard;
-        match event {
-            Event::Answered { call, result } if *call == self.call => match result {
-                Ok(Answer::Tags(infos)) => {
-                    self.marker = infos.first().and_then(|it| it.last);
-                    self.call = link.query(shard, Query::Leader);
-                }
-                Ok(Answer::Leader(leader)) => self.call = link.ask_for_status(leader.node),
-                // The session has retried all that could go better another time.
-                _ => self.is_answered = true,
-            },
-            Event::Told { call, reply } if *call == self.call => match reply {
-                Some(Reply::Status(status)) => {
-                    let replica = status.replicas.iter().find(|it| it.shard == shard);
-                    self.doubted_ms = replica.and_then(|it| it.clock_skew).map(|it| it.wall_ms);
-                    self.is_answered = true;
-                }
-                _ => self.call = link.query(shard, Query::Leader),
-            },
-            _ => {}
+    /// A failure is final, since the session has retried all that could go better another time.
+    pub fn handle_answer(&mut self, call: CallId, result: &Result<Answer, Failure>) {
+        if call == self.call {
+            self.is_answered = true;
+            if let Ok(Answer::Clocks(clocks)) = result {
+                self.clocks = Some(*clocks);
+            }
         }
     }
 
@@ -55,7 +36,7 @@ impl ClockCheck {
     }
 
     pub fn finish(self, task: &mut Task) {
-        task.hear_of_clocks(self.question, self.marker, self.doubted_ms);
+        task.hear_of_clocks(self.question, self.clocks);
     }
 
     pub fn close(self, link: &mut Link<'_>) {

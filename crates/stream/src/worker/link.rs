@@ -2,9 +2,8 @@
 
 use rustc_hash::FxHashMap;
 use tagline_control::TaskId;
-use tagline_log::protocol::Inquiry;
 use tagline_log::{
-    CallId, Event, NodeId, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey, WriterSpec,
+    CallId, Event, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey, WriterSpec,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,9 +25,8 @@ impl Owners {
                 self.0.get(&Handle::Writer(writer)).copied()
             }
             Event::Ended { writer, .. } => self.0.remove(&Handle::Writer(writer)),
-            Event::Answered { call, .. } | Event::Told { call, .. } => {
-                self.0.remove(&Handle::Call(call))
-            }
+            Event::Answered { call, .. } => self.0.remove(&Handle::Call(call)),
+            Event::Told { .. } => None,
         }
     }
 }
@@ -64,12 +62,6 @@ impl Link<'_> {
 
     pub fn query(&mut self, shard: ShardId, query: Query) -> CallId {
         let call = self.session.call(shard, query);
-        self.owners.0.insert(Handle::Call(call), self.task);
-        call
-    }
-
-    pub fn ask_for_status(&mut self, node: NodeId) -> CallId {
-        let call = self.session.inquire(node, Inquiry::Status);
         self.owners.0.insert(Handle::Call(call), self.task);
         call
     }

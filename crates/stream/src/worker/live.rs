@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tagline_batch::Unpacker;
 use tagline_log::{
-    AppendError, Event, Order, ReadError, ReadKey, ReadSpec, Record, Start, WriterKey,
+    Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Start,
+    WriterKey,
 };
 
 use super::clock_check::ClockCheck;
@@ -61,11 +62,15 @@ impl Live {
         self.readings.iter_mut().filter(|it| it.read == read).for_each(|it| it.is_readable = true);
     }
 
-    pub fn handle_answer(&mut self, link: &mut Link<'_>, event: &Event) {
-        self.clock_check.iter_mut().for_each(|check| check.handle_event(link, event));
-        let Event::Answered { call, result } = event else { return };
+    pub fn handle_answer(
+        &mut self,
+        link: &mut Link<'_>,
+        call: CallId,
+        result: &Result<Answer, Failure>,
+    ) {
+        self.clock_check.iter_mut().for_each(|check| check.handle_answer(call, result));
         let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
-        starts.for_each(|start| start.handle_answer(link, *call, result));
+        starts.for_each(|start| start.handle_answer(link, call, result));
     }
 
     /// When the task next needs a turn, unless the session has news for it first.

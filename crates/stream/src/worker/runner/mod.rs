@@ -240,8 +240,8 @@ impl Runner {
                 self.fetcher.handle_readable(read);
                 live.handle_readable(read);
             }
-            (Event::Answered { .. } | Event::Told { .. }, State::Running(live, _)) => {
-                live.handle_answer(link, event);
+            (Event::Answered { call, result }, State::Running(live, _)) => {
+                live.handle_answer(link, *call, result);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 if self.waits_for_claim(link) {
