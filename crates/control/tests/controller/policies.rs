@@ -113,3 +113,32 @@ fn a_restored_catalog_gets_ahead_of_the_version_that_a_shard_has_seen() {
     assert!(world.catalog.version > seen);
     assert!(world.policies[&HOME].version > seen);
 }
+
+#[test]
+fn a_job_that_waits_for_the_name_of_a_deleted_stream_starts_under_a_later_controller() {
+    let mut world = World::new(1);
+    world.edit(create("out")).unwrap();
+    world.dead_shard = Some(HOME);
+    assert_eq!(world.edit_with_token(1 << 41, Edit::DeleteStream("out".into())), None);
+    let (plan, input_retention) = (plan(1, 0), None);
+    let start = Edit::StartJob { plan, input_retention, keeps_standbys: false, reprocess: false };
+    for _ in 0..2 {
+        assert_eq!(world.edit_with_token(1 << 40, start.clone()), None);
+        world.run(millis(3000));
+        assert!(world.catalog.stream("out").is_none() && world.catalog.jobs.is_empty());
+        world.replace_controller();
+    }
+    world.dead_shard = None;
+    world.run(millis(100));
+    world.edit_with_token(1 << 40, start).expect("an answer").unwrap();
+    assert!(world.catalog.stream("out").is_some());
+}
+
+#[test]
+fn a_name_is_free_as_soon_as_its_deletion_is_confirmed() {
+    let mut world = World::new(0);
+    for _ in 0..3 {
+        world.edit(create("orders")).unwrap();
+        world.edit(Edit::DeleteStream("orders".into())).unwrap();
+    }
+}
