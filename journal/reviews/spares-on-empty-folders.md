@@ -18,4 +18,4 @@ a shard now [stops](../bugs/unmounted-spare-nodes-found-a-shard.md) if old disks
 - The mark for young shards outlasts the news of another process of the node. If that process ran on the real disk and held such a shard, the empty folder's replica is trusted wrongly. It has lost its first life by then,
   so it polls like any old disk, and a record is lost only if a second disk of that shard is lost too.
 
-**Seen on the way.** `simulate room --seed 7032` fails: a follower with a nearly full disk stays three entries behind. It fails in the same way at `b90fd23`, and was not looked into.
+**Seen on the way.** `simulate room --seed 7032` fails: a follower with a nearly full disk stays three entries behind. It fails in the same way at `b90fd23`, and turned out to be [a fault of the test](../bugs/room-run-ends-before-its-last-trim.md).

@@ -21,12 +21,20 @@ pub fn audit(world: &mut World, history: &SharedHistory) -> Result<(), Breach> {
     audit_with(world, history, |_, _| Ok(false))
 }
 
-/// The same for a run that may end on full disks. `make_room` is given the shards that have taken no
-/// record in all the time allowed. If it says that it has made room for them, they get one more chance.
+/// What has not happened in all the time allowed, perhaps because disks are full.
+pub(crate) enum Overdue {
+    /// These shards have not taken the audit's record.
+    Records(Vec<ShardId>),
+    /// Some replica has not applied what its leader has.
+    Replicas,
+}
+
+/// The same for a run that may end on full disks. If `make_room` says that it has made room for what
+/// is overdue, that gets one more chance.
 pub(crate) fn audit_with(
     world: &mut World,
     history: &SharedHistory,
-    make_room: impl FnOnce(&mut World, &[ShardId]) -> Result<bool, Breach>,
+    mut make_room: impl FnMut(&mut World, Overdue) -> Result<bool, Breach>,
 ) -> Result<(), Breach> {
     expect(world, "stray requests to arrive", |world| !world.has_strays())?;
     let shards: Vec<_> = world.topology().shards.keys().copied().collect();
@@ -42,7 +50,7 @@ pub(crate) fn audit_with(
     };
     if let Err(breach) = expect_records(world) {
         probes.retain(|&(_, record)| history.borrow()[record].settled.is_none());
-        if !make_room(world, &Vec::from_iter(probes.iter().map(|&(shard, _)| shard)))? {
+        if !make_room(world, Overdue::Records(probes.iter().map(|&(shard, _)| shard).collect()))? {
             return Err(breach);
         }
         expect_records(world)?;
@@ -52,9 +60,18 @@ pub(crate) fn audit_with(
         history.records.iter().flat_map(|it| &it.slices).map(|&(tag, ..)| tag).collect()
     };
     let mut names = Vec::from_iter(written(&history.borrow()));
-    let tags = describe(world, history, user, &names)?;
+    let mut tags = describe(world, history, user, &names)?;
     // A replica that has yet to apply a trim would start a read that it cannot finish.
-    expect(world, "every replica to apply what its leader has", |world| is_level(world))?;
+    let expect_level = |world: &mut World| {
+        expect(world, "every replica to apply what its leader has", |world| is_level(world))
+    };
+    if let Err(breach) = expect_level(world) {
+        if !make_room(world, Overdue::Replicas)? {
+            return Err(breach);
+        }
+        tags = describe(world, history, user, &names)?;
+        expect_level(world)?;
+    }
     // Checksums catch all that the simulator does to disks and messages, so only a state machine
     // that is not deterministic could make a replica halt, or differ from another.
     expect(world, "no replica to have diverged", |world| {

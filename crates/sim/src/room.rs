@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::store::{Disk, StoreConfig};
 use tagline_log::{Command, NodeId, ShardId, Stamp, Tag};
 
-use crate::audit::{PATIENCE, audit_with, expect, is_level};
+use crate::audit::{Overdue, PATIENCE, audit_with, expect, is_level};
 use crate::nemesis::Nemesis;
 use crate::{Breach, ClientId, Fate, Promise, RecordId, SharedHistory, Stop, User, World, ms};
 
@@ -69,7 +69,7 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
     }
     flood.expect_catching_up(world)?;
     expect(world, "every call to be answered", |world| world.client(user).is_settled())?;
-    audit_with(world, history, |world, shards| flood.trim_if_filled(world, shards))
+    audit_with(world, history, |world, overdue| flood.trim_if_filled(world, overdue))
 }
 
 impl Flood<'_> {
@@ -106,36 +106,46 @@ impl Flood<'_> {
     }
 
     /// Replicas must catch up with no further trim, unless records that are still kept fill their
-    /// disks. Only then is there one more, after which the audit excuses nobody.
+    /// disks. Only then is there one more, after which they explain nothing.
     fn expect_catching_up(&self, world: &mut World) -> Result<(), Breach> {
         if world.run_until(PATIENCE, |world| is_level(world)) {
             return Ok(());
         }
-        // A follower is left behind once a third of its reserve is gone.
-        let limit_bytes = StoreConfig::tiny().low_space_bytes / 3 * 2;
-        for (&shard, placement) in &world.topology().shards {
-            let applied = |node| world.replica(node, shard).map(|replica| replica.applied);
-            let most = placement.replicas.iter().map(|&node| applied(node)).max().flatten();
-            let mut behind = placement.replicas.iter().filter(|&&node| applied(node) < most);
-            if let Some(node) = behind.find(|&&node| !self.has_filled(world, node, limit_bytes)) {
-                let story = format!("node {node} should have room for shard {shard}, but lags");
-                return Err(Breach { promise: Promise::Progress, story });
-            }
+        if let Some((node, shard)) = self.lagging_with_room(world) {
+            let story = format!("node {node} should have room for shard {shard}, but lags");
+            return Err(Breach { promise: Promise::Progress, story });
         }
         self.keep_trimming(world);
         Ok(())
     }
 
+    /// A replica that is behind although records that are still kept do not fill its disk.
+    fn lagging_with_room(&self, world: &World) -> Option<(NodeId, ShardId)> {
+        // A follower is left behind once a third of its reserve is gone.
+        let limit_bytes = StoreConfig::tiny().low_space_bytes / 3 * 2;
+        world.topology().shards.iter().find_map(|(&shard, placement)| {
+            let applied = |node| world.replica(node, shard).map(|replica| replica.applied);
+            let most = placement.replicas.iter().map(|&node| applied(node)).max().flatten();
+            let mut behind = placement.replicas.iter().filter(|&&node| applied(node) < most);
+            Some((*behind.find(|&&node| !self.has_filled(world, node, limit_bytes))?, shard))
+        })
+    }
+
     /// A shard must take a record with no further trim, unless records that are still kept leave no
-    /// majority of its replicas with room. Trims once more if that excuses all of `shards`.
-    fn trim_if_filled(&self, world: &mut World, shards: &[ShardId]) -> Result<bool, Breach> {
+    /// majority of its replicas with room. So must each replica, unless they fill its own disk. Trims
+    /// once more if that excuses all that is overdue.
+    fn trim_if_filled(&self, world: &mut World, overdue: Overdue) -> Result<bool, Breach> {
         let limit_bytes = StoreConfig::tiny().low_space_bytes;
-        let is_excused = |shard| {
+        let is_full = |shard: &ShardId| {
             let replicas = &world.topology().shards[shard].replicas;
             let filled = replicas.iter().filter(|&&node| self.has_filled(world, node, limit_bytes));
             2 * filled.count() >= replicas.len()
         };
-        if shards.is_empty() || !shards.iter().all(is_excused) {
+        let is_excused = match overdue {
+            Overdue::Records(shards) => !shards.is_empty() && shards.iter().all(is_full),
+            Overdue::Replicas => self.lagging_with_room(world).is_none(),
+        };
+        if !is_excused {
             return Ok(false);
         }
         self.keep_trimming(world);

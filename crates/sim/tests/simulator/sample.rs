@@ -90,6 +90,12 @@ fn a_run_that_ends_with_kept_records_filling_a_majority_passes_after_one_more_tr
 }
 
 #[test]
+fn a_run_whose_last_record_leaves_a_filled_follower_behind_passes_after_one_more_trim() {
+    let breaches = Trial { subject: Subject::Room, ..Trial::new(7032) }.run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+#[test]
 fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
     let breaches = Trial { subject: Subject::Minority, ..Trial::new(237) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
