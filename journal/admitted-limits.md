@@ -6,7 +6,7 @@ Each that is *open* still loses data, gives a wrong answer or stops work until a
 | | the limit | now |
 | --- | --- | --- |
 | 1 | One replica gone and another restarted | **Open** after a crash, and [no fix exists](bugs/one-replica-gone-and-another-crashed.md). |
-| 2 | A wiped or rolled-back majority goes unnoticed | A wiped one [stops and says so](bugs/unmounted-disks-of-one-shard.md), and so does a rolled-back one that the catalog knows better. **Open:** [short rollbacks](bugs/shard-rolled-back-whole.md) and [the loss itself](bugs/majority-of-disks-destroyed.md), which have no fix, and [old disks that are mounted over folders that have caught up](bugs/unmounted-spare-nodes-found-a-shard.md). |
+| 2 | A wiped or rolled-back majority goes unnoticed | A wiped one [stops and says so](bugs/unmounted-disks-of-one-shard.md), and so does a rolled-back one that the catalog knows better. **Open:** [short rollbacks](bugs/shard-rolled-back-whole.md) and [the loss itself](bugs/majority-of-disks-destroyed.md), which have no fix, and some [old disks that are mounted over folders that have caught up](bugs/unmounted-spare-nodes-found-a-shard.md). |
 | 3 | Founders with empty folders make a new cluster | Refused if `/etc/fstab` lists the disk. **[Open](bugs/founders-on-empty-folders.md)** otherwise. |
 | 4 | Restores | The exceptions for [workers](bugs/worker-keeps-lost-plan.md), [added shards and nodes](bugs/workers-keep-shards-that-a-restore-undid.md), [producers](bugs/producer-dies-when-topic-is-made-again.md), [mixed files](bugs/files-from-undone-history.md) and [a restore within a second](bugs/restore-within-a-second.md) are fixed. A restore from different moments stops and says so. **Open:** [an undone disk](bugs/old-disk-from-before-a-restore.md), [a machine's memory](bugs/machine-restored-with-its-memory.md), and [consumers without epochs or metadata](bugs/consumer-skips-after-restore.md). |
 | 5 | Clocks that look right are right | Valid events are refused for now, and no longer rejected. **Open:** clocks that [stay ahead](bugs/clock-step-during-failover.md), and a producer that [is held up](bugs/clocks-stand-still.md). Neither has a fix. |
