@@ -15,6 +15,17 @@ The skip then went ahead, and `status` said that the entry's appends had never b
 **Cost, and what remains.** A replica that merely lags now calls for `--force` too. That takes no second fault: a leader halts as soon as one follower has its bad entry, and may never send it to the other.
 One on an old disk that is then sent the bad entry by a peer stops there like the others, and nothing shows that it once applied it.
 
+## After a restart (open)
+
+**How it shows.** A leader applies and acknowledges an entry, and all three replicas restart before their next checkpoint. If none can decode the entry now, all stop there. `status` says that its appends were never acknowledged,
+and the command asks for no `--force`. The entry's records are lost, and so are the producer's later ones. That takes damage to every copy before it is sealed, or a build that cannot decode what the last one wrote.
+
+**Cause.** A restart goes back to a checkpoint, so a halt shows only that the replica has not applied the entry in this life.
+
+**No fix was tried.** The command could demand `--force` for an entry from before a replica's start. That needs a field in the status, and would call for `--force` whenever a halted shard has been restarted.
+
+**Test.** `known_issue_a_skip_needs_no_force_if_the_replica_that_applied_the_entry_has_restarted`, in `crates/log/tests/cluster/skips.rs`.
+
 ## With `--force` (open)
 
 **How it shows.** A halted follower goes on acknowledging entries, so the leader commits and answers later ones. After the skip these are applied to a state that lacks the skipped entry.

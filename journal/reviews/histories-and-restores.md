@@ -15,7 +15,7 @@
 | A replica that counts as warm after a restore | None found by reading. Warmth needs a living leader in the term of the last applied entry, and a restore ends that term. |
 | Growth of lineages | They are limited to 4,096 terms and 256 branches. |
 
-Not tried: `--force-join` beside milestones. By reading, two nodes that both miss the replacement of all others heed only each other (`Context::heeds`), until one is
+`--force-join` beside milestones was [tried later](overrides.md). By reading, two nodes that both miss the replacement of all others heed only each other (`Context::heeds`), until one is
 started with the address of a present node.
 
 ## Tests that were changed

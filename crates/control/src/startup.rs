@@ -159,18 +159,19 @@ impl Startup {
             }
             let mut shards = topology.shards.values();
             is_new
-                || self.force_join
                 || 2 * voters.len() > others.len()
                 || shards.any(|place| is_most_of(voters, &place.replicas, self.node))
         };
         let mut clusters = clusters_that_have_run(answers);
-        clusters.retain(|_, (topology, voters)| is_backed(topology, voters));
+        clusters.retain(|_, (topology, voters)| self.force_join || is_backed(topology, voters));
         let found = clusters.keys().next().copied();
         clusters.retain(|cluster, _| self.accepts(cluster));
         match (clusters.pop_first(), found) {
-            (Some((cluster, (topology, _))), _) if clusters.is_empty() => {
+            (Some((cluster, (topology, voters))), _) if clusters.is_empty() => {
+                // The flag may be left over from another loss. It gives up nothing unless it is needed.
+                let is_forced = !is_backed(topology, &voters);
                 // Even a node that holds no replica: what it is given goes when its disk is mounted.
-                let has_lost = topology.nodes.contains_key(&self.node) && !self.force_join;
+                let has_lost = topology.nodes.contains_key(&self.node) && !is_forced;
                 match self.start(cluster, topology) {
                     Step::Start(..) if has_lost && *folder == FolderState::Empty => {
                         Step::Rejoin(cluster.clone(), topology.clone())

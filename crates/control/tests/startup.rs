@@ -186,6 +186,10 @@ fn a_new_disk_rejoins_beside_its_shards_other_replicas_although_drained_nodes_ar
 fn an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced() {
     assert!(matches!(step_on_a_new_disk(&[1, 2, 4, 5], false), Step::Rejoin(..)));
     assert!(matches!(step_on_a_new_disk(&[1], true), Step::Start(..)));
+    assert!(
+        matches!(step_on_a_new_disk(&[1, 2, 4, 5], true), Step::Rejoin(..)),
+        "it needs no force"
+    );
 }
 
 #[test]

@@ -112,6 +112,25 @@ pub(crate) fn clock_notice(shards: &[ShardStatus]) -> Option<String> {
     shards.iter().find_map(|shard| Some(format!("on shard {}, {}", shard.id, shard.clock_notice?)))
 }
 
+/// Fails if the clocks that these shards have yet to believe cannot all be right. `status` shows
+/// only one shard's, and an operator who has checked those has not confirmed another time.
+pub fn check_clocks_agree(unconfirmed: &[(ShardId, ClockSkew)]) -> Result<(), String> {
+    /// An idle shard's reading can be a minute old.
+    const TOLERANCE_MS: u64 = 5 * 60_000;
+    let clocks = unconfirmed.iter().map(|(shard, skew)| (skew.wall_ms, shard));
+    match clocks.clone().min().zip(clocks.max()) {
+        Some(((early_ms, early), (late_ms, late))) if late_ms - early_ms > TOLERANCE_MS => {
+            Err(format!(
+                "the clocks of shard {late}'s nodes are {} minutes ahead of those of shard \
+                 {early}'s, so some are wrong, and none was accepted. Put them right, and run this \
+                 again",
+                (late_ms - early_ms) / 60_000
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// One job.
 #[derive(Clone, Debug, Serialize)]
 pub struct JobStatus {

@@ -37,6 +37,19 @@ fn publish_numbered(trio: &mut Trio, texts: [&'static str; 3]) {
     }
 }
 
+fn spoil_on_disk(trio: &mut Trio, node: NodeId) {
+    trio.edit_disk(node, |store, mut found| {
+        let is_harmed = |entry: &mut Entry| {
+            let mut data = entry.data.to_vec();
+            let is_found = flip(&mut data, b"poison");
+            entry.data = data.into();
+            is_found
+        };
+        let first = found.entries.iter_mut().position(is_harmed).unwrap();
+        store.append(SHARD, found.entries.split_off(first));
+    });
+}
+
 /// No check of an entry as it arrives can prevent this.
 #[test]
 #[should_panic(expected = "a record of a later entry is lost")]
@@ -46,16 +59,7 @@ fn known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_t
     publish_numbered(&mut trio, ["before", "poison", "after"]);
     NODES.into_iter().for_each(|node| trio.cut_power(node));
     for node in [second, third] {
-        trio.edit_disk(node, |store, mut found| {
-            let is_harmed = |entry: &mut Entry| {
-                let mut data = entry.data.to_vec();
-                let is_found = flip(&mut data, b"poison");
-                entry.data = data.into();
-                is_found
-            };
-            let first = found.entries.iter_mut().position(is_harmed).unwrap();
-            store.append(SHARD, found.entries.split_off(first));
-        });
+        spoil_on_disk(&mut trio, node);
     }
     // The leader stays only to answer the polls of the others.
     trio.network = Box::new(|_, envelope| !is_a("State", envelope));
@@ -87,4 +91,25 @@ fn an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped()
     NODES.into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
     trio.publish("after");
     trio.expect_everywhere(&["before", "after"]);
+}
+
+/// A restart goes back to a checkpoint, so that replica stops at the entry like the others.
+#[test]
+#[should_panic(expected = "an acknowledged record is lost")]
+fn known_issue_a_skip_needs_no_force_if_the_replica_that_applied_the_entry_has_restarted() {
+    let mut trio = Trio::new();
+    trio.run(300);
+    publish_numbered(&mut trio, ["before", "poison", "after"]);
+    for node in NODES {
+        trio.cut_power(node);
+        spoil_on_disk(&mut trio, node);
+    }
+    NODES.into_iter().for_each(|node| trio.start(node));
+    trio.wait_for("all to halt", |it| NODES.iter().all(|&node| halted_at(it, node).is_some()));
+    let index = halted_at(&trio, NODES[0]).unwrap();
+    assert!(NODES.iter().all(|&node| halted_at(&trio, node) == Some(index)));
+    NODES.into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
+    trio.publish("unnumbered");
+    let kept = trio.read(trio.leader().unwrap()).unwrap();
+    assert!(kept.contains(&"poison".into()), "an acknowledged record is lost: {kept:?}");
 }

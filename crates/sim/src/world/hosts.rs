@@ -98,6 +98,13 @@ impl World {
     /// Starts a node that is not running, on whatever its disk holds. Its command line may name
     /// any topology that there has ever been.
     pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
+        // A real node learns from its peers' topology that it is not new.
+        let is_listed = self.topology().nodes.contains_key(&node_on(id));
+        self.start_as(id, is_listed && self.hosts[&id].life > 0)
+    }
+
+    /// The same, but the caller says whether an empty folder stands for a lost disk.
+    pub fn start_as(&mut self, id: NodeId, has_had_disk: bool) -> Result<(), StartError> {
         let config = NodeConfig {
             identity: Identity {
                 cluster: tagline_log::ClusterIdentity::new("simulated", 1),
@@ -107,11 +114,9 @@ impl World {
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: self.tuning.clone(),
         };
-        let is_listed = self.topology().nodes.contains_key(&node_on(id));
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
-        // A real node learns from its peers' topology that it is not new.
-        if host.life > 0 && is_listed && Store::inspect(&host.disk)? == FolderState::Empty {
+        if has_had_disk && Store::inspect(&host.disk)? == FolderState::Empty {
             Store::mark_as_lost(&host.disk)?;
         }
         let seed = self.rng.random();

@@ -16,6 +16,7 @@ mod majorities;
 mod moves;
 mod one_way_cuts;
 mod overload;
+mod overrides;
 mod packets;
 mod planted;
 mod quiescence;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use tagline_control::Admin;
-use tagline_control::status::ShardStatus;
+use tagline_control::status::{ShardStatus, check_clocks_agree};
 use tagline_log::{ClockNotice, ClockSkew, Command};
 
 use crate::ClusterArg;
@@ -31,7 +31,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn accept(admin: &Admin) -> anyhow::Result<()> {
     let shards = admin.status().await.shards;
-    for (shard, skew) in shards.iter().filter_map(|shard| Some((shard.id, unconfirmed(shard)?))) {
+    let doubts = Vec::from_iter(shards.iter().filter_map(|it| Some((it.id, unconfirmed(it)?))));
+    check_clocks_agree(&doubts).map_err(anyhow::Error::msg)?;
+    for &(shard, skew) in &doubts {
         let call = admin.client().call(shard, Command::AcceptClocks(skew.wall_ms));
         call.await.with_context(|| format!("shard {shard} has not accepted the clocks"))?;
         let [from, to] = [skew.logged_ms, skew.wall_ms].map(|ms| time(ms as i64));
@@ -41,7 +43,7 @@ async fn accept(admin: &Admin) -> anyhow::Result<()> {
         let id = shard.id;
         ensure!(shard.leader.is_some(), "shard {id} has no leader; run this again when it has one");
     }
-    if shards.iter().all(|shard| unconfirmed(shard).is_none()) {
+    if doubts.is_empty() {
         line("every shard already follows its nodes' clocks")?;
     }
     Ok(())

@@ -1,0 +1,25 @@
+# `--force-join` outlasts the loss that it was given for
+
+The guide says to start a node with it once. But it can be a key in `tagline.toml`, which `deploy/cluster` keeps, and nothing shows that it is still there.
+
+## While most nodes answer (fixed)
+
+**How it showed.** In the simulator. Two of five nodes still had the flag, and booted before their disks were mounted. The other three all answered, so nothing needed forcing.
+Their shard followed its third replica, which lagged, and went on without an acknowledged record. Without the flag it stops until the disks are back.
+
+**Cause.** The flag did two things. It ended the wait for a majority, and it left out the [note of a loss](unmounted-disks-of-one-shard.md). It did the second even if there was no wait to end.
+
+**Fix.** The note is left out only if the node could not have joined without the flag.
+
+**Tests.** `a_force_join_that_is_left_in_the_options_gives_up_nothing_while_most_nodes_answer` in `crates/sim/tests/simulator/overrides.rs`, and `an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced`.
+
+**Cost.** If several empty nodes are forced, the later ones may find a majority, and then leave the note. A shard that is mostly on those stops until `tagline node vouch`, as it did if only the first were forced.
+
+## While few answer (open)
+
+If most nodes are empty, or are only slower to boot, a flag that was left acts just as one that was meant. The node has the same options, folder and answers in both cases.
+The shard's milestone still stops it, if the catalog has one that the laggard lacks.
+
+The cure is for a forced node to leave the note as well, so that only a vouch gives records up. That was not tried. It would end the promise that `--force-join` goes on with what is left, which a test on real processes demands.
+
+**Test.** `known_issue_a_force_join_that_is_left_in_the_options_acts_again_while_few_nodes_answer`.

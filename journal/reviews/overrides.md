@@ -1,0 +1,17 @@
+# Review of what an operator is advised to do, other than to vouch
+
+The question was whether an override lasts longer or reaches further than the operator meant. Five cases were found. Two are fixed, and nobody else has tried to break those fixes. None was shown on real processes.
+
+| what the operator does | result |
+| --- | --- |
+| Leaves `--force-join` in two nodes' options. They boot unmounted while all others answer. | **Their shard went on without a record.** [Fixed](../bugs/force-join-outlasts-its-loss.md). |
+| The same, while few others answer. | **It still does.** [Open](../bugs/force-join-outlasts-its-loss.md#while-few-answer-open). |
+| Forces two empty replicas to join a laggard that lacks the shard's milestone. | The shard says that it was rolled back, and serves no call (`a_forced_join_does_not_override_a_milestone`). The test tells the nodes of the milestone as they start. |
+| Replaces a machine, which later comes back while the newcomers boot unmounted. | **Their shard goes on without a record.** [Open](../bugs/replacement-takes-itself-for-new.md). |
+| Accepts the clocks that `status` shows, while another shard's are wrong. | **The wrong time was accepted too.** [Fixed](../bugs/clock-accept-takes-an-unseen-time.md). |
+| Accepts the clocks, which then step. | By reading, an acceptance is one command, and holds only for a reading from 5 s before to five minutes after the confirmed one. |
+| Accepts clocks that have come back from a time that was believed. | By reading, that also ends the warning that watermarks may be ahead, or keeps it from appearing. It was left so. |
+| Skips an entry at which every replica has stopped since a restart. | **Acknowledged records are lost without `--force`.** [Open](../bugs/forced-skip-loses-later-records.md#after-a-restart-open). This was shown on three nodes without I/O, since the simulator cannot spoil an entry. |
+| Orders a skip that finds no majority. | By reading, the order names one index, and lapses after 1,000 ticks or when a peer offers its state. A skip that a leader has already logged can commit later, like any entry. |
+| Removes a node. | By reading, that is refused while the node is a holder of any shard, and its id is never given out again. |
+| Backs up and restores as the guide says. | Only the guide and the checks of histories were read. A restore sets no override, and nothing new was found. |
