@@ -61,13 +61,15 @@ impl Admin {
 
     /// Gives an operator's word for a node's disk. The peers that it waits for are told first: one
     /// that is only cut off from it may hold the record of a clean stop, which is about to be stale.
-    pub async fn vouch(&self, node: NodeId) -> Result<Reply, Failure> {
+    /// Unless it `is_forced`, the node [may refuse](Inquiry::VouchIfSafe).
+    pub async fn vouch(&self, node: NodeId, is_forced: bool) -> Result<Reply, Failure> {
         let replicas = self.client().status(node).await?.replicas;
         let silent = BTreeSet::from_iter(replicas.into_iter().flat_map(|it| it.waiting_for));
         let hasty = self.client().with_patience(WITNESS_LIMIT);
         join_all(silent.into_iter().map(|peer| hasty.inquire(peer, Inquiry::ForgetStop(node))))
             .await;
-        self.client().inquire(node, Inquiry::Vouch).await
+        let inquiry = if is_forced { Inquiry::Vouch } else { Inquiry::VouchIfSafe };
+        self.client().inquire(node, inquiry).await
     }
 
     /// Why stopping one more process now would cost more than it must. Empty if all is at rest.

@@ -142,6 +142,9 @@ pub enum Inquiry {
     /// Says that an operator is about to vouch for this peer, so that the record of its last clean
     /// stop will be out of date. Gets [`Reply::Status`].
     ForgetStop(crate::NodeId),
+    /// A [`Vouch`](Self::Vouch), unless that would [endanger](NodeStatus::endangered_by_vouch) a
+    /// replica. Gets [`Reply::Status`], which names such a replica if nothing was done.
+    VouchIfSafe,
 }
 
 /// The outcome of an [`Inquiry`].

@@ -33,9 +33,12 @@ impl NodeStatus {
     /// answered, although the node's disk is known not to be current.
     pub fn endangered_by_vouch(&self) -> Option<&ReplicaStatus> {
         let is_outdated = self.replicas.iter().any(|it| it.has_lost || it.is_rolled_back);
-        // One that has a leader needs no vouch, and one that awaits the only copy refuses it.
+        // One that awaits the only copy refuses a vouch. One that has a leader needs none, unless it
+        // has lost entries, and then the peer that it waits for may be that very leader.
         let would_stop_waiting = |it: &&ReplicaStatus| {
-            !it.waiting_for.is_empty() && it.leader.is_none() && !it.awaits_only_copy
+            !it.waiting_for.is_empty()
+                && (it.leader.is_none() || it.has_lost)
+                && !it.awaits_only_copy
         };
         self.replicas.iter().find(would_stop_waiting).filter(|_| is_outdated)
     }

@@ -41,6 +41,7 @@ impl Screen {
             Request::Inquire(
                 id,
                 Inquiry::Vouch
+                | Inquiry::VouchIfSafe
                 | Inquiry::ForgetStop(_)
                 | Inquiry::StepDown
                 | Inquiry::PrepareToStop

@@ -115,8 +115,11 @@ impl Node {
         let reply = match inquiry {
             Inquiry::Topology => Reply::Topology(self.context.topology.clone()),
             Inquiry::Status => Reply::Status(self.status()),
-            Inquiry::Vouch if !self.context.begin_writing() => return,
-            Inquiry::Vouch => {
+            Inquiry::VouchIfSafe if self.status().endangered_by_vouch().is_some() => {
+                Reply::Status(self.status())
+            }
+            Inquiry::Vouch | Inquiry::VouchIfSafe if !self.context.begin_writing() => return,
+            Inquiry::Vouch | Inquiry::VouchIfSafe => {
                 self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
                 Reply::Status(self.status())
             }

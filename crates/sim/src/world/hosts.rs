@@ -245,6 +245,12 @@ impl World {
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
     }
 
+    /// The same without `--force`, so that the node may refuse.
+    pub fn vouch_if_safe(&mut self, id: NodeId) {
+        let request = Request::Inquire(RequestId(0), Inquiry::VouchIfSafe);
+        self.tell_node(id, Input::Request(CONSOLE, request));
+    }
+
     /// Tells a node that an operator is about to vouch for `peer`, as the command does if it can.
     pub fn announce_vouch(&mut self, id: NodeId, peer: NodeId) {
         let request = Request::Inquire(RequestId(0), Inquiry::ForgetStop(peer));

@@ -9,9 +9,7 @@ use crate::stage::{HOME, NODES, ORDERS, Stage};
 fn try_to_vouch(stage: &mut Stage, node: NodeId) -> Option<(ShardId, Vec<NodeId>)> {
     let status = stage.node(node).unwrap().status();
     let refusal = status.endangered_by_vouch().map(|it| (it.shard, it.waiting_for.clone()));
-    if refusal.is_none() {
-        stage.vouch(node);
-    }
+    stage.vouch_if_safe(node);
     stage.run_for(ms(3000));
     refusal
 }
@@ -78,4 +76,109 @@ fn a_disk_may_be_vouched_for_beside_a_silent_peer_unless_one_of_its_shards_was_r
     status.replicas[0].is_rolled_back = true;
     status.replicas[0].leader = Some(NODES[2]);
     assert_eq!(status.endangered_by_vouch().map(|it| it.shard), Some(ShardId(1)));
+}
+
+/// The command looks at the node first, and may then spend a second on peers that do not answer.
+#[test]
+fn a_vouch_is_refused_if_the_only_copy_has_fallen_silent_since_the_command_looked() {
+    let mut stage = Stage::group(3);
+    let ([leader, wiped, laggard, ..], writer) = (NODES, stage.writer(HOME));
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(500));
+    stage.cut(leader, laggard);
+    stage.save(writer, ORDERS);
+    stage.restart(wiped, |disk| disk.wipe());
+    stage.offer_topology(wiped);
+    stage.step_until(|it| it.replica(wiped, HOME).is_some_and(|it| it.role != Role::Returning));
+    stage.isolate(leader);
+    assert_eq!(stage.node(wiped).unwrap().status().endangered_by_vouch(), None);
+    stage.run_for(ms(1000));
+    stage.vouch_if_safe(wiped);
+    stage.run_for(ms(3000));
+    stage.finish();
+}
+
+#[test]
+fn a_wiped_replica_refuses_a_vouch_while_it_waits_for_the_node_that_it_still_takes_for_its_leader()
+{
+    let mut stage = Stage::group(3);
+    let ([leader, wiped, ..], writer) = (NODES, stage.writer(HOME));
+    stage.save(writer, ORDERS);
+    NODES[1..3].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.run_for(ms(3000));
+    stage.step_until(|it| it.replica(wiped, HOME).unwrap().waiting_for.contains(&leader));
+    assert_eq!(stage.replica(wiped, HOME).unwrap().leader, Some(leader));
+    stage.vouch_if_safe(wiped);
+    stage.step_until(|it| it.replica(wiped, HOME).unwrap().waiting_for.is_empty());
+    assert!(stage.replica(wiped, HOME).unwrap().has_lost, "the vouch was taken");
+    assert_eq!(try_to_vouch(&mut stage, wiped), None, "the leader has answered");
+    stage.finish();
+}
+
+#[test]
+fn a_crashed_replica_whose_peer_is_gone_for_good_is_vouched_for_without_force() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.stop(NODES[2], Stop::PowerCut);
+    stage.restart(NODES[1], |_| {});
+    stage.run_for(ms(3000));
+    assert_eq!(stage.role(NODES[1]), Role::Returning);
+    assert_eq!(try_to_vouch(&mut stage, NODES[1]), None);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+}
+
+#[test]
+fn a_vouch_is_refused_beside_a_silent_peer_once_late_mounts_have_stopped_a_shard() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    let mut old_disks = Vec::new();
+    stage.run_for(ms(500));
+    for &node in &NODES[3..] {
+        stage.restart(node, |disk| old_disks.push((node, disk.snapshot())));
+    }
+    stage.move_to(&[NODES[3], NODES[2], NODES[4]]);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(500));
+    NODES[2..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    old_disks.iter().for_each(|(node, old)| stage.disk(*node).restore(old));
+    start(&mut stage, &NODES[2..]);
+    assert_eq!(stage.role(NODES[3]), Role::Stranded, "`status` advises a vouch");
+    NODES[2..].iter().for_each(|&node| stage.stop(node, Stop::Kill));
+    start(&mut stage, &NODES[3..]);
+    NODES[3..].iter().for_each(|&node| drop(try_to_vouch(&mut stage, node)));
+    assert_eq!(stage.leader(HOME), None, "the shard goes on without its only copy");
+    start(&mut stage, &NODES[2..3]);
+    stage.wait_for("an answer", |it| !it.replica(NODES[3], HOME).unwrap().awaits_only_copy);
+    assert_eq!(try_to_vouch(&mut stage, NODES[3]), None);
+    stage.finish();
+}
+
+/// Such a loss is not stored, so after a restart the node knows of it only once its peers have answered.
+#[test]
+#[should_panic(expected = "the shard goes on without an acknowledged record")]
+fn known_issue_a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 2, replicas: 3 }, None);
+    let mut old_disks = Vec::new();
+    stage.run_for(ms(500));
+    for &node in &NODES[3..] {
+        stage.restart(node, |disk| old_disks.push((node, disk.snapshot())));
+    }
+    stage.move_to(&[NODES[3], NODES[2], NODES[4]]);
+    let writer = stage.writer(ShardId(1));
+    stage.run_for(ms(500));
+    stage.isolate(NODES[2]);
+    stage.save(writer, Tag::local(ShardId(1), 100, 0));
+    stage.kill(writer.user);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.heal();
+    old_disks.iter().for_each(|(node, old)| stage.disk(*node).restore(old));
+    start(&mut stage, &NODES[2..]);
+    assert_eq!(stage.role(NODES[3]), Role::Stranded, "`status` advises a vouch");
+    assert_eq!(try_to_vouch(&mut stage, NODES[3]), Some((ShardId(1), vec![NODES[1]])));
+    NODES[2..].iter().for_each(|&node| stage.stop(node, Stop::Kill));
+    start(&mut stage, &NODES[2..4]);
+    NODES[2..4].iter().for_each(|&node| drop(try_to_vouch(&mut stage, node)));
+    assert_eq!(stage.leader(ShardId(1)), None, "the shard goes on without an acknowledged record");
 }

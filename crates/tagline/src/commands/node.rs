@@ -14,7 +14,6 @@ use tagline_control::{
     Admin, AdminError, Agent, Edit, Founder, Node, WorkerId, default_shards, genesis,
 };
 use tagline_kafka::{Door, Host};
-use tagline_log::protocol::Reply;
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
     ClusterId, Command, Foreign, Membership, NodeConfig, NodeId, NodeStatus, Role, Server,
@@ -27,7 +26,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::mounts::check_mounted;
 use super::next_second::time_to_wait;
-use super::silent_peers::check_for_silent_peers;
+use super::silent_peers::vouch;
 use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
 use crate::output::line;
@@ -127,14 +126,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (Some(args), _) => serve(args).await,
         (None, Some(Action::Vouch { id, force, cluster })) => {
             let admin = cluster.connect().await?;
-            if !force {
-                check_for_silent_peers(&admin, NodeId(id)).await?;
-            }
-            let reply = admin.vouch(NodeId(id)).await;
-            let reply = reply.ok().with_context(|| format!("node {id} does not answer"))?;
-            let Reply::Status(status) = reply else {
-                bail!("you have no right to vouch for a node")
-            };
+            let status = vouch(&admin, NodeId(id), force).await?;
             for it in status.replicas.iter().filter(|it| it.leader.is_none()) {
                 ensure!(
                     !it.awaits_only_copy
